@@ -1,0 +1,38 @@
+package io.crossvenue.platform;
+
+import java.nio.ByteBuffer;
+
+/** One open byte stream, used only on its loop. */
+public interface Connection {
+    /** Copies the remaining bytes and never blocks. They leave at the end of this turn of the loop at the latest. */
+    void send(ByteBuffer bytes);
+
+    /** Makes what was sent leave now, for a caller that is about to block. */
+    void flush();
+
+    /** Bytes sent that the socket has not yet taken. The sender bounds this, usually by closing. */
+    long backlogBytes();
+
+    /** While paused nothing is received, and the other end's backlog grows. */
+    void pauseReading(boolean paused);
+
+    /**
+     * Gives the connection to another loop and handler, which hears {@code opened} and then every byte that the old
+     * handler had not been given. The old handler hears nothing more.
+     */
+    void moveTo(Loop loop, Handler handler);
+
+    /** Writes what the socket takes at once, and closes. Nothing more is received; {@code closed} follows later. */
+    void close();
+
+    /** What happens on a connection. */
+    interface Handler {
+        void opened(Connection connection);
+
+        /** The bytes are any slice of the stream, valid only during the call. The handler takes all of them. */
+        void received(ByteBuffer bytes);
+
+        /** Called once, whichever end closed. */
+        void closed(String why);
+    }
+}

@@ -1,0 +1,46 @@
+package io.crossvenue.platform;
+
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * Blocking file operations. Each failure is an {@link java.io.UncheckedIOException}. A power cut may undo any write
+ * made since its file was synced, and any creation, renaming or deletion made since its folder was.
+ */
+public interface Disk {
+    /** Opens a file for reading and writing. Creates it, and its folders, if need be. */
+    File open(Path path);
+
+    boolean exists(Path path);
+
+    /** The names in a folder, sorted. None if it is missing. */
+    List<String> list(Path folder);
+
+    /** Atomic, and replaces the target. */
+    void rename(Path from, Path to);
+
+    /** Deletes a file or a whole folder, if it exists. */
+    void delete(Path path);
+
+    void syncFolder(Path folder);
+
+    /** An open file. One thread may sync it while another writes. */
+    interface File extends AutoCloseable {
+        long size();
+
+        /** Fills the buffer, or stops at the end of the file. Returns the number of bytes read. */
+        int read(ByteBuffer into, long position);
+
+        /** Writes all remaining bytes. */
+        void write(ByteBuffer bytes, long position);
+
+        void truncate(long size);
+
+        /** Returns once everything written before the call would survive a power cut. */
+        void sync();
+
+        @Override
+        void close();
+    }
+}

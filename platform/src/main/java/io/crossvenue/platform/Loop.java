@@ -1,0 +1,26 @@
+package io.crossvenue.platform;
+
+import java.util.concurrent.Executor;
+
+/**
+ * One thread that owns some state, with its clocks and timers. Only {@link #execute} and the clocks may be called from
+ * other threads. A task that throws halts the process.
+ */
+public interface Loop extends Executor {
+    /** Monotonic time. Only differences mean anything. */
+    long nowNs();
+
+    /** This process's idea of the time since the epoch. It may be wrong, and may jump. */
+    long wallMicros();
+
+    /** Runs the task after the input that is ready now has been handled, in the order of submission. */
+    @Override
+    void execute(Runnable task);
+
+    Timer schedule(long delayNs, Runnable task);
+
+    /** A task that has not run yet. */
+    interface Timer {
+        void cancel();
+    }
+}

@@ -1,0 +1,24 @@
+package io.crossvenue.platform;
+
+import java.util.function.Supplier;
+
+/** Ordered byte streams between processes. Every callback comes on the loop given, and never during the call. */
+public interface Network {
+    /**
+     * Binds before it returns. Each accepted connection gets a new handler. Call it from outside any loop.
+     *
+     * @throws java.io.UncheckedIOException if the address cannot be bound
+     */
+    Listener listen(Loop loop, Address address, Supplier<Connection.Handler> handlers);
+
+    /** Tries once, for a second at most. The handler hears {@code opened}, or else only {@code closed}. */
+    void connect(Loop loop, Address address, Connection.Handler handler);
+
+    /** A bound port. */
+    interface Listener {
+        /** With the port that was chosen, if 0 was asked for. */
+        Address address();
+
+        void close();
+    }
+}

@@ -1,0 +1,25 @@
+package io.crossvenue.replication;
+
+/** This router's member of one shard's Raft group. Used only on the shard's loop. */
+public interface Replica {
+    /**
+     * Appends an entry, if this replica still leads in that term. A term's proposals commit in order with no holes: if
+     * one cannot be appended, none after it is, and {@link StateMachine#stopLeading} follows. Entries may be up to 16
+     * MiB. The state machine is never called from inside this call.
+     */
+    void propose(long term, byte[] entry);
+
+    /**
+     * Runs the task once a majority has shown that this replica still led in that term at some time after this call,
+     * and all that was committed by then has been applied. If leadership ends first, the task never runs.
+     */
+    void confirmLeader(long term, Runnable task);
+
+    /** Asks a caught-up follower to take over, if this replica leads. */
+    void handOver();
+
+    /** The operator's word that a router is gone for good, so that a recovery stops waiting for its answer. */
+    void vouchWithout(int router);
+
+    ReplicaStatus status();
+}

@@ -1,0 +1,11 @@
+package io.crossvenue.replication;
+
+/**
+ * Where a replica stands.
+ *
+ * @param role {@code leader}, {@code follower}, {@code candidate} or {@code recovering}
+ * @param leader the router that it takes to lead, or -1
+ * @param ready whether it is caught up and voting
+ * @param waitingFor what keeps it from being ready, for an operator; empty if nothing does
+ */
+public record ReplicaStatus(String role, long term, int leader, long appliedIndex, boolean ready, String waitingFor) {}

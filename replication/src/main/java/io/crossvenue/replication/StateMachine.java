@@ -1,0 +1,27 @@
+package io.crossvenue.replication;
+
+import java.util.function.Supplier;
+
+/** What a shard replicates. Every call comes on the shard's loop. */
+public interface StateMachine {
+    /** A committed entry, with the term in which it was proposed. Entries are applied again after a restart. */
+    void apply(long term, byte[] entry);
+
+    /** Captures the state quickly. The supplier does the slow encoding, later and on any thread. */
+    Supplier<byte[]> snapshot();
+
+    /** Replaces the state. Never called between {@link #startLeading} and {@link #stopLeading}. */
+    void restore(byte[] snapshot);
+
+    /**
+     * A recovering replica has copied its peers' log and restored their snapshot, if any. It stays out of Raft until
+     * {@code done} is run, which says that whatever the snapshot leaves out has been copied and synced too.
+     */
+    void completeRecovery(Runnable done);
+
+    /** This replica leads, and has applied every entry of earlier terms. Called at most once for a term. */
+    void startLeading(long term);
+
+    /** Comes before any entry of a later term is applied. Proposals not yet applied may or may not commit. */
+    void stopLeading();
+}

@@ -1,0 +1,26 @@
+package io.crossvenue.replication.peer;
+
+/**
+ * Whole frames, in order and with no gaps, between two routers. Used only on its loop. A link closes when it has been
+ * silent for two seconds despite keep-alives, or when 64 MiB wait to be written.
+ */
+public interface Link {
+    /** The router at the other end. */
+    int router();
+
+    /** Never blocks. A frame may be up to 32 MiB. Does nothing on a closed link. */
+    void send(byte[] frame);
+
+    long backlogBytes();
+
+    void close();
+
+    /** What happens on a link. */
+    interface Handler {
+        void opened(Link link);
+
+        void received(byte[] frame);
+
+        void closed();
+    }
+}

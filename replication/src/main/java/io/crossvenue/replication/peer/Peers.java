@@ -1,0 +1,22 @@
+package io.crossvenue.replication.peer;
+
+import io.crossvenue.platform.Loop;
+import java.util.function.Supplier;
+
+/**
+ * Framed links between the routers of one cluster, all through one port on each. Routers of other clusters are turned
+ * away. A router may link to itself.
+ */
+public interface Peers {
+    /** Answers links to a named service, on the loop given. Each link gets a new handler. Any thread may call it. */
+    void serve(String service, Loop loop, Supplier<Link.Handler> handlers);
+
+    /**
+     * Keeps a link open to a router's service, dialling again within 50 ms whenever it is down. The handler hears
+     * {@code opened} and {@code closed} in turn, for each link that the other end accepted. Call it on that loop.
+     */
+    void keepLinked(int router, String service, Loop loop, Link.Handler handler);
+
+    /** For fault tests: while set, nothing passes between this router and the others, and nothing says so. */
+    void isolate(boolean isolated);
+}

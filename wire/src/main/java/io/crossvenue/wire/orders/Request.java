@@ -1,0 +1,25 @@
+package io.crossvenue.wire.orders;
+
+/**
+ * What a desk sends to a venue. Prices are in ten-thousandths of a dollar, and times are microseconds since the epoch
+ * on the venue's clock.
+ */
+public sealed interface Request {
+    /** The child's client order id. */
+    String id();
+
+    /**
+     * A limit order.
+     *
+     * @param lastEntryMicros when a {@code deadline} venue stops taking it; 0 for never
+     */
+    record NewOrder(
+            String id, String symbol, boolean buy, int price, long size, boolean immediate, long lastEntryMicros)
+            implements Request {}
+
+    /** Asks to cancel what is left of an order. */
+    record Cancel(String id, String symbol, boolean buy) implements Request {}
+
+    /** Asks for an order's state. The answer echoes {@code queryId}. */
+    record Query(String id, String symbol, boolean buy, long queryId) implements Request {}
+}
