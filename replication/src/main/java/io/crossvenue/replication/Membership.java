@@ -1,0 +1,48 @@
+package io.crossvenue.replication;
+
+import io.crossvenue.platform.Address;
+import java.util.HashSet;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * The routers of a cluster, and which of them this one is.
+ *
+ * @param routers each router's peer address, by router number
+ * @param replicas how many routers hold each shard
+ */
+public record Membership(int self, List<Address> routers, int shards, int replicas) {
+    private static final int ROUTERS_MAX = 64;
+
+    public Membership {
+        routers = List.copyOf(routers);
+        int count = routers.size();
+        require(count >= 1 && count <= ROUTERS_MAX, "a cluster has 1 to " + ROUTERS_MAX + " routers, not " + count);
+        require(self >= 0 && self < count, "there is no router " + self + ": the numbers run from 0 to " + (count - 1));
+        require(new HashSet<>(routers).size() == count, "two routers have the same peer address in " + routers);
+        require(shards >= 1, "a cluster needs at least one shard, not " + shards);
+        require(replicas >= 1 && replicas % 2 == 1, "replicas must be odd (1, 3, 5, ...), not " + replicas);
+        require(replicas <= count, replicas + " replicas need as many routers, but there are " + count);
+    }
+
+    /** The routers that hold a shard, in the order in which they should lead it. */
+    public List<Integer> replicasOf(int shard) {
+        require(shard >= 0 && shard < shards, "there is no shard " + shard + ": the numbers run to " + (shards - 1));
+        // With fewer shards than routers, the first choices are spaced out so that the groups overlap least.
+        int first = shards < routers.size() ? shard * routers.size() / shards : shard;
+        return IntStream.range(first, first + replicas)
+                .mapToObj(router -> router % routers.size())
+                .toList();
+    }
+
+    /** Whether this router is one of the shard's replicas. */
+    public boolean holds(int shard) {
+        return replicasOf(shard).contains(self);
+    }
+
+    private static void require(boolean condition, String complaint) {
+        if (!condition) {
+            throw new IllegalArgumentException(complaint);
+        }
+    }
+}

@@ -1,0 +1,38 @@
+package io.crossvenue.replication;
+
+import java.time.Duration;
+
+/**
+ * How replicas keep time and store their logs.
+ *
+ * @param snapshotEntries entries between two snapshots; a restart applies at most about this many
+ * @param segmentBytes the size to which each log file is preallocated
+ * @param electionTimeout how long a leader may be silent before its followers replace it
+ * @param sync whether the log is synced before it is acknowledged; false only to show that a power-cut test can fail
+ */
+public record Options(int snapshotEntries, int segmentBytes, Duration electionTimeout, boolean sync) {
+    public static final Options DEFAULT = new Options(50_000, 16 << 20, Duration.ofMillis(200), true);
+
+    public Options {
+        if (snapshotEntries < 10 || segmentBytes < 1024 || electionTimeout.toMillis() < 20) {
+            throw new IllegalArgumentException("replication needs at least 10 entries between snapshots,"
+                    + " 1,024 bytes in a segment and an election timeout of 20 ms");
+        }
+    }
+
+    public Options withSnapshotEntries(int entries) {
+        return new Options(entries, segmentBytes, electionTimeout, sync);
+    }
+
+    public Options withSegmentBytes(int bytes) {
+        return new Options(snapshotEntries, bytes, electionTimeout, sync);
+    }
+
+    public Options withElectionTimeout(Duration timeout) {
+        return new Options(snapshotEntries, segmentBytes, timeout, sync);
+    }
+
+    public Options withSync(boolean synced) {
+        return new Options(snapshotEntries, segmentBytes, electionTimeout, synced);
+    }
+}
