@@ -1,0 +1,19 @@
+package io.crossvenue.venue.config;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import org.jspecify.annotations.Nullable;
+
+/** The settings that can change while a venue runs. Absent ones stay as they are. */
+@JsonInclude(JsonInclude.Include.NON_NULL)
+public record SettingsChange(
+        @Nullable Latency latencyMs,
+        @Nullable Double feedLagMs,
+        @Nullable Double statusLagMs,
+        @Nullable Double messagesPerSec,
+        @Nullable Fee fee) {
+    public SettingsChange {
+        Checks.millis("feedLagMs", feedLagMs);
+        Checks.millis("statusLagMs", statusLagMs);
+        Checks.within("messagesPerSec", messagesPerSec, 0, 1e9);
+    }
+}

@@ -1,0 +1,112 @@
+package io.crossvenue.venue.config;
+
+import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonSubTypes.Type;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.math.BigDecimal;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Something that happens to a venue, its feed or its market. It reads straight from a scenario's event, whose timing,
+ * choice of venue and order rate are the scenario player's business. Without {@code forSec}, an event lasts.
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "do")
+@JsonIgnoreProperties({"atSec", "venue", "perSec"})
+@JsonSubTypes({
+    @Type(name = "rate", value = VenueEvent.Rate.class),
+    @Type(name = "jump", value = VenueEvent.Jump.class),
+    @Type(name = "faults", value = VenueEvent.SetFaults.class),
+    @Type(name = "settings", value = VenueEvent.SetSettings.class),
+    @Type(name = "close", value = VenueEvent.Close.class),
+    @Type(name = "venueCut", value = VenueEvent.Cut.class),
+    @Type(name = "venueStall", value = VenueEvent.Stall.class),
+    @Type(name = "venueHalt", value = VenueEvent.Halt.class),
+    @Type(name = "resend", value = VenueEvent.Resend.class),
+    @Type(name = "feedGap", value = VenueEvent.FeedGap.class),
+    @Type(name = "feedFreeze", value = VenueEvent.FeedFreeze.class),
+    @Type(name = "undo", value = VenueEvent.Undo.class)
+})
+public sealed interface VenueEvent {
+    private static void lasting(@Nullable Double forSec) {
+        Checks.within("forSec", forSec, 0, 1e7);
+    }
+
+    /** Changes the feed's rate, given for all venues together. */
+    record Rate(@Nullable Double updatesPerSec) implements VenueEvent {
+        public Rate {
+            Checks.within("updatesPerSec", updatesPerSec, 0, 1e8);
+        }
+    }
+
+    /** Moves the fair price of the busiest contracts. */
+    record Jump(
+            int contracts,
+            @JsonFormat(shape = JsonFormat.Shape.STRING) BigDecimal by) implements VenueEvent {
+        public Jump {
+            Checks.within("contracts", contracts, 1, Integer.MAX_VALUE);
+            Checks.decimal("by", by, 4, -1, 1);
+        }
+    }
+
+    /** Changes fault shares. */
+    record SetFaults(Faults set, @Nullable Double forSec) implements VenueEvent {
+        public SetFaults {
+            Checks.present("set", set);
+            lasting(forSec);
+        }
+    }
+
+    /** Changes settings. */
+    record SetSettings(SettingsChange set, @Nullable Double forSec) implements VenueEvent {
+        public SetSettings {
+            Checks.present("set", set);
+            lasting(forSec);
+        }
+    }
+
+    /** Closes a contract for good. */
+    record Close(String contract) implements VenueEvent {
+        public Close {
+            Checks.present("contract", contract);
+        }
+    }
+
+    /** Drops order connections and refuses logons. */
+    record Cut(@Nullable Double forSec) implements VenueEvent {
+        public Cut {
+            lasting(forSec);
+        }
+    }
+
+    /** Leaves order messages unread. */
+    record Stall(@Nullable Double forSec) implements VenueEvent {
+        public Stall {
+            lasting(forSec);
+        }
+    }
+
+    /** Rejects orders and cancels, and stops all trading. */
+    record Halt(@Nullable Double forSec) implements VenueEvent {
+        public Halt {
+            lasting(forSec);
+        }
+    }
+
+    /** Asks each connection for its last 1,000 messages again. */
+    record Resend() implements VenueEvent {}
+
+    /** Skips some of the feed's deltas. */
+    record FeedGap() implements VenueEvent {}
+
+    /** Silences the feed. */
+    record FeedFreeze(@Nullable Double forSec) implements VenueEvent {
+        public FeedFreeze {
+            lasting(forSec);
+        }
+    }
+
+    /** Ends every event still in force. Jumps and closes stay. */
+    record Undo() implements VenueEvent {}
+}

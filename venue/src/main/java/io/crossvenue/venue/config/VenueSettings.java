@@ -1,0 +1,80 @@
+package io.crossvenue.venue.config;
+
+import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.math.BigDecimal;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One entry of a scenario's {@code venues}. By default a venue is ordered, instant and free, with a tick of a cent.
+ *
+ * @param messagesPerSec absent for no limit
+ * @param queriesPerSec absent for no limit of their own
+ * @param faults overrides the scenario's
+ */
+@JsonInclude(JsonInclude.Include.NON_NULL)
+public record VenueSettings(
+        Finality finality,
+        @JsonFormat(shape = JsonFormat.Shape.STRING) BigDecimal tick,
+        Fee fee,
+        Latency latencyMs,
+        double feedLagMs,
+        double statusLagMs,
+        @Nullable Double messagesPerSec,
+        @Nullable Double queriesPerSec,
+        SecondLogon secondLogon,
+        boolean cancelOnDisconnect,
+        double clockOffsetMs,
+        Faults faults) {
+    public VenueSettings {
+        finality = Objects.requireNonNullElse(finality, Finality.ORDERED);
+        tick = Objects.requireNonNullElse(tick, new BigDecimal("0.01"));
+        fee = Objects.requireNonNullElse(fee, Fee.FREE);
+        latencyMs = Objects.requireNonNullElse(latencyMs, Latency.NONE);
+        secondLogon = Objects.requireNonNullElse(secondLogon, SecondLogon.REPLACES);
+        faults = Objects.requireNonNullElse(faults, Faults.NONE);
+        Checks.decimal("tick", tick, 4, 0.0001, 0.25);
+        Checks.millis("feedLagMs", feedLagMs);
+        Checks.millis("statusLagMs", statusLagMs);
+        Checks.within("messagesPerSec", messagesPerSec, 0, 1e9);
+        Checks.within("queriesPerSec", queriesPerSec, 0, 1e9);
+        Checks.within("clockOffsetMs", clockOffsetMs, -1e9, 1e9);
+    }
+
+    /** These settings, with the keys that the change gives replaced. */
+    public VenueSettings with(SettingsChange change) {
+        return new VenueSettings(
+                finality,
+                tick,
+                Objects.requireNonNullElse(change.fee(), fee),
+                Objects.requireNonNullElse(change.latencyMs(), latencyMs),
+                Objects.requireNonNullElse(change.feedLagMs(), feedLagMs),
+                Objects.requireNonNullElse(change.statusLagMs(), statusLagMs),
+                change.messagesPerSec() == null ? messagesPerSec : change.messagesPerSec(),
+                queriesPerSec,
+                secondLogon,
+                cancelOnDisconnect,
+                clockOffsetMs,
+                faults);
+    }
+
+    /** When the venue's "not found" is final. */
+    public enum Finality {
+        @JsonProperty("ordered")
+        ORDERED,
+        @JsonProperty("deadline")
+        DEADLINE,
+        @JsonProperty("none")
+        NONE
+    }
+
+    /** What an ordered venue does with a logon for a session that is already connected. */
+    public enum SecondLogon {
+        @JsonProperty("replaces")
+        REPLACES,
+        @JsonProperty("refused")
+        REFUSED
+    }
+}
