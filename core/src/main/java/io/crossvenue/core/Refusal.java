@@ -1,0 +1,44 @@
+package io.crossvenue.core;
+
+/** A request that was not carried out, with a message for whoever made it. */
+public final class Refusal extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    private final Kind kind;
+
+    public Refusal(Kind kind, String detail) {
+        super(detail, null, false, false);
+        this.kind = kind;
+    }
+
+    /** Refuses as {@code INVALID} unless the condition holds. */
+    public static void require(boolean holds, String otherwise) {
+        if (!holds) {
+            throw new Refusal(Kind.INVALID, otherwise);
+        }
+    }
+
+    public Kind kind() {
+        return kind;
+    }
+
+    public String detail() {
+        return String.valueOf(getMessage());
+    }
+
+    /** All but {@code OUTCOME_UNKNOWN} mean that the request saved nothing. */
+    public enum Kind {
+        INVALID,
+        NOT_FOUND,
+        /** The same id with other terms, or a change that the order's state rules out. */
+        CONFLICT,
+        /** A risk limit, the kill switch or a closed contract. */
+        NOT_ALLOWED,
+        /** The trader's message rate. */
+        TOO_FAST,
+        /** No leader, no venue contact, or no capacity. */
+        UNAVAILABLE,
+        /** It may have been saved. Repeating it is safe. */
+        OUTCOME_UNKNOWN
+    }
+}

@@ -1,0 +1,229 @@
+package io.crossvenue.core.desk;
+
+import io.crossvenue.core.Invariant;
+import io.crossvenue.core.Refusal;
+import io.crossvenue.core.order.OrderKey;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Venues, contracts, traders, limits and kill switches, as the sum of their revisions. Immutable. */
+public final class Desk {
+    public static final Desk EMPTY = new Desk();
+
+    private List<Revision> history = List.of();
+    private Map<String, VenueTerms> venues = Map.of();
+    private Map<String, Contract> contracts = Map.of();
+    private Map<String, Trader> traders = Map.of();
+    private Map<String, String> tradersByKeyHash = Map.of();
+    private List<Kill> kills = List.of();
+    private Limits limits = Limits.DEFAULT;
+
+    private Desk() {}
+
+    /** The desk after one more revision, or a {@link Refusal}. */
+    public Desk after(Revision revision) {
+        Invariant.check(revision.number() == revision() + 1, "desk revisions out of order");
+        Desk next = new Desk();
+        next.history = Stream.concat(history.stream(), Stream.of(revision)).toList();
+        next.venues = venues;
+        next.contracts = contracts;
+        next.traders = traders;
+        next.tradersByKeyHash = tradersByKeyHash;
+        next.kills = kills;
+        next.limits = limits;
+        next.apply(revision.change(), revision.atMicros());
+        Refusal.require(
+                !hasOperator() || next.hasOperator(), "this would leave no operator with a key; add another first");
+        return next;
+    }
+
+    /** The number of the last revision. It is 0 until the cluster's first leader has saved the configured desk. */
+    public int revision() {
+        return history.size();
+    }
+
+    public List<Revision> history() {
+        return history;
+    }
+
+    public Collection<VenueTerms> venues() {
+        return venues.values();
+    }
+
+    public @Nullable VenueTerms venue(String name) {
+        return venues.get(name);
+    }
+
+    public Collection<Contract> contracts() {
+        return contracts.values();
+    }
+
+    public @Nullable Contract contract(String name) {
+        return contracts.get(name);
+    }
+
+    public Collection<Trader> traders() {
+        return traders.values();
+    }
+
+    public @Nullable Trader trader(String name) {
+        return traders.get(name);
+    }
+
+    public @Nullable Trader traderWithKeyHash(String keyHash) {
+        String name = tradersByKeyHash.get(keyHash);
+        return name == null ? null : traders.get(name);
+    }
+
+    public List<Kill> kills() {
+        return kills;
+    }
+
+    public Limits limits() {
+        return limits;
+    }
+
+    public Limits limitsOf(String trader) {
+        Trader known = traders.get(trader);
+        return known == null ? limits : known.limits().orElse(limits);
+    }
+
+    /** The switch, if any, that stops this order. */
+    public @Nullable Kill killOf(OrderKey key) {
+        for (Kill kill : kills) {
+            boolean covers = switch (kill.scope()) {
+                case DESK -> true;
+                case TRADER -> kill.name().equals(key.trader());
+                case CONTRACT -> kill.name().equals(key.contract());
+                case VENUE -> false;
+            };
+            if (covers) {
+                return kill;
+            }
+        }
+        return null;
+    }
+
+    public boolean venueKilled(String venue) {
+        return !kills.isEmpty() && kills.contains(new Kill(Kill.Scope.VENUE, venue));
+    }
+
+    /** Only {@link #after} calls this, on a desk that nobody has seen yet. */
+    private void apply(DeskChange change, long atMicros) {
+        if (change instanceof DeskChange.PutVenues put) {
+            venues = with(venues, put.venues(), VenueTerms::name);
+        } else if (change instanceof DeskChange.PutContracts put) {
+            contracts = with(contracts, put.contracts(), Contract::name);
+            checkListings();
+        } else if (change instanceof DeskChange.PutTraders put) {
+            putTraders(put.traders().stream().map(this::keepingKeys).toList());
+        } else if (change instanceof DeskChange.AddKey add) {
+            setKeys(
+                    add.trader(),
+                    keys -> Stream.concat(keys, Stream.of(add.keyHash())).distinct());
+        } else if (change instanceof DeskChange.RevokeKey revoke) {
+            setKeys(
+                    revoke.trader(),
+                    keys -> keys.filter(key -> !revoke.keyHash().isEmpty() && !key.equals(revoke.keyHash())));
+        } else if (change instanceof DeskChange.SetLimits set) {
+            setLimits(set.trader(), set.limits());
+        } else if (change instanceof DeskChange.SetFee set) {
+            VenueTerms venue = known("venue", venues, set.venue()).withFee(set.fee(), set.fromMicros(), atMicros);
+            venues = with(venues, List.of(venue), VenueTerms::name);
+        } else if (change instanceof DeskChange.SetKill set) {
+            setKill(set.kill(), set.on());
+        } else {
+            ((DeskChange.Together) change).changes().forEach(part -> apply(part, atMicros));
+        }
+    }
+
+    /** Two contracts on one symbol would each count the other's size as free, and could trade with each other. */
+    private void checkListings() {
+        Map<String, String> owners = new HashMap<>();
+        for (Contract contract : contracts.values()) {
+            contract.listings().forEach(listing -> known("venue", venues, listing.venue()));
+            for (String venue : venues.keySet()) {
+                Listing listing = contract.on(venue);
+                String other = listing == null ? null : owners.put(venue + " " + listing.symbol(), contract.name());
+                if (other != null) {
+                    throw new Refusal(
+                            Refusal.Kind.INVALID,
+                            other + " and " + contract.name() + " have the same symbol on " + venue);
+                }
+            }
+        }
+    }
+
+    private Trader keepingKeys(Trader trader) {
+        Trader old = traders.get(trader.name());
+        return old == null || !trader.keyHashes().isEmpty()
+                ? trader
+                : new Trader(trader.name(), trader.operator(), old.keyHashes(), trader.limits());
+    }
+
+    private void setKeys(String name, UnaryOperator<Stream<String>> change) {
+        Trader old = known("trader", traders, name);
+        putTraders(List.of(new Trader(
+                name, old.operator(), change.apply(old.keyHashes().stream()).toList(), old.limits())));
+    }
+
+    private void setLimits(String name, Limits changed) {
+        if (name.isEmpty()) {
+            limits = changed;
+        } else {
+            Trader old = known("trader", traders, name);
+            putTraders(List.of(new Trader(name, old.operator(), old.keyHashes(), changed)));
+        }
+    }
+
+    private void putTraders(List<Trader> changed) {
+        traders = with(traders, changed, Trader::name);
+        tradersByKeyHash = new HashMap<>();
+        for (Trader trader : traders.values()) {
+            for (String hash : trader.keyHashes()) {
+                Refusal.require(
+                        tradersByKeyHash.put(hash, trader.name()) == null,
+                        "a key of " + trader.name() + " is already in use");
+            }
+        }
+    }
+
+    private void setKill(Kill kill, boolean on) {
+        switch (kill.scope()) {
+            case DESK -> Refusal.require(kill.name().isEmpty(), "the desk's kill switch takes no name");
+            case TRADER -> known("trader", traders, kill.name());
+            case CONTRACT -> known("contract", contracts, kill.name());
+            case VENUE -> known("venue", venues, kill.name());
+        }
+        kills = Stream.concat(
+                        kills.stream().filter(other -> !other.equals(kill)), on ? Stream.of(kill) : Stream.empty())
+                .toList();
+    }
+
+    private boolean hasOperator() {
+        return traders.values().stream()
+                .anyMatch(trader -> trader.operator() && !trader.keyHashes().isEmpty());
+    }
+
+    private static <T> T known(String what, Map<String, T> all, String name) {
+        T found = all.get(name);
+        if (found == null) {
+            throw new Refusal(Refusal.Kind.NOT_FOUND, "unknown " + what + " '" + name + "'");
+        }
+        return found;
+    }
+
+    private static <T> Map<String, T> with(Map<String, T> old, List<T> changed, Function<T, String> name) {
+        Map<String, T> all = new LinkedHashMap<>(old);
+        changed.forEach(item -> all.put(name.apply(item), item));
+        return Collections.unmodifiableMap(all);
+    }
+}

@@ -1,0 +1,34 @@
+package io.crossvenue.core.desk;
+
+import io.crossvenue.core.money.FeeSchedule;
+import java.util.List;
+
+/** Something that an operator does to the desk. It is stored, so components are only ever added, at the end. */
+public sealed interface DeskChange {
+    /** Adds these, or replaces those of the same names. */
+    record PutVenues(List<VenueTerms> venues) implements DeskChange {}
+
+    /** Adds these, or replaces those of the same names. */
+    record PutContracts(List<Contract> contracts) implements DeskChange {}
+
+    /** Adds these, or replaces those of the same names. One given with no keys keeps those that it has. */
+    record PutTraders(List<Trader> traders) implements DeskChange {}
+
+    /** Gives a trader another key. */
+    record AddKey(String trader, String keyHash) implements DeskChange {}
+
+    /** Revokes one of a trader's keys, or all of them if the hash is empty. */
+    record RevokeKey(String trader, String keyHash) implements DeskChange {}
+
+    /** Sets a trader's limits, or the desk's if the name is empty. */
+    record SetLimits(String trader, Limits limits) implements DeskChange {}
+
+    /** Announces a venue's schedule. Resting children that it could push past their limits are pulled at once. */
+    record SetFee(String venue, FeeSchedule fee, long fromMicros) implements DeskChange {}
+
+    /** Turning a venue's switch off also lifts a halt that the venue brought on itself. */
+    record SetKill(Kill kill, boolean on) implements DeskChange {}
+
+    /** Several changes that take effect together. */
+    record Together(List<DeskChange> changes) implements DeskChange {}
+}

@@ -1,0 +1,42 @@
+package io.crossvenue.core.desk;
+
+import io.crossvenue.core.Refusal;
+
+/**
+ * Risk limits. In the desk's limits 0 means none; in a trader's own it means the desk's.
+ *
+ * @param orderValueMicros size times what a contract can lose: the limit for a buy, 1 − limit for a sell
+ * @param distance how far a limit may reach past the best price on any venue, in ten-thousandths of a dollar
+ * @param position net contracts held in one contract, long or short, were every open order on that side to fill
+ * @param messagesPerSec submits and amendments on one shard
+ * @param children for each parent
+ */
+public record Limits(
+        long orderSize, long orderValueMicros, int distance, long position, int messagesPerSec, int children) {
+    public static final Limits UNSET = new Limits(0, 0, 0, 0, 0, 0);
+    public static final Limits DEFAULT = new Limits(0, 0, 0, 0, 2_000, 500);
+
+    /** The cap when none is set, and the highest that can be: it bounds an order's size in memory and on the wire. */
+    public static final int CHILDREN_MAX = 5_000;
+
+    public Limits {
+        Refusal.require(
+                orderSize >= 0 && orderValueMicros >= 0 && distance >= 0 && position >= 0 && messagesPerSec >= 0,
+                "a limit must not be negative");
+        Refusal.require(children >= 0 && children <= CHILDREN_MAX, "children must be from 0 to " + CHILDREN_MAX);
+    }
+
+    public int childrenCap() {
+        return children == 0 ? CHILDREN_MAX : children;
+    }
+
+    Limits orElse(Limits desk) {
+        return new Limits(
+                orderSize != 0 ? orderSize : desk.orderSize,
+                orderValueMicros != 0 ? orderValueMicros : desk.orderValueMicros,
+                distance != 0 ? distance : desk.distance,
+                position != 0 ? position : desk.position,
+                messagesPerSec != 0 ? messagesPerSec : desk.messagesPerSec,
+                children != 0 ? children : desk.children);
+    }
+}

@@ -1,0 +1,15 @@
+package io.crossvenue.core.desk;
+
+import java.util.List;
+
+/**
+ * Someone with a key.
+ *
+ * @param operator may see every order and change the desk
+ * @param keyHashes SHA-256 of each valid key, in hex; with none, nobody can act as this trader
+ */
+public record Trader(String name, boolean operator, List<String> keyHashes, Limits limits) {
+    public Trader {
+        Names.check("trader", name);
+    }
+}

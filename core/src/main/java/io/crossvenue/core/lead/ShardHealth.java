@@ -1,0 +1,35 @@
+package io.crossvenue.core.lead;
+
+import io.crossvenue.core.order.Note;
+import java.util.List;
+
+/**
+ * What a shard's leader knows that an operator should.
+ *
+ * @param unknownChildren those that have waited 100 ms or more for an answer
+ * @param oldestUnknown the first hundred of them, oldest first
+ * @param alerts the last hundred contradictions and settlements by hand, newest first
+ */
+public record ShardHealth(
+        int shard,
+        int leader,
+        int openOrders,
+        int pausedOrders,
+        List<Venue> venues,
+        int unknownChildren,
+        List<UnknownChild> oldestUnknown,
+        List<Note> alerts) {
+
+    /**
+     * One venue, as this shard sees it.
+     *
+     * @param halt why routing there has stopped; empty if it has not
+     * @param roundTripMicros the median of late
+     */
+    public record Venue(
+            String name, boolean loggedOn, boolean feedLive, String halt, long roundTripMicros, int openChildren) {}
+
+    /** A child whose size is held until its venue answers. */
+    public record UnknownChild(
+            String childId, String trader, String contract, String venue, long size, long ageMillis, int queries) {}
+}

@@ -1,0 +1,27 @@
+package io.crossvenue.core.money;
+
+import io.crossvenue.core.Refusal;
+
+/** One contract at price p costs {@code quadratic × p × (1 − p) + notional × p + flat}. Each term is in millionths. */
+public record FeeRates(long quadratic, long notional, long flat) {
+    public static final FeeRates FREE = new FeeRates(0, 0, 0);
+
+    /** How many units of {@link #perContract} make a millionth of a dollar. */
+    static final long FINE_PER_MICRO = 100_000_000;
+
+    public FeeRates {
+        for (long term : new long[] {quadratic, notional, flat}) {
+            Refusal.require(term >= -1_000_000 && term <= 1_000_000, "a fee rate must be between -1 and 1");
+        }
+    }
+
+    /** Exact, in units of 10^-14 dollars. */
+    long perContract(int price) {
+        return quadratic * price * (Dollars.ONE - price) + notional * price * Dollars.ONE + flat * FINE_PER_MICRO;
+    }
+
+    /** No less than {@link #perContract} at any price. */
+    long perContractMax() {
+        return (Math.max(quadratic, 0) * FINE_PER_MICRO) / 4 + (Math.max(notional, 0) + flat) * FINE_PER_MICRO;
+    }
+}

@@ -1,0 +1,41 @@
+package io.crossvenue.core.order;
+
+/**
+ * One order at one venue. Times are the leader's, and 0 until they happen.
+ *
+ * @param filled the largest cumulative size that its venue has reported
+ * @param itemised how much of that is in its parent's fills, with a price and a fee
+ * @param queries status queries that it took to learn the last thing known of it
+ * @param reason why it ended, if a reason is known
+ */
+public record Child(
+        String id,
+        Intent intent,
+        ChildState state,
+        long filled,
+        long itemised,
+        long createdAtMicros,
+        long acknowledgedAtMicros,
+        long endedAtMicros,
+        int queries,
+        String reason) {
+
+    public String venue() {
+        return intent.listing().venue();
+    }
+
+    /** Ended, with every fill's price and fee known. */
+    public boolean settled() {
+        return state.ended() && itemised >= filled;
+    }
+
+    /** What it takes of its parent's budget: filled, plus all that may yet fill. */
+    public long reserved() {
+        return state.ended() ? filled : Math.max(filled, intent.size());
+    }
+
+    /** What may yet fill. */
+    public long atRisk() {
+        return reserved() - filled;
+    }
+}

@@ -1,0 +1,8 @@
+package io.crossvenue.core.order;
+
+/**
+ * Size at one price on one venue.
+ *
+ * @param netMicros the price with the unrounded taker fee, in millionths of a dollar
+ */
+public record Level(String venue, int price, long netMicros, long size) {}

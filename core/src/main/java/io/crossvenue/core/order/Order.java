@@ -1,0 +1,123 @@
+package io.crossvenue.core.order;
+
+import io.crossvenue.core.money.Dollars;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A parent order. It is stored, so components are only ever added, at the end.
+ *
+ * @param number counts its shard's orders, from 1
+ * @param submitted the terms that a repeated submit must match
+ * @param terms the terms in force
+ * @param amendments every amendment accepted, oldest first
+ * @param amending the terms that take over once no open child could break them
+ * @param unanswered a child has been unknown for so long that the trader should know
+ * @param childrenMax it takes no more children than this until an operator resumes it
+ * @param version counts changes to its shard's orders: each change to any of them takes the next number
+ */
+public record Order(
+        String id,
+        long number,
+        OrderKey key,
+        Terms submitted,
+        Terms terms,
+        List<Amendment> amendments,
+        @Nullable Terms amending,
+        @Nullable Stop stop,
+        boolean unanswered,
+        int childrenMax,
+        Status status,
+        List<Child> children,
+        List<Fill> fills,
+        Arrival arrival,
+        List<Note> notes,
+        long createdAtMicros,
+        long updatedAtMicros,
+        long version) {
+
+    /** Counts only fills whose price and fee are known, so it may lag the venues. */
+    public long filled() {
+        long filled = 0;
+        for (Fill fill : fills) {
+            filled += fill.size();
+        }
+        return filled;
+    }
+
+    public long feesMicros() {
+        return fills.stream().mapToLong(Fill::feeMicros).sum();
+    }
+
+    /** What a contract cost or brought on average, net of fees, to the nearest millionth. 0 if nothing has filled. */
+    public long averageNetMicros() {
+        long filled = filled();
+        long gross =
+                fills.stream().mapToLong(fill -> fill.price() * fill.size()).sum() * Dollars.MICROS_PER_PRICE_UNIT;
+        return filled == 0 ? 0 : Math.floorDiv(gross + terms.side().cost(feesMicros()) + filled / 2, filled);
+    }
+
+    /**
+     * How much more the fills saved against the submitted limit than the best single venue would have on arrival. Size
+     * that either leaves unfilled counts at the limit.
+     */
+    public long savingMicros() {
+        return fills.stream()
+                        .mapToLong(fill -> submitted.surplusMicros(fill.price(), fill.size(), fill.feeMicros()))
+                        .sum()
+                - arrival.bestSurplusMicros();
+    }
+
+    /** Filled, plus all that its children may yet fill. The budget rule keeps this within the size. */
+    public long reserved() {
+        long reserved = 0;
+        for (Child child : children) {
+            reserved += child.reserved();
+        }
+        return reserved;
+    }
+
+    /** What new children may take. */
+    public long free() {
+        return Math.max(0, terms.size() - reserved());
+    }
+
+    public boolean isFinal() {
+        return status.isFinal();
+    }
+
+    public boolean childrenSettled() {
+        for (Child child : children) {
+            if (!child.settled()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    public boolean atChildCap() {
+        return children.size() >= childrenMax;
+    }
+
+    public @Nullable Child child(String childId) {
+        for (int i = children.size() - 1; i >= 0; i--) {
+            if (children.get(i).id().equals(childId)) {
+                return children.get(i);
+            }
+        }
+        return null;
+    }
+
+    /** Its own key, and one for each amendment. */
+    public List<OrderKey> keys() {
+        List<OrderKey> keys = new ArrayList<>(List.of(key));
+        amendments.forEach(amendment -> keys.add(new OrderKey(key.trader(), key.contract(), amendment.id())));
+        return keys;
+    }
+
+    /** What its fills added to the trader's holding of YES. */
+    public long netYes() {
+        return terms.yesSide().cost(filled());
+    }
+}

@@ -1,0 +1,55 @@
+package io.crossvenue.core.order;
+
+import java.util.Locale;
+
+/**
+ * An order's id is its cluster's identity, two digits of its shard and its number there, in base 36. A child's id adds
+ * a hyphen and its place among its parent's children, from 1.
+ */
+public record OrderIds(String cluster, int shard) {
+    private static final int RADIX = 36;
+
+    /** The shard that holds a contract. Stored data depends on it, so it may never change. */
+    public static int shardOfContract(String contract, int shards) {
+        return (int) (((contract.hashCode() * 0x9E3779B97F4A7C15L) >>> 33) % shards);
+    }
+
+    /** The shard in an id of this cluster, or -1. */
+    public static int shardOfOrder(String cluster, String orderId) {
+        int start = cluster.length();
+        return orderId.startsWith(cluster) && orderId.length() > start + 2
+                ? (int) digits(orderId, start, start + 2)
+                : -1;
+    }
+
+    public static String child(String orderId, int place) {
+        return orderId + "-" + place;
+    }
+
+    public static String parentOf(String childId) {
+        return childId.substring(0, Math.max(childId.indexOf('-'), 0));
+    }
+
+    public String of(long number) {
+        String shardDigits = Integer.toString(shard / RADIX, RADIX) + Integer.toString(shard % RADIX, RADIX);
+        return cluster + (shardDigits + Long.toString(number, RADIX)).toUpperCase(Locale.ROOT);
+    }
+
+    /** The number in an id of this shard, or -1. */
+    public long number(String orderId) {
+        int start = cluster.length() + 2;
+        boolean ours = shardOfOrder(cluster, orderId) == shard && orderId.charAt(start) != '0';
+        return ours ? digits(orderId, start, orderId.length()) : -1;
+    }
+
+    private static long digits(String text, int from, int to) {
+        long value = to - from <= 12 ? 0 : -1;
+        for (int i = from; i < to && value >= 0; i++) {
+            char c = text.charAt(i);
+            value = c >= '0' && c <= 'Z' && Character.digit(c, RADIX) >= 0
+                    ? value * RADIX + Character.digit(c, RADIX)
+                    : -1;
+        }
+        return value;
+    }
+}

@@ -1,0 +1,22 @@
+package io.crossvenue.core.order;
+
+import io.crossvenue.core.Refusal;
+
+/** What makes two submits the same order. */
+public record OrderKey(String trader, String contract, String clientOrderId) {
+    public static final int ID_LENGTH_MAX = 64;
+
+    public OrderKey {
+        checkId("clientOrderId", clientOrderId);
+    }
+
+    /** Ids may hold any text but control characters, which FIX could not carry back. */
+    public static void checkId(String field, String id) {
+        if (id.isEmpty() || id.length() > ID_LENGTH_MAX) {
+            throw new Refusal(Refusal.Kind.INVALID, field + " must have 1 to " + ID_LENGTH_MAX + " characters");
+        }
+        if (id.codePoints().anyMatch(c -> Character.isISOControl(c) || Character.getType(c) == Character.SURROGATE)) {
+            throw new Refusal(Refusal.Kind.INVALID, field + " must be text without control characters");
+        }
+    }
+}

@@ -1,0 +1,25 @@
+package io.crossvenue.core.order;
+
+/** Why an order takes no new children. It ends once those that it has are settled. */
+public enum Stop {
+    TRADER(Status.CANCELLED),
+    /** An immediate order found no more free size within its limit. */
+    NO_LIQUIDITY(Status.CANCELLED),
+    /** An immediate order could reach no venue. */
+    NO_VENUE(Status.CANCELLED),
+    /** An immediate order used up its cap on children. */
+    CHILD_CAP(Status.CANCELLED),
+    KILL_SWITCH(Status.CANCELLED),
+    EXPIRY(Status.EXPIRED),
+    CONTRACT_CLOSED(Status.EXPIRED);
+
+    private final Status unlessFilled;
+
+    Stop(Status unlessFilled) {
+        this.unlessFilled = unlessFilled;
+    }
+
+    public Status unlessFilled() {
+        return unlessFilled;
+    }
+}

@@ -1,0 +1,54 @@
+package io.crossvenue.core.order;
+
+import io.crossvenue.core.Refusal;
+import io.crossvenue.core.money.Dollars;
+
+/**
+ * What a trader asks for.
+ *
+ * @param limit net of fees, as a price of {@code outcome}
+ * @param expireAtMicros 0 unless the order is {@code GTD}
+ */
+public record Terms(Side side, Outcome outcome, long size, int limit, TimeInForce timeInForce, long expireAtMicros) {
+    public static final long SIZE_MAX = 10_000_000;
+
+    public Terms {
+        checkSize(size);
+        checkLimit(limit);
+        Refusal.require(timeInForce != TimeInForce.GTD || expireAtMicros != 0, "expireAt is required for gtd");
+        Refusal.require(timeInForce == TimeInForce.GTD || expireAtMicros == 0, "expireAt is only for gtd");
+    }
+
+    static void checkSize(long size) {
+        Refusal.require(size >= 1 && size <= SIZE_MAX, "size must be from 1 to " + SIZE_MAX);
+    }
+
+    static void checkLimit(int limit) {
+        Refusal.require(limit > 0 && limit < Dollars.ONE, "limit must be above 0 and below 1");
+    }
+
+    public Side yesSide() {
+        return outcome.side(side, Outcome.YES);
+    }
+
+    public int yesLimit() {
+        return outcome.price(limit, Outcome.YES);
+    }
+
+    public boolean immediate() {
+        return timeInForce == TimeInForce.IOC;
+    }
+
+    public boolean expiredAt(long wallMicros) {
+        return expireAtMicros != 0 && wallMicros >= expireAtMicros;
+    }
+
+    public Terms with(long newSize, int newLimit) {
+        return new Terms(side, outcome, newSize, newLimit, timeInForce, expireAtMicros);
+    }
+
+    /** What a trade at a price of this outcome saves against the limit, net of its fee. Below 0 breaks the limit. */
+    public long surplusMicros(int price, long contracts, long feeMicros) {
+        return side.cost(limit - price) * Dollars.MICROS_PER_PRICE_UNIT * contracts - feeMicros;
+    }
+}

@@ -1,0 +1,20 @@
+package io.crossvenue.core.plan;
+
+import io.crossvenue.core.order.Arrival;
+import java.util.List;
+
+/**
+ * What an order would take at once.
+ *
+ * @param legs one for each venue, cheapest first
+ */
+public record Quote(List<Leg> legs, Arrival arrival) {
+    /**
+     * One child. Its fees assume one fill at each level.
+     *
+     * @param price the worst level that it reaches
+     * @param grossMicros price times size, summed over its levels
+     * @param surplusMicros what it saves against the limit, net of fees
+     */
+    public record Leg(String venue, int price, long size, long grossMicros, long feeMicros, long surplusMicros) {}
+}

@@ -1,0 +1,45 @@
+package io.crossvenue.router;
+
+import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.VenueTerms;
+import io.crossvenue.platform.Address;
+import io.crossvenue.platform.Tls;
+import io.crossvenue.replication.Membership;
+import io.crossvenue.replication.Options;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one router needs to start.
+ *
+ * @param firstDesk contracts, traders and limits for a new cluster. It is read once, by the first leader of shard 0
+ * @param keepInMemoryMillis how long a finished order stays in the ledger, where late reports can still find it
+ * @param retentionMillis how long it stays in the archive
+ */
+public record RouterSettings(
+        Membership membership,
+        Path dataDir,
+        Path witnessDir,
+        @Nullable Tls peerTls,
+        Options replication,
+        List<VenueEndpoint> venues,
+        Supplier<DeskChange> firstDesk,
+        long keepInMemoryMillis,
+        long retentionMillis) {
+
+    public static final long KEEP_IN_MEMORY_MILLIS = 5_000;
+    public static final long RETENTION_MILLIS = 7 * 24 * 3_600_000L;
+
+    /**
+     * Where a venue is.
+     *
+     * @param terms what the desk starts with, if it does not know this venue yet
+     */
+    public record VenueEndpoint(
+            VenueTerms terms,
+            Address orders,
+            Address feed,
+            @Nullable Tls tls) {}
+}

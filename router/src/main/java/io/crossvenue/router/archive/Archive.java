@@ -1,0 +1,36 @@
+package io.crossvenue.router.archive;
+
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderKey;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * One replica's copy of a shard's finished orders, as the shard sees it. Every call and callback is on the shard's loop,
+ * and none blocks. A position is the version of a finished order: "through v" means that one and all before it.
+ */
+public interface Archive {
+    /** An order has finished. They come in version order, and come again when the log is replayed. */
+    void add(Order finished);
+
+    /**
+     * The ledger was replaced by a snapshot. Orders through {@code evictedThrough} are not in it, so those missing here
+     * must come from a peer. The finished orders that it does hold follow, through {@link #add}.
+     */
+    void restored(long evictedThrough);
+
+    /** Every read that starts now sees all orders through this position. */
+    long storedThrough();
+
+    /** A majority of the replicas have synced all orders through this position. */
+    long safeThrough();
+
+    /** Runs the task once this replica has stored and synced all orders through the position. */
+    void whenSynced(long through, Runnable task);
+
+    /** False only if no stored order has this key. It never touches the disk. */
+    boolean mayHold(OrderKey key);
+
+    /** Runs the read on another thread. Returns false, and does nothing, if too many are waiting. */
+    <T> boolean read(Function<FinishedOrders, T> read, Consumer<T> then);
+}

@@ -1,0 +1,29 @@
+package io.crossvenue.router.archive;
+
+import io.crossvenue.core.order.Holding;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderKey;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Blocking reads of one shard's stored orders. */
+public interface FinishedOrders {
+    @Nullable
+    Order byNumber(long number);
+
+    /** By any of {@link Order#keys}. */
+    @Nullable
+    Order byKey(OrderKey key);
+
+    /** A trader's orders with numbers below {@code beforeNumber}, highest first. */
+    List<Order> ofTrader(String trader, long beforeNumber, int limit);
+
+    /** A trader's orders with versions above {@code afterVersion}, lowest first. */
+    List<Order> ofTraderAfter(String trader, long afterVersion, int limit);
+
+    /** Everyone's orders with versions above {@code afterVersion}, lowest first. */
+    List<Order> after(long afterVersion, int limit);
+
+    /** Outlives the orders that made it. */
+    Holding holding(String trader, String contract);
+}

@@ -1,0 +1,41 @@
+package io.crossvenue.router.front;
+
+import io.crossvenue.core.Refusal;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * A place in a list or stream that spans shards: one number for each. Clients treat its text as opaque.
+ *
+ * @param positions empty at the start
+ */
+public record Cursor(List<Long> positions) {
+    public static final Cursor START = new Cursor(List.of());
+
+    private static final int RADIX = 36;
+
+    /** Reads {@link #text}, or refuses. */
+    public static Cursor parse(String text) {
+        try {
+            return text.isEmpty()
+                    ? START
+                    : new Cursor(Stream.of(text.split("\\.", -1))
+                            .map(part -> Long.parseLong(part, RADIX))
+                            .toList());
+        } catch (NumberFormatException e) {
+            throw new Refusal(Refusal.Kind.INVALID, "cursor is not one that a router gave out");
+        }
+    }
+
+    public String text() {
+        return positions.stream()
+                .map(position -> Long.toString(position, RADIX))
+                .collect(Collectors.joining("."));
+    }
+
+    /** Whether a stream resumed from here has already told of this version of a shard's orders. */
+    public boolean covers(int shard, long version) {
+        return shard < positions.size() && version <= positions.get(shard);
+    }
+}

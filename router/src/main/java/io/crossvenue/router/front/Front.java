@@ -1,0 +1,113 @@
+package io.crossvenue.router.front;
+
+import io.crossvenue.core.desk.Desk;
+import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.Trader;
+import io.crossvenue.core.lead.ShardHealth;
+import io.crossvenue.core.order.Amendment;
+import io.crossvenue.core.order.Execution;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderKey;
+import io.crossvenue.core.order.OrderRef;
+import io.crossvenue.core.order.Outcome;
+import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.plan.MergedBook;
+import io.crossvenue.core.plan.Quote;
+import io.crossvenue.replication.ReplicaStatus;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The whole cluster, as one API thread sees it. It finds each shard's leader, waits out a failover, and repeats what is
+ * safe to repeat. Use it only on its loop, where its futures also complete. A future fails only with a {@link Refusal},
+ * within five seconds, and every answer is committed and comes from a confirmed leader.
+ *
+ * <p>A {@code viewer} sees only their own orders, unless they are an operator. The caller checks keys and roles.
+ */
+public interface Front {
+    /** The newest desk heard of. It is {@link Desk#EMPTY} until a leader has answered. */
+    Desk desk();
+
+    /** Runs the task after each change of {@link #desk}, so that sessions with revoked keys can be ended. */
+    void onDeskChange(Runnable task);
+
+    int shardOf(String contract);
+
+    CompletableFuture<Accepted> submit(OrderKey key, Terms terms);
+
+    CompletableFuture<Accepted> cancel(Trader viewer, OrderRef order);
+
+    /** The order shows {@link Order#amending} until no open child could break the new terms. */
+    CompletableFuture<Accepted> amend(Trader viewer, OrderRef order, Amendment amendment);
+
+    CompletableFuture<Order> order(Trader viewer, OrderRef order);
+
+    /** A trader's orders, newest first. The limit is 1 to 1,000. */
+    CompletableFuture<Page> orders(String trader, boolean openOnly, Cursor from, int limit);
+
+    /** Everyone's open orders, newest first. */
+    CompletableFuture<Page> allOpenOrders(Cursor from, int limit);
+
+    /** Everyone's finished orders, shard by shard, in the order in which they finished. */
+    CompletableFuture<Page> allFinishedOrders(Cursor from, int limit);
+
+    /**
+     * Follows a trader's orders through any failover. From {@link Cursor#START} it begins with the open orders and those
+     * that finished in the last few seconds; from another cursor, with every order that has changed since. An order may
+     * skip states, and never goes back. Throws a {@link Refusal} for a cursor that does not fit this cluster.
+     */
+    Subscription stream(String trader, Cursor from, StreamListener listener);
+
+    CompletableFuture<MergedBook> book(String contract, Outcome outcome);
+
+    CompletableFuture<Quote> quote(String contract, Terms terms);
+
+    /** Completes once every shard has committed the change. */
+    CompletableFuture<Desk> change(String by, DeskChange change);
+
+    /** Ends a child on an operator's word that these, with those already known, are all of its fills. */
+    CompletableFuture<Order> settleChild(String by, String childId, List<Execution> fills, String note);
+
+    /** Gives an order that reached its cap on children as many again. */
+    CompletableFuture<Order> resume(String by, String orderId);
+
+    CompletableFuture<ShardHealth> health(int shard);
+
+    /** Every replica of every shard. One that this front has no link to is left out. */
+    List<ReplicaView> replicas();
+
+    /** Whether the desk is known and every shard has a leader in reach. */
+    boolean ready();
+
+    /**
+     * An order after a request.
+     *
+     * @param changed false for a repeat, and for a cancel of an order that was already final
+     */
+    record Accepted(Order order, boolean changed) {}
+
+    /**
+     * Some orders.
+     *
+     * @param next null after the last page
+     */
+    record Page(List<Order> orders, @Nullable Cursor next) {}
+
+    /** What a replica last said of itself. */
+    record ReplicaView(int shard, int router, ReplicaStatus status) {}
+
+    /** Hears a stream. */
+    interface StreamListener {
+        /** An order's new state, and the cursor from which to resume after it. */
+        void changed(Order order, Cursor after);
+
+        /** Called once, when the opening orders of every shard have been delivered. */
+        void live(Cursor at);
+    }
+
+    /** A stream that is being followed. */
+    interface Subscription {
+        void close();
+    }
+}
