@@ -4,7 +4,7 @@ import java.nio.ByteBuffer;
 
 /** One open byte stream, used only on its loop. */
 public interface Connection {
-    /** Copies the remaining bytes and never blocks. They leave at the end of this turn of the loop at the latest. */
+    /** Takes a copy of the remaining bytes and never blocks. They leave by the end of this turn of the loop. */
     void send(ByteBuffer bytes);
 
     /** Makes what was sent leave now, for a caller that is about to block. */

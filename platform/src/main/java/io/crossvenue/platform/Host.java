@@ -28,4 +28,9 @@ public interface Host {
 
     /** Stops the process at once, as a crash would. Never returns. */
     void halt(String why, @Nullable Throwable cause);
+
+    /** The name that metrics and coverage give a counted event. */
+    static String nameOf(Enum<?> event) {
+        return event.getDeclaringClass().getSimpleName() + "." + event.name();
+    }
 }

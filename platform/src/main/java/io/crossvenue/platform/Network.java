@@ -11,7 +11,7 @@ public interface Network {
      */
     Listener listen(Loop loop, Address address, Supplier<Connection.Handler> handlers);
 
-    /** Tries once, for a second at most. The handler hears {@code opened}, or else only {@code closed}. */
+    /** Tries once, giving TCP a second to connect. The handler hears {@code opened}, or else only {@code closed}. */
     void connect(Loop loop, Address address, Connection.Handler handler);
 
     /** A bound port. */

@@ -1,0 +1,163 @@
+package io.crossvenue.platform.real;
+
+import io.crossvenue.platform.Disk;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/** The file system. */
+final class FileDisk implements Disk {
+    @Override
+    public File open(Path path) {
+        createFolder(Objects.requireNonNull(path.toAbsolutePath().getParent()));
+        try {
+            return new OpenFile(
+                    path,
+                    FileChannel.open(
+                            path, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE));
+        } catch (IOException e) {
+            throw failure("open", path, e);
+        }
+    }
+
+    /** New folders are made durable at once, so that callers need sync only the folder that holds their file. */
+    private void createFolder(Path folder) {
+        Path parent = folder.getParent();
+        if (parent == null || Files.isDirectory(folder)) {
+            return;
+        }
+        createFolder(parent);
+        try {
+            Files.createDirectories(folder);
+        } catch (IOException e) {
+            throw failure("create", folder, e);
+        }
+        syncFolder(parent);
+    }
+
+    @Override
+    public boolean exists(Path path) {
+        return Files.exists(path);
+    }
+
+    @Override
+    public List<String> list(Path folder) {
+        if (Files.notExists(folder)) {
+            return List.of();
+        }
+        try (Stream<Path> entries = Files.list(folder)) {
+            return entries.map(entry -> entry.getFileName().toString()).sorted().toList();
+        } catch (IOException e) {
+            throw failure("list", folder, e);
+        }
+    }
+
+    @Override
+    public void rename(Path from, Path to) {
+        try {
+            Files.move(from, to, StandardCopyOption.ATOMIC_MOVE);
+        } catch (IOException e) {
+            throw failure("rename", from, e);
+        }
+    }
+
+    @Override
+    public void delete(Path path) {
+        if (Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS)) {
+            list(path).forEach(name -> delete(path.resolve(name)));
+        }
+        try {
+            Files.deleteIfExists(path);
+        } catch (IOException e) {
+            throw failure("delete", path, e);
+        }
+    }
+
+    @Override
+    public void syncFolder(Path folder) {
+        try (FileChannel channel = FileChannel.open(folder, StandardOpenOption.READ)) {
+            channel.force(true);
+        } catch (IOException e) {
+            throw failure("sync", folder, e);
+        }
+    }
+
+    private static UncheckedIOException failure(String action, Path path, IOException cause) {
+        return new UncheckedIOException("cannot " + action + " " + path + ": " + cause, cause);
+    }
+
+    private record OpenFile(Path path, FileChannel channel) implements File {
+        @Override
+        public long size() {
+            try {
+                return channel.size();
+            } catch (IOException e) {
+                throw failure("measure", path, e);
+            }
+        }
+
+        @Override
+        public int read(ByteBuffer into, long position) {
+            try {
+                int total = 0;
+                while (into.hasRemaining()) {
+                    int read = channel.read(into, position + total);
+                    if (read < 0) {
+                        break;
+                    }
+                    total += read;
+                }
+                return total;
+            } catch (IOException e) {
+                throw failure("read", path, e);
+            }
+        }
+
+        @Override
+        public void write(ByteBuffer bytes, long position) {
+            try {
+                for (long at = position; bytes.hasRemaining(); ) {
+                    at += channel.write(bytes, at);
+                }
+            } catch (IOException e) {
+                throw failure("write", path, e);
+            }
+        }
+
+        @Override
+        public void truncate(long size) {
+            try {
+                channel.truncate(size);
+            } catch (IOException e) {
+                throw failure("truncate", path, e);
+            }
+        }
+
+        @Override
+        public void sync() {
+            try {
+                channel.force(false); // fdatasync, which covers a change of size too.
+            } catch (IOException e) {
+                throw failure("sync", path, e);
+            }
+        }
+
+        @Override
+        public void close() {
+            try {
+                channel.close();
+            } catch (IOException e) {
+                throw failure("close", path, e);
+            }
+        }
+    }
+}

@@ -1,0 +1,161 @@
+package io.crossvenue.platform.real;
+
+import io.crossvenue.platform.Connection;
+import io.crossvenue.platform.Loop;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/** An open channel. All that one turn of the loop sends is gathered into one write. */
+@SuppressWarnings("FutureReturnValueIgnored")
+final class NettyConnection extends ChannelInboundHandlerAdapter implements Connection {
+    private static final int FIRST_BUFFER_BYTES = 2048;
+
+    private final Channel channel;
+    /** Read from the socket before a pause or a move took effect. At most what the socket's buffer holds. */
+    private final Deque<ByteBuf> held = new ArrayDeque<>();
+
+    private final AtomicLong unwrittenBytes = new AtomicLong();
+    private volatile NettyLoop loop;
+    private Handler handler;
+    private @Nullable ByteBuf gathered;
+    private @Nullable String closeReason;
+    private boolean paused;
+    private boolean moving;
+    private boolean closedHere;
+    private boolean inactive;
+    private boolean closeReported;
+
+    NettyConnection(Channel channel, NettyLoop loop, Handler handler) {
+        this.channel = channel;
+        this.loop = loop;
+        this.handler = handler;
+    }
+
+    @Override
+    public void send(ByteBuffer bytes) {
+        if (closedHere || inactive) {
+            bytes.position(bytes.limit());
+            return;
+        }
+        if (gathered == null) {
+            gathered = channel.alloc().ioBuffer(Math.max(FIRST_BUFFER_BYTES, bytes.remaining()));
+            later(this::flush);
+        }
+        gathered.writeBytes(bytes);
+    }
+
+    @Override
+    public void flush() {
+        ByteBuf bytes = gathered;
+        if (bytes != null) {
+            gathered = null;
+            int size = bytes.readableBytes();
+            unwrittenBytes.addAndGet(size);
+            channel.writeAndFlush(bytes).addListener(written -> unwrittenBytes.addAndGet(-size));
+        }
+    }
+
+    @Override
+    public long backlogBytes() {
+        return unwrittenBytes.get() + (gathered == null ? 0 : gathered.readableBytes());
+    }
+
+    @Override
+    public void pauseReading(boolean paused) {
+        this.paused = paused;
+        channel.config().setAutoRead(!paused);
+        if (!paused) {
+            later(this::deliver);
+        }
+    }
+
+    @Override
+    public void moveTo(Loop target, Handler next) {
+        flush();
+        moving = true;
+        channel.config().setAutoRead(false);
+        NettyLoop destination = (NettyLoop) target;
+        NettyLoop origin = loop;
+        // The extra hop lets the events that leaving its loop queues for a channel run there first.
+        channel.deregister()
+                .addListener(left -> origin.execute(() -> {
+                    loop = destination;
+                    destination
+                            .eventLoop()
+                            .register(channel)
+                            .addListener(joined -> destination.execute(() -> arrive(next)));
+                }));
+    }
+
+    private void arrive(Handler next) {
+        handler = next;
+        moving = false;
+        inactive |= !channel.isActive();
+        pauseReading(false);
+        channel.flush();
+        next.opened(this);
+    }
+
+    @Override
+    public void close() {
+        if (!closedHere) {
+            flush();
+            closedHere = true;
+            closeReason = "closed by this end";
+            channel.close();
+            later(this::deliver);
+        }
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        held.add((ByteBuf) message);
+        loop.run(this::deliver);
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        if (closeReason == null) {
+            closeReason = Opening.describe(cause);
+        }
+        context.close();
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        inactive = true;
+        loop.run(this::deliver);
+    }
+
+    private void deliver() {
+        while (!held.isEmpty() && (closedHere || !(paused || moving))) {
+            ByteBuf bytes = held.remove();
+            if (!closedHere) {
+                handler.received(bytes.nioBuffer());
+            }
+            bytes.release();
+        }
+        if ((inactive || closedHere) && held.isEmpty() && !moving && !closeReported) {
+            closeReported = true;
+            handler.closed(Objects.requireNonNullElse(closeReason, "closed by the other end"));
+        }
+    }
+
+    /** Drops the task if the connection has left this loop by then. */
+    private void later(Runnable task) {
+        NettyLoop owner = loop;
+        owner.execute(() -> {
+            if (loop.equals(owner)) {
+                task.run();
+            }
+        });
+    }
+}

@@ -1,0 +1,63 @@
+package io.crossvenue.platform.real;
+
+import io.crossvenue.platform.Loop;
+import io.netty.channel.EventLoop;
+import io.netty.channel.IoEventLoop;
+import io.netty.channel.epoll.EpollIoHandler;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+
+/** A Netty event loop whose failures halt the process, where Netty would log them and go on. */
+record NettyLoop(RealHost host, EventLoop eventLoop) implements Loop {
+    @Override
+    public long nowNs() {
+        return System.nanoTime();
+    }
+
+    @Override
+    public long wallMicros() {
+        return host.wallMicros();
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        try {
+            eventLoop.execute(guarded(task));
+        } catch (RejectedExecutionException e) {
+            ignoreIfStopped(e);
+        }
+    }
+
+    @Override
+    public Timer schedule(long delayNs, Runnable task) {
+        try {
+            Future<?> scheduled = eventLoop.schedule(guarded(task), delayNs, TimeUnit.NANOSECONDS);
+            return () -> scheduled.cancel(false);
+        } catch (RejectedExecutionException e) {
+            ignoreIfStopped(e);
+            return () -> {};
+        }
+    }
+
+    boolean usesEpoll() {
+        return eventLoop instanceof IoEventLoop io && io.isIoType(EpollIoHandler.class);
+    }
+
+    /** A loop that is stopping runs nothing more, so its owner sees no cascade of closing connections. */
+    private Runnable guarded(Runnable task) {
+        return () -> run(task);
+    }
+
+    void run(Runnable task) {
+        if (!eventLoop.isShuttingDown()) {
+            host.guard(task);
+        }
+    }
+
+    private void ignoreIfStopped(RejectedExecutionException e) {
+        if (!eventLoop.isShuttingDown()) {
+            throw e;
+        }
+    }
+}

@@ -1,0 +1,111 @@
+package io.crossvenue.platform.real;
+
+import io.crossvenue.platform.Address;
+import io.crossvenue.platform.Connection;
+import io.crossvenue.platform.Loop;
+import io.crossvenue.platform.Network;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.ssl.SslContext;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** TCP sockets, each served by the loop that asked for it. */
+@SuppressWarnings("FutureReturnValueIgnored")
+record NettyNetwork(@Nullable TlsContexts tls, Executor resolver) implements Network {
+    private static final int CONNECT_TIMEOUT_MS = 1_000;
+
+    @Override
+    public Listener listen(Loop loop, Address address, Supplier<Connection.Handler> handlers) {
+        NettyLoop owner = (NettyLoop) loop;
+        SslContext secure = tls == null ? null : tls.server();
+        ChannelFuture bound = new ServerBootstrap()
+                .group(owner.eventLoop())
+                .channel(owner.usesEpoll() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .childOption(ChannelOption.TCP_NODELAY, true)
+                .childOption(ChannelOption.SO_KEEPALIVE, true)
+                .childHandler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        if (secure != null) {
+                            channel.pipeline().addLast(secure.newHandler(channel.alloc()));
+                        }
+                        channel.pipeline().addLast(new Opening(owner, handlers, why -> {}));
+                    }
+                })
+                .bind(address.host(), address.port())
+                .awaitUninterruptibly();
+        if (!bound.isSuccess()) {
+            String why = "cannot listen on " + address + ": " + Opening.describe(bound.cause());
+            throw new UncheckedIOException(why, new IOException(bound.cause()));
+        }
+        int port = ((InetSocketAddress) bound.channel().localAddress()).getPort();
+        return new Port(new Address(address.host(), port), bound.channel());
+    }
+
+    @Override
+    public void connect(Loop loop, Address address, Connection.Handler handler) {
+        try {
+            // Looking a name up can block for seconds, which no loop can afford.
+            resolver.execute(() -> {
+                InetSocketAddress resolved = new InetSocketAddress(address.host(), address.port());
+                loop.execute(() -> dial((NettyLoop) loop, address, resolved, handler));
+            });
+        } catch (RejectedExecutionException e) {
+            loop.execute(() -> handler.closed("the host is closed"));
+        }
+    }
+
+    private void dial(NettyLoop loop, Address address, InetSocketAddress resolved, Connection.Handler handler) {
+        if (resolved.isUnresolved()) {
+            handler.closed("unknown host " + address.host());
+            return;
+        }
+        Opening opening = new Opening(loop, () -> handler, handler::closed);
+        new Bootstrap()
+                .group(loop.eventLoop())
+                .channel(loop.usesEpoll() ? EpollSocketChannel.class : NioSocketChannel.class)
+                .option(ChannelOption.TCP_NODELAY, true)
+                .option(ChannelOption.SO_KEEPALIVE, true)
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
+                .handler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        if (tls != null) {
+                            channel.pipeline().addLast(tls.newClient(address));
+                        }
+                        channel.pipeline().addLast(opening);
+                    }
+                })
+                .connect(resolved)
+                .addListener(result -> {
+                    if (!result.isSuccess()) {
+                        opening.fail(Opening.describe(result.cause()));
+                    }
+                });
+    }
+
+    private record Port(Address address, Channel channel) implements Listener {
+        @Override
+        public void close() {
+            ChannelFuture closed = channel.close();
+            if (!channel.eventLoop().inEventLoop() && !channel.eventLoop().isShuttingDown()) {
+                closed.awaitUninterruptibly();
+            }
+        }
+    }
+}

@@ -1,0 +1,60 @@
+package io.crossvenue.platform.real;
+
+import io.crossvenue.platform.Address;
+import io.crossvenue.platform.Tls;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+
+/** TLS settings, read at once so that a bad file is found at the start. */
+final class TlsContexts {
+    private static final String[] PROTOCOLS = {"TLSv1.3", "TLSv1.2"};
+
+    private final SslContext client;
+    private final @Nullable SslContext server;
+
+    TlsContexts(Tls tls) {
+        Path certificate = tls.certificate();
+        Path key = tls.key();
+        if ((certificate == null) != (key == null)) {
+            throw new IllegalArgumentException("TLS needs a certificate and its key together");
+        }
+        try {
+            SslContextBuilder asClient = SslContextBuilder.forClient()
+                    .protocols(PROTOCOLS)
+                    .endpointIdentificationAlgorithm("HTTPS")
+                    .trustManager(tls.authority().toFile());
+            if (certificate == null || key == null) {
+                server = null;
+            } else {
+                asClient.keyManager(certificate.toFile(), key.toFile());
+                server = SslContextBuilder.forServer(certificate.toFile(), key.toFile())
+                        .protocols(PROTOCOLS)
+                        .trustManager(tls.authority().toFile())
+                        .clientAuth(tls.mutual() ? ClientAuth.REQUIRE : ClientAuth.NONE)
+                        .build();
+            }
+            client = asClient.build();
+        } catch (SSLException e) {
+            throw new UncheckedIOException("cannot set up TLS from " + tls + ": " + e.getMessage(), e);
+        }
+    }
+
+    /** Checks that the server's certificate names the host that was asked for. */
+    SslHandler newClient(Address address) {
+        return client.newHandler(ByteBufAllocator.DEFAULT, address.host(), address.port());
+    }
+
+    SslContext server() {
+        if (server == null) {
+            throw new IllegalArgumentException("listening with TLS needs a certificate and its key");
+        }
+        return server;
+    }
+}

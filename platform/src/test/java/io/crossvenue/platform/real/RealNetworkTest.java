@@ -1,0 +1,151 @@
+package io.crossvenue.platform.real;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.crossvenue.platform.Address;
+import io.crossvenue.platform.Connection;
+import io.crossvenue.platform.Loop;
+import io.crossvenue.platform.Network;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class RealNetworkTest {
+    private static final Address ANY_PORT = new Address("127.0.0.1", 0);
+
+    private final RealHost host = new RealHost();
+    private final Network network = host.network(null);
+    private final Loop server = host.newLoop("server");
+    private final Loop client = host.newLoop("client");
+    private final byte[] payload = new byte[32 << 20];
+
+    @BeforeEach
+    void fillPayload() {
+        new SplittableRandom(1).nextBytes(payload);
+    }
+
+    @AfterEach
+    void close() {
+        host.close();
+    }
+
+    @Test
+    void aMovedConnectionLosesNoByteInEitherDirection() throws Exception {
+        Loop other = host.newLoop("other");
+        Recorder second = new Recorder() {
+            @Override
+            public void received(ByteBuffer slice) {
+                assertThat(Thread.currentThread().getName()).startsWith("other");
+                super.received(slice);
+            }
+        };
+        Recorder first = new Recorder() {
+            @Override
+            public void received(ByteBuffer slice) {
+                super.received(slice);
+                opened.join().send(ByteBuffer.wrap(payload));
+                opened.join().moveTo(other, second);
+            }
+        };
+        Recorder sender = new Recorder();
+        network.connect(client, network.listen(server, ANY_PORT, () -> first).address(), sender);
+        Connection connection = sender.opened.get();
+
+        client.execute(() -> connection.send(ByteBuffer.wrap(payload)));
+        while (sender.bytes.size() < payload.length || first.bytes.size() + second.bytes.size() < payload.length) {
+            Thread.sleep(5);
+        }
+        client.execute(connection::close);
+        second.closed.get();
+
+        second.bytes.writeTo(first.bytes);
+        assertThat(Arrays.mismatch(first.bytes.toByteArray(), payload)).isEqualTo(-1);
+        assertThat(Arrays.mismatch(sender.bytes.toByteArray(), payload)).isEqualTo(-1);
+        assertThat(first.closed).isNotDone();
+    }
+
+    @Test
+    void aPausedReaderHearsNothingAndTheSendersBacklogGrows() throws Exception {
+        Recorder reader = new Recorder() {
+            @Override
+            public void opened(Connection connection) {
+                connection.pauseReading(true);
+                super.opened(connection);
+            }
+        };
+        Recorder sender = new Recorder();
+        network.connect(client, network.listen(server, ANY_PORT, () -> reader).address(), sender);
+        Connection connection = sender.opened.get();
+        Connection accepted = reader.opened.get();
+
+        long backlog = CompletableFuture.supplyAsync(
+                        () -> {
+                            connection.send(ByteBuffer.wrap(payload));
+                            connection.flush();
+                            return connection.backlogBytes();
+                        },
+                        client)
+                .get();
+
+        assertThat(backlog).isPositive();
+        assertThat(CompletableFuture.supplyAsync(reader.bytes::size, server).get())
+                .isZero();
+        server.execute(() -> accepted.pauseReading(false));
+        while (reader.bytes.size() < payload.length) {
+            Thread.sleep(5);
+        }
+        assertThat(CompletableFuture.supplyAsync(connection::backlogBytes, client)
+                        .get())
+                .isZero();
+    }
+
+    @Test
+    void anAdoptedLoopConnectsAndWhatItSentBeforeClosingArrives() throws Exception {
+        EventLoopGroup group = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+        Recorder reader = new Recorder();
+        Recorder sender = new Recorder() {
+            @Override
+            public void opened(Connection connection) {
+                connection.send(ByteBuffer.wrap(new byte[] {1, 2, 3}));
+                connection.close();
+            }
+        };
+
+        network.connect(
+                host.adopt(group.next()),
+                network.listen(server, ANY_PORT, () -> reader).address(),
+                sender);
+
+        assertThat(reader.closed.get()).isEqualTo("closed by the other end");
+        assertThat(sender.closed.get()).isEqualTo("closed by this end");
+        assertThat(reader.bytes.toByteArray()).containsExactly(1, 2, 3);
+        group.shutdownGracefully(0, 1, TimeUnit.SECONDS).sync();
+    }
+
+    @Test
+    void aClosedPortRefusesAndABusyOneIsNamed() throws Exception {
+        Network.Listener listener = network.listen(server, ANY_PORT, Recorder::new);
+        assertThatThrownBy(() -> network.listen(server, listener.address(), Recorder::new))
+                .isInstanceOf(UncheckedIOException.class)
+                .hasMessageContaining("cannot listen on " + listener.address());
+        listener.close();
+        Recorder dialler = new Recorder();
+
+        network.connect(client, listener.address(), dialler);
+
+        assertThat(dialler.closed.get()).containsIgnoringCase("refused");
+        assertThat(dialler.opened).isNotDone();
+    }
+}
