@@ -1,0 +1,154 @@
+package io.crossvenue.virtual;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** A machine's disk or memory: what it holds, what of that would survive a power cut, and the faults it can have. */
+public final class Storage {
+    /** What power cuts really did. */
+    public enum PowerCut {
+        LOST_DATA,
+        UNDID_FOLDER_CHANGE
+    }
+
+    /** A copy of everything on a disk. */
+    public static final class Image {
+        private final Map<Path, Content> files = new TreeMap<>();
+
+        private Image() {}
+    }
+
+    /** Names that change together, when their folder is synced at the latest. A null content removes a name. */
+    private record Change(Path folder, Map<Path, @Nullable Content> names) {}
+
+    final boolean inMemory;
+    final NavigableMap<Path, Content> files = new TreeMap<>();
+    final Set<Path> folders = new TreeSet<>();
+    boolean full;
+
+    private final World world;
+    private final Map<Path, Content> syncedFiles = new TreeMap<>();
+    private final List<Change> unsynced = new ArrayList<>();
+    private @Nullable Delay slowSync;
+
+    Storage(World world, boolean inMemory) {
+        this.world = world;
+        this.inMemory = inMemory;
+    }
+
+    public List<Path> files() {
+        return List.copyOf(files.keySet());
+    }
+
+    public Image copy() {
+        Image image = new Image();
+        files.forEach((path, content) -> image.files.put(path, content.copy()));
+        return image;
+    }
+
+    public void restore(Image image) {
+        erase();
+        image.files.forEach((path, content) -> syncedFiles.put(path, content.copy()));
+        showSynced();
+    }
+
+    public void erase() {
+        files.clear();
+        folders.clear();
+        syncedFiles.clear();
+        unsynced.clear();
+    }
+
+    /** Damages one byte of the file, before the zeros at its end. Returns false if there is none. */
+    public boolean corrupt(Path file) {
+        Content content = files.get(file);
+        if (content == null || content.usedBytes() == 0) {
+            return false;
+        }
+        content.flip(world.random.nextLong(content.usedBytes()), world.random.nextInt(1, 256));
+        return true;
+    }
+
+    /** While the disk is full, no file can be created or grow. */
+    public void setFull(boolean full) {
+        this.full = full;
+    }
+
+    /** Null goes back to the world's conditions. */
+    public void setSyncDelay(@Nullable Delay delay) {
+        slowSync = delay;
+    }
+
+    void blockForSync() {
+        if (world.running != null && !inMemory) {
+            world.running.block(Objects.requireNonNullElse(slowSync, world.conditions.sync())
+                    .drawNs(world.random));
+        }
+    }
+
+    int tearAt(int length) {
+        return inMemory || length == 0 ? 0 : world.random.nextInt(length);
+    }
+
+    void change(Path folder, Map<Path, @Nullable Content> names) {
+        apply(names, files);
+        names.keySet().stream().filter(files::containsKey).forEach(this::addFoldersOf);
+        unsynced.add(new Change(folder, names));
+    }
+
+    void syncFolder(Path folder) {
+        List<Change> earlier = new ArrayList<>();
+        for (Change change : unsynced) {
+            if (change.folder.equals(folder)) {
+                apply(change.names, syncedFiles);
+                earlier.forEach(overtaken -> overtaken.names.keySet().removeAll(change.names.keySet()));
+            } else {
+                earlier.add(change);
+            }
+        }
+        unsynced.clear();
+        unsynced.addAll(earlier);
+    }
+
+    void cutPower() {
+        double survival = world.random.nextBoolean() ? 0 : world.random.nextDouble();
+        for (Change change : unsynced) {
+            if (world.random.nextDouble() < survival) {
+                apply(change.names, syncedFiles);
+            } else {
+                world.count(PowerCut.UNDID_FOLDER_CHANGE);
+            }
+        }
+        unsynced.clear();
+        for (Content content : syncedFiles.values()) {
+            if (content.cutPower(world.random, survival)) {
+                world.count(PowerCut.LOST_DATA);
+            }
+        }
+        showSynced();
+    }
+
+    private void showSynced() {
+        files.clear();
+        files.putAll(syncedFiles);
+        files.keySet().forEach(this::addFoldersOf);
+    }
+
+    private void addFoldersOf(Path file) {
+        for (Path folder = file.getParent(); folder != null; folder = folder.getParent()) {
+            folders.add(folder);
+        }
+    }
+
+    private static void apply(Map<Path, @Nullable Content> names, Map<Path, Content> to) {
+        names.forEach((path, content) -> to.compute(path, (unused, old) -> content));
+    }
+}

@@ -1,0 +1,212 @@
+package io.crossvenue.virtual;
+
+import io.crossvenue.platform.Disk;
+import io.crossvenue.platform.Host;
+import io.crossvenue.platform.Loop;
+import io.crossvenue.platform.Network;
+import io.crossvenue.platform.Tls;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.Executor;
+import java.util.function.BiPredicate;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** One simulated process, from its start until it dies, with the faults that can be done to it. */
+public final class VirtualHost implements Host {
+    /** Monotonic clocks of different processes have nothing in common. */
+    final long originNs;
+
+    final Set<Endpoint> endpoints = new LinkedHashSet<>();
+
+    private final World world;
+    private final Machine machine;
+    private final List<Strand> strands = new ArrayList<>();
+    private final SplittableRandom random;
+    private boolean alive = true;
+    private int pauses;
+    private long skewMicros;
+    private @Nullable Trap trap;
+    private Runnable onDeath = () -> {};
+
+    VirtualHost(World world, Machine machine) {
+        this.world = world;
+        this.machine = machine;
+        random = world.random.split();
+        originNs = random.nextLong(1L << 50);
+    }
+
+    public Machine machine() {
+        return machine;
+    }
+
+    public boolean alive() {
+        return alive;
+    }
+
+    /** Runs start-up code now, as the process's main thread would: a failure halts it, and a fault may strike. */
+    public void boot(Runnable main) {
+        try {
+            main.run();
+        } catch (RuntimeException | Crash e) {
+            failed("could not start", e);
+        }
+    }
+
+    /** As SIGKILL: connections are reset, and what was written to files stays in the machine's cache. */
+    public void kill() {
+        if (alive) {
+            alive = false;
+            world.wires.unbind(this);
+            List.copyOf(endpoints).forEach(Endpoint::abandon);
+            onDeath.run();
+        }
+    }
+
+    /** Told at the instant of death, whatever its cause. */
+    public void onDeath(Runnable listener) {
+        onDeath = listener;
+    }
+
+    /** As SIGSTOP, until as many calls of {@link #resume}. The machine still accepts connections and bytes. */
+    public void pause() {
+        pauses++;
+    }
+
+    public void resume() {
+        if (pauses > 0 && --pauses == 0) {
+            strands.forEach(Strand::wake);
+        }
+    }
+
+    /** Called from {@link #atStep}, this stops a task halfway: the rest of it happens that much later. */
+    public void pauseFor(Duration time) {
+        pause();
+        world.schedule(time.toNanos(), this::resume);
+        if (world.running != null && world.running.process == this) {
+            world.running.block(time.toNanos());
+        }
+    }
+
+    /** Sets how far this process's wall clock is from true time. */
+    public void skewClock(long millis) {
+        skewMicros = millis * 1_000;
+    }
+
+    /**
+     * Runs a fault in the middle of this process's work, once, replacing any that was waiting.
+     *
+     * @param where the steps that count; the machine is the receiver of a send, and otherwise this one
+     * @param skip how many of them pass first
+     */
+    public void atStep(BiPredicate<Step, Machine> where, int skip, Runnable fault) {
+        trap = new Trap(where, skip, fault);
+    }
+
+    /** Forgets a fault that is still waiting for its step. */
+    public void disarm() {
+        trap = null;
+    }
+
+    @Override
+    public Loop newLoop(String name) {
+        return newStrand(name, false);
+    }
+
+    @Override
+    public Executor newWorker(String name) {
+        return newStrand(name, true);
+    }
+
+    /** TLS is not simulated. */
+    @Override
+    public Network network(@Nullable Tls tls) {
+        return world.wires;
+    }
+
+    @Override
+    public Disk disk() {
+        return new VirtualDisk(this, machine.disk());
+    }
+
+    @Override
+    public Disk memory() {
+        return new VirtualDisk(this, machine.memory());
+    }
+
+    @Override
+    public RandomGenerator newRandom() {
+        return random.split();
+    }
+
+    @Override
+    public void count(Enum<?> event) {
+        if (alive) {
+            world.count(event);
+        }
+    }
+
+    @Override
+    public void halt(String why, @Nullable Throwable cause) {
+        failed(why, cause);
+        throw new Crash();
+    }
+
+    /** What a dead process throws while it unwinds is of no interest. */
+    void failed(String why, @Nullable Throwable cause) {
+        if (alive) {
+            world.halted(new Halt(this, world.nowNs(), why, cause));
+            kill();
+        }
+    }
+
+    long wallMicros() {
+        return world.wallMicros() + skewMicros;
+    }
+
+    boolean runnable() {
+        return alive && pauses == 0;
+    }
+
+    boolean armed() {
+        return trap != null;
+    }
+
+    void step(Step step, Machine other) {
+        checkAlive();
+        Trap waiting = trap;
+        if (waiting != null && waiting.where.test(step, other) && waiting.skip-- == 0) {
+            trap = null;
+            waiting.fault.run();
+            checkAlive();
+        }
+    }
+
+    void checkAlive() {
+        if (!alive) {
+            throw new Crash();
+        }
+    }
+
+    private Strand newStrand(String name, boolean worker) {
+        Strand strand = new Strand(world, this, name, worker);
+        strands.add(strand);
+        return strand;
+    }
+
+    private static final class Trap {
+        final BiPredicate<Step, Machine> where;
+        final Runnable fault;
+        int skip;
+
+        Trap(BiPredicate<Step, Machine> where, int skip, Runnable fault) {
+            this.where = where;
+            this.skip = skip;
+            this.fault = fault;
+        }
+    }
+}

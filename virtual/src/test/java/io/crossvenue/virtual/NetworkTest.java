@@ -1,0 +1,182 @@
+package io.crossvenue.virtual;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossvenue.platform.Address;
+import io.crossvenue.platform.Connection;
+import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class NetworkTest {
+    private static final Address ADDRESS = new Address("server", 1);
+    private static final Duration A_WHILE = Duration.ofSeconds(2);
+
+    private static final class End implements Connection.Handler {
+        final ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        Connection connection;
+        String closed;
+        int pieces;
+
+        @Override
+        public void opened(Connection opened) {
+            connection = opened;
+        }
+
+        @Override
+        public void received(ByteBuffer piece) {
+            pieces++;
+            while (piece.hasRemaining()) {
+                bytes.write(piece.get());
+            }
+        }
+
+        @Override
+        public void closed(String why) {
+            closed = why;
+        }
+
+        void say(String text) {
+            connection.send(StandardCharsets.UTF_8.encode(text));
+        }
+
+        String heard() {
+            return bytes.toString(StandardCharsets.UTF_8);
+        }
+    }
+
+    private static final class Pair {
+        final World world;
+        final VirtualHost server;
+        final VirtualHost client;
+        final End accepted = new End();
+        final End dialled;
+
+        Pair(long seed) {
+            world = new World(seed);
+            server = world.machine("server").start();
+            client = world.machine("client").start();
+            server.network(null).listen(server.newLoop("main"), ADDRESS, () -> accepted);
+            dialled = dial();
+        }
+
+        End dial() {
+            End end = new End();
+            client.network(null).connect(client.newLoop("main"), ADDRESS, end);
+            settle();
+            return end;
+        }
+
+        void settle() {
+            world.runFor(A_WHILE);
+        }
+
+        String count() {
+            StringBuilder said = new StringBuilder();
+            for (int i = 0; i < 1_000; i++) {
+                dialled.say(i + " ");
+                said.append(i).append(' ');
+                world.runFor(Duration.ofNanos(10_000));
+            }
+            settle();
+            return said.toString();
+        }
+    }
+
+    private final Pair pair = new Pair(1);
+
+    @Test
+    void bytesArriveSplitButInOrder() {
+        String said = pair.count();
+
+        assertThat(pair.accepted.heard()).isEqualTo(said);
+        assertThat(pair.accepted.pieces).isGreaterThan(1_000);
+    }
+
+    @Test
+    void aSeedReplaysExactlyAndAnotherDoesNot() {
+        List<Pair> pairs = List.of(pair, new Pair(1), new Pair(2));
+        pairs.forEach(Pair::count);
+
+        assertThat(pair.world.fingerprint())
+                .isEqualTo(pairs.get(1).world.fingerprint())
+                .isNotEqualTo(pairs.get(2).world.fingerprint());
+    }
+
+    @Test
+    void aOneWayCutHoldsBytesUntilItHeals() {
+        pair.world.cut(pair.client.machine(), pair.server.machine());
+        pair.dialled.say("held");
+        pair.accepted.say("passes");
+
+        assertThat(pair.dial().closed).isEqualTo("connection timed out");
+        assertThat(pair.accepted.heard()).isEmpty();
+        assertThat(pair.dialled.heard()).isEqualTo("passes");
+        pair.world.heal(pair.client.machine(), pair.server.machine());
+        pair.settle();
+        assertThat(pair.accepted.heard()).isEqualTo("held");
+    }
+
+    @Test
+    void aKillResetsConnectionsAndFreesThePort() {
+        pair.server.kill();
+
+        assertThat(pair.dial().closed).isEqualTo("connection refused");
+        assertThat(pair.dialled.closed).isNotNull();
+        assertThat(pair.accepted.closed).isNull();
+    }
+
+    @Test
+    void aPowerCutIsSilentUntilTheMachineIsBack() {
+        pair.server.machine().powerOff();
+        pair.dialled.say("anyone?");
+        pair.settle();
+        assertThat(pair.dialled.closed).isNull();
+
+        pair.server.machine().start();
+        pair.settle();
+        assertThat(pair.dialled.closed).isNotNull();
+    }
+
+    @Test
+    void aCrashAtASendLosesWhatHadNotLeft() {
+        pair.client.atStep((step, to) -> step == Step.SEND && to == pair.server.machine(), 1, pair.client::kill);
+        pair.dialled.say("first");
+        pair.settle();
+        pair.dialled.say("second");
+        pair.settle();
+
+        assertThat(pair.accepted.heard()).isEqualTo("first");
+        assertThat(pair.accepted.closed).isNotNull();
+    }
+
+    @Test
+    void aPausedProcessBuildsABacklogAndThenReadsItAll() {
+        pair.server.pause();
+        pair.dialled.connection.send(ByteBuffer.allocate(3 << 20));
+        pair.settle();
+        assertThat(pair.dialled.connection.backlogBytes()).isEqualTo(2 << 20);
+
+        pair.server.resume();
+        pair.settle();
+        assertThat(pair.accepted.bytes.size()).isEqualTo(3 << 20);
+        assertThat(pair.dialled.connection.backlogBytes()).isZero();
+    }
+
+    @Test
+    void aMovedConnectionBringsItsUnreadBytes() {
+        End next = new End();
+        pair.accepted.connection.pauseReading(true);
+        pair.dialled.say("unread");
+        pair.settle();
+
+        pair.accepted.connection.moveTo(pair.server.newLoop("other"), next);
+        pair.settle();
+
+        assertThat(pair.accepted.heard()).isEmpty();
+        assertThat(next.heard()).isEqualTo("unread");
+    }
+}
