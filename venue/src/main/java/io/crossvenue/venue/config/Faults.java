@@ -35,23 +35,18 @@ public record Faults(
                     "lateMs must be [least, most], not " + lateMs);
             lateMs.forEach(ms -> Checks.millis("lateMs", ms));
         }
-        Double[] shares = {
-            lateAck,
-            lostAck,
-            lateOrder,
-            lostOrder,
-            lateAnswer,
-            lostAnswer,
-            lateReport,
-            lostReport,
-            repeatedReport,
-            reject,
-            vagueReject,
-            partialFill
-        };
-        for (int i = 0; i < shares.length; i++) {
-            Checks.within(Fault.values()[i].key(), shares[i], 0, 1);
-        }
+        Checks.within("lateAck", lateAck, 0, 1);
+        Checks.within("lostAck", lostAck, 0, 1);
+        Checks.within("lateOrder", lateOrder, 0, 1);
+        Checks.within("lostOrder", lostOrder, 0, 1);
+        Checks.within("lateAnswer", lateAnswer, 0, 1);
+        Checks.within("lostAnswer", lostAnswer, 0, 1);
+        Checks.within("lateReport", lateReport, 0, 1);
+        Checks.within("lostReport", lostReport, 0, 1);
+        Checks.within("repeatedReport", repeatedReport, 0, 1);
+        Checks.within("reject", reject, 0, 1);
+        Checks.within("vagueReject", vagueReject, 0, 1);
+        Checks.within("partialFill", partialFill, 0, 1);
     }
 
     /** These faults, with the keys that {@code changes} gives replaced. */

@@ -3,7 +3,6 @@ package io.crossvenue.venue.config;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
-import com.fasterxml.jackson.annotation.JsonSubTypes.Type;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.math.BigDecimal;
 import org.jspecify.annotations.Nullable;
@@ -15,18 +14,18 @@ import org.jspecify.annotations.Nullable;
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "do")
 @JsonIgnoreProperties({"atSec", "venue", "perSec"})
 @JsonSubTypes({
-    @Type(name = "rate", value = VenueEvent.Rate.class),
-    @Type(name = "jump", value = VenueEvent.Jump.class),
-    @Type(name = "faults", value = VenueEvent.SetFaults.class),
-    @Type(name = "settings", value = VenueEvent.SetSettings.class),
-    @Type(name = "close", value = VenueEvent.Close.class),
-    @Type(name = "venueCut", value = VenueEvent.Cut.class),
-    @Type(name = "venueStall", value = VenueEvent.Stall.class),
-    @Type(name = "venueHalt", value = VenueEvent.Halt.class),
-    @Type(name = "resend", value = VenueEvent.Resend.class),
-    @Type(name = "feedGap", value = VenueEvent.FeedGap.class),
-    @Type(name = "feedFreeze", value = VenueEvent.FeedFreeze.class),
-    @Type(name = "undo", value = VenueEvent.Undo.class)
+    @JsonSubTypes.Type(name = "rate", value = VenueEvent.Rate.class),
+    @JsonSubTypes.Type(name = "jump", value = VenueEvent.Jump.class),
+    @JsonSubTypes.Type(name = "faults", value = VenueEvent.SetFaults.class),
+    @JsonSubTypes.Type(name = "settings", value = VenueEvent.SetSettings.class),
+    @JsonSubTypes.Type(name = "close", value = VenueEvent.Close.class),
+    @JsonSubTypes.Type(name = "venueCut", value = VenueEvent.Cut.class),
+    @JsonSubTypes.Type(name = "venueStall", value = VenueEvent.Stall.class),
+    @JsonSubTypes.Type(name = "venueHalt", value = VenueEvent.Halt.class),
+    @JsonSubTypes.Type(name = "resend", value = VenueEvent.Resend.class),
+    @JsonSubTypes.Type(name = "feedGap", value = VenueEvent.FeedGap.class),
+    @JsonSubTypes.Type(name = "feedFreeze", value = VenueEvent.FeedFreeze.class),
+    @JsonSubTypes.Type(name = "undo", value = VenueEvent.Undo.class)
 })
 public sealed interface VenueEvent {
     private static void lasting(@Nullable Double forSec) {

@@ -1,0 +1,125 @@
+package io.crossvenue.wire.feed;
+
+import io.crossvenue.platform.Address;
+import io.crossvenue.platform.Loop;
+import io.crossvenue.platform.Network;
+import io.crossvenue.wire.feed.sbe.BatchDecoder;
+import io.crossvenue.wire.feed.sbe.BatchDecoder.EntriesDecoder;
+import io.crossvenue.wire.feed.sbe.EntryKind;
+import io.crossvenue.wire.feed.sbe.MessageHeaderDecoder;
+import io.crossvenue.wire.feed.sbe.MessageHeaderEncoder;
+import io.crossvenue.wire.feed.sbe.Part;
+import io.crossvenue.wire.feed.sbe.SubscribeEncoder;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.Map;
+import java.util.TreeMap;
+import org.agrona.DirectBuffer;
+import org.agrona.collections.IntHashSet;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** Connects to a venue's feed and decodes it, without allocating. The listener hears only keys that it subscribed. */
+public final class FeedClient extends FeedStream implements FeedSession {
+    private static final long BACKLOG_BYTES_MAX = 64 << 20;
+    private static final int PRICE_MAX = 9999;
+    private static final int SYMBOL_BYTES_MAX = 254;
+
+    private final Listener listener;
+    private final BatchDecoder batch = new BatchDecoder();
+    private final IntHashSet keys = new IntHashSet();
+    private final Map<Integer, String> unsent = new TreeMap<>();
+    private long nextSequence = 1;
+
+    private FeedClient(Listener listener) {
+        super(BatchDecoder.TEMPLATE_ID, BatchDecoder.BLOCK_LENGTH);
+        this.listener = listener;
+    }
+
+    public static FeedSession connect(Network network, Loop loop, Address address, Listener listener) {
+        FeedClient client = new FeedClient(listener);
+        network.connect(loop, address, client);
+        return client;
+    }
+
+    @Override
+    public void subscribe(Map<Integer, String> symbolsByKey) {
+        unsent.putAll(symbolsByKey);
+        if (isOpen()) {
+            sendSubscriptions();
+        }
+    }
+
+    @Override
+    public void close() {
+        close("closed by this end");
+    }
+
+    @Override
+    protected void connected() {
+        sendSubscriptions();
+        listener.opened();
+    }
+
+    @Override
+    protected void ended(String why) {
+        listener.closed(why);
+    }
+
+    @Override
+    void message(DirectBuffer message, MessageHeaderDecoder header) {
+        batch.wrapAndApplyHeader(message, 0, header);
+        if (batch.sequence() != nextSequence) {
+            close("a gap in the feed: expected message " + nextSequence + ", not " + batch.sequence());
+            return;
+        }
+        nextSequence++;
+        int room = message.capacity() - batch.limit() - EntriesDecoder.sbeHeaderSize();
+        require(room >= 0, "a batch without entries");
+        EntriesDecoder entries = batch.entries();
+        require(
+                entries.actingBlockLength() >= EntriesDecoder.sbeBlockLength()
+                        && (long) entries.count() * entries.actingBlockLength() <= room,
+                "entries that do not fit their batch");
+        while (entries.hasNext() && isOpen()) {
+            entry(entries.next());
+        }
+        if (batch.partRaw() == Part.LAST.value() && isOpen()) {
+            listener.caughtUp(batch.venueMicros());
+        }
+    }
+
+    private void entry(EntriesDecoder entry) {
+        int key = entry.key();
+        require(keys.contains(key), "a key that was not subscribed");
+        require(entry.kindRaw() <= EntryKind.UNLISTED.value(), "an unknown kind of entry");
+        EntryKind kind = entry.kind();
+        switch (kind) {
+            case OPEN -> listener.reset(key, Trading.OPEN);
+            case CLOSED -> listener.reset(key, Trading.CLOSED);
+            case UNLISTED -> listener.reset(key, Trading.UNLISTED);
+            default -> {
+                require(entry.price() > 0 && entry.price() <= PRICE_MAX && entry.size() >= 0, "an impossible level");
+                listener.level(key, kind == EntryKind.BID, entry.price(), entry.size());
+            }
+        }
+    }
+
+    private void sendSubscriptions() {
+        ByteBuffer frame = ByteBuffer.allocate(2 * SYMBOL_BYTES_MAX);
+        UnsafeBuffer buffer = new UnsafeBuffer(frame);
+        SubscribeEncoder subscribe = new SubscribeEncoder();
+        MessageHeaderEncoder header = new MessageHeaderEncoder();
+        unsent.forEach((key, symbol) -> {
+            keys.add(key);
+            // No venue lists a symbol this long, so the cut one is answered as unlisted.
+            byte[] bytes = symbol.getBytes(StandardCharsets.UTF_8);
+            subscribe
+                    .wrapAndApplyHeader(buffer, LENGTH_BYTES, header)
+                    .key(key)
+                    .putSymbol(bytes, 0, Math.min(bytes.length, SYMBOL_BYTES_MAX));
+            buffer.putInt(0, subscribe.limit() - LENGTH_BYTES, SubscribeEncoder.BYTE_ORDER);
+            write(frame.clear().limit(subscribe.limit()), BACKLOG_BYTES_MAX);
+        });
+        unsent.clear();
+    }
+}

@@ -1,0 +1,61 @@
+package io.crossvenue.wire.fix;
+
+/** The FIX tags of the session layer and of the venues' dialect. */
+public final class Tag {
+    public static final int BEGIN_SEQ_NO = 7;
+    public static final int CL_ORD_ID = 11;
+    public static final int COMMISSION = 12;
+    public static final int COMM_TYPE = 13;
+    public static final int CUM_QTY = 14;
+    public static final int END_SEQ_NO = 16;
+    public static final int EXEC_ID = 17;
+    public static final int LAST_PX = 31;
+    public static final int LAST_QTY = 32;
+    public static final int MSG_SEQ_NUM = 34;
+    public static final int MSG_TYPE = 35;
+    public static final int NEW_SEQ_NO = 36;
+    public static final int ORDER_ID = 37;
+    public static final int ORDER_QTY = 38;
+    public static final int ORD_STATUS = 39;
+    public static final int ORD_TYPE = 40;
+    public static final int ORIG_CL_ORD_ID = 41;
+    public static final int POSS_DUP_FLAG = 43;
+    public static final int PRICE = 44;
+    public static final int SENDER_COMP_ID = 49;
+    public static final int SENDING_TIME = 52;
+    public static final int SIDE = 54;
+    public static final int SYMBOL = 55;
+    public static final int TARGET_COMP_ID = 56;
+    public static final int TEXT = 58;
+    public static final int TIME_IN_FORCE = 59;
+    public static final int TRANSACT_TIME = 60;
+    public static final int VALID_UNTIL_TIME = 62;
+    public static final int ENCRYPT_METHOD = 98;
+    public static final int CXL_REJ_REASON = 102;
+    public static final int ORD_REJ_REASON = 103;
+    public static final int HEART_BT_INT = 108;
+    public static final int TEST_REQ_ID = 112;
+    public static final int ORIG_SENDING_TIME = 122;
+    public static final int GAP_FILL_FLAG = 123;
+    public static final int RESET_SEQ_NUM_FLAG = 141;
+    public static final int EXEC_TYPE = 150;
+    public static final int LEAVES_QTY = 151;
+    public static final int REF_MSG_TYPE = 372;
+    public static final int EXEC_RESTATEMENT_REASON = 378;
+    public static final int BUSINESS_REJECT_REF_ID = 379;
+    public static final int BUSINESS_REJECT_REASON = 380;
+    public static final int CXL_REJ_RESPONSE_TO = 434;
+    public static final int LAST_UPDATE_TIME = 779;
+    public static final int ORD_STATUS_REQ_ID = 790;
+    public static final int LAST_LIQUIDITY_IND = 851;
+    public static final int DEFAULT_APPL_VER_ID = 1137;
+    public static final int NO_FILLS = 1362;
+    public static final int FILL_EXEC_ID = 1363;
+    public static final int FILL_PX = 1364;
+    public static final int FILL_QTY = 1365;
+    public static final int FILL_LIQUIDITY_IND = 1443;
+    /** User-defined: the standard group of fills has no fee. */
+    public static final int FILL_FEE = 20001;
+
+    private Tag() {}
+}

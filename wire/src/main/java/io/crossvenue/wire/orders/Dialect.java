@@ -1,0 +1,56 @@
+package io.crossvenue.wire.orders;
+
+import io.crossvenue.wire.MalformedException;
+import io.crossvenue.wire.fix.FixConnection;
+import io.crossvenue.wire.fix.FixFields;
+import io.crossvenue.wire.fix.FixSettings;
+import io.crossvenue.wire.fix.FixWriter;
+import io.crossvenue.wire.fix.Tag;
+
+/** What both ends of a venue's order session agree on: FIX 5.0 SP2 over FIXT.1.1. */
+public final class Dialect {
+    /** Philadelphia reads a repeating group as flat fields, so a status answer holds only this many fills. */
+    public static final int FILLS_PER_ANSWER = 8;
+
+    static final int PRICE_DECIMALS = 4;
+    static final int MONEY_DECIMALS = 6;
+    private static final int HEARTBEAT_SEC = 1;
+    private static final char FIX_50_SP2 = '9';
+
+    private Dialect() {}
+
+    public static FixSettings settings(int logonTimeoutMs, int patienceBeats) {
+        return new FixSettings("FIXT.1.1", 6, 80, 96, 4 << 20, logonTimeoutMs, patienceBeats);
+    }
+
+    public static void sendLogon(FixConnection fix, String senderCompId, String targetCompId) {
+        fix.beginLogon(senderCompId, targetCompId, HEARTBEAT_SEC)
+                .character(Tag.DEFAULT_APPL_VER_ID, FIX_50_SP2)
+                .send();
+    }
+
+    public static boolean speaks(FixFields logon) {
+        return logon.has(Tag.DEFAULT_APPL_VER_ID) && logon.character(Tag.DEFAULT_APPL_VER_ID) == FIX_50_SP2;
+    }
+
+    static FixWriter instrument(FixWriter out, String symbol, boolean buy) {
+        return out.text(Tag.SYMBOL, symbol).character(Tag.SIDE, buy ? '1' : '2');
+    }
+
+    static int price(FixFields in, int tag) {
+        long price = in.decimal(tag, PRICE_DECIMALS);
+        if (price != (int) price) {
+            throw new MalformedException("tag " + tag + " is not a price");
+        }
+        return (int) price;
+    }
+
+    /** Reads a field that has two values. */
+    static boolean either(FixFields in, int tag, char yes, char no) {
+        char value = in.character(tag);
+        if (value != yes && value != no) {
+            throw new MalformedException("tag " + tag + " must be " + yes + " or " + no);
+        }
+        return value == yes;
+    }
+}

@@ -1,0 +1,90 @@
+package io.crossvenue.wire.orders;
+
+import io.crossvenue.wire.MalformedException;
+import io.crossvenue.wire.fix.FixFields;
+import io.crossvenue.wire.fix.Tag;
+import io.crossvenue.wire.orders.Reply.Reason;
+import io.crossvenue.wire.orders.Reply.State;
+import io.crossvenue.wire.orders.Reply.Trade;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Reads a venue's FIX messages as replies. Anything else throws {@link MalformedException}. */
+final class ReplyReader {
+    /** Far above any order, and low enough that size times price cannot overflow. */
+    private static final long SIZE_MAX = 1_000_000_000_000L;
+
+    private ReplyReader() {}
+
+    static Reply read(FixFields in) {
+        return switch (in.type()) {
+            case '8' -> in.character(Tag.EXEC_TYPE) == 'I' ? status(in) : execution(in);
+            case '9' ->
+                new Reply.CancelRefused(
+                        in.text(Tag.ORIG_CL_ORD_ID),
+                        in.micros(Tag.TRANSACT_TIME),
+                        ReasonCodes.read(in, Tag.CXL_REJ_REASON));
+            case 'j' ->
+                new Reply.QueryRefused(
+                        in.text(Tag.BUSINESS_REJECT_REF_ID),
+                        in.micros(Tag.TRANSACT_TIME),
+                        in.number(Tag.ORD_STATUS_REQ_ID),
+                        ReasonCodes.read(in, Tag.BUSINESS_REJECT_REASON));
+            default -> throw new MalformedException("MsgType " + in.text(Tag.MSG_TYPE) + " is not a reply");
+        };
+    }
+
+    static int reasonTag(State state) {
+        return state == State.REJECTED ? Tag.ORD_REJ_REASON : Tag.EXEC_RESTATEMENT_REASON;
+    }
+
+    private static Reply.Execution execution(FixFields in) {
+        State state = state(in);
+        Trade trade = in.character(Tag.EXEC_TYPE) == 'F'
+                ? trade(in, Tag.EXEC_ID, Tag.LAST_PX, Tag.LAST_QTY, Tag.COMMISSION, Tag.LAST_LIQUIDITY_IND)
+                : null;
+        return new Reply.Execution(
+                in.text(Tag.CL_ORD_ID),
+                in.micros(Tag.TRANSACT_TIME),
+                state,
+                in.number(Tag.CUM_QTY, 0, SIZE_MAX),
+                trade,
+                ReasonCodes.read(in, reasonTag(state)));
+    }
+
+    private static Reply.Status status(FixFields in) {
+        List<Trade> trades = new ArrayList<>();
+        for (FixFields fill : in.group(Tag.NO_FILLS, Tag.FILL_EXEC_ID)) {
+            trades.add(trade(fill, Tag.FILL_EXEC_ID, Tag.FILL_PX, Tag.FILL_QTY, Tag.FILL_FEE, Tag.FILL_LIQUIDITY_IND));
+        }
+        State state = state(in);
+        boolean unknown = state == State.REJECTED && ReasonCodes.read(in, Tag.ORD_REJ_REASON) == Reason.UNKNOWN_ORDER;
+        return new Reply.Status(
+                in.text(Tag.CL_ORD_ID),
+                in.micros(Tag.TRANSACT_TIME),
+                in.number(Tag.ORD_STATUS_REQ_ID),
+                in.micros(Tag.LAST_UPDATE_TIME),
+                unknown ? State.NOT_FOUND : state,
+                in.number(Tag.CUM_QTY, 0, SIZE_MAX),
+                trades);
+    }
+
+    private static Trade trade(FixFields in, int idTag, int priceTag, int sizeTag, int feeTag, int liquidityTag) {
+        return new Trade(
+                in.text(idTag),
+                Dialect.price(in, priceTag),
+                in.number(sizeTag, 1, SIZE_MAX),
+                in.decimal(feeTag, Dialect.MONEY_DECIMALS),
+                Dialect.either(in, liquidityTag, '1', '2'));
+    }
+
+    private static State state(FixFields in) {
+        return switch (in.character(Tag.ORD_STATUS)) {
+            case '0', '1' -> State.WORKING;
+            case '2' -> State.FILLED;
+            case '4' -> State.CANCELLED;
+            case '8' -> State.REJECTED;
+            default -> throw new MalformedException("OrdStatus " + in.text(Tag.ORD_STATUS) + " is not in the dialect");
+        };
+    }
+}
