@@ -1,0 +1,100 @@
+package io.crossvenue.router.archive;
+
+import io.crossvenue.platform.Host;
+import io.crossvenue.platform.Loop;
+import io.crossvenue.replication.peer.Link;
+import io.crossvenue.router.Codec;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fetches missing orders from peers, a page at a time. Each page is stored with its position, so a crash loses nothing
+ * but time. If the peer has removed orders that are missing here, its holdings are copied first, to stand in for them.
+ */
+final class Copier {
+    private static final long PATIENCE_NS = 5_000_000_000L;
+
+    private final Host host;
+    private final Loop loop;
+    private final Fellows fellows;
+    private final Runnable retry;
+    private @Nullable Link asked;
+    private Loop.@Nullable Timer patience;
+    private @Nullable Link slow;
+
+    /** The next holding to fetch, while they are being copied. */
+    private byte @Nullable [] holdingsFrom;
+    /** The lowest position of any page in this pass over the holdings. */
+    private long passThrough;
+    /** The holdings here count every order through this version, stored or not. */
+    private long holdingsThrough;
+
+    Copier(Host host, Loop loop, Fellows fellows, Runnable retry) {
+        this.host = host;
+        this.loop = loop;
+        this.fellows = fellows;
+        this.retry = retry;
+    }
+
+    /** Asks for the next page, unless one is on its way or no peer is further on. */
+    void askAfter(long position) {
+        Link source = asked == null ? fellows.sourceAfter(position, slow) : null;
+        if (source != null) {
+            asked = source;
+            patience = loop.schedule(PATIENCE_NS, () -> giveUp(source));
+            source.send(Codec.encode(
+                    holdingsFrom == null ? new Message.WantOrders(position) : new Message.WantHoldings(holdingsFrom)));
+        }
+    }
+
+    /** Returns the write that stores an answer, if it is of use. The caller makes it before asking again. */
+    @Nullable
+    Consumer<OrderStore> take(Link link, Message answer, long position) {
+        if (!stopWaitingFor(link)) {
+            return null;
+        }
+        if (answer instanceof Message.Holdings page) {
+            passThrough = Math.min(passThrough, page.through());
+            holdingsFrom = page.next();
+            if (holdingsFrom == null) {
+                holdingsThrough = Math.max(holdingsThrough, passThrough);
+                host.count(ArchiveEvent.HOLDINGS_COPIED);
+            }
+            return store -> store.accept(page);
+        }
+        Message.Orders page = (Message.Orders) answer;
+        if (page.after() > Math.max(position, holdingsThrough)) {
+            holdingsFrom = Rows.HOLDINGS_START;
+            passThrough = Long.MAX_VALUE;
+            return null;
+        }
+        host.count(ArchiveEvent.ORDERS_COPIED);
+        return store -> store.accept(page);
+    }
+
+    void lost(Link link) {
+        if (stopWaitingFor(link)) {
+            host.count(ArchiveEvent.COPY_INTERRUPTED);
+            retry.run();
+        }
+    }
+
+    /** A peer with a stuck disk keeps its link alive. Its late answer is used only if it is the one asked by then. */
+    private void giveUp(Link link) {
+        slow = link;
+        if (fellows.sourceAfter(0, link) != link) {
+            link.close();
+            lost(link);
+        }
+    }
+
+    private boolean stopWaitingFor(Link link) {
+        if (link != asked) {
+            return false;
+        }
+        asked = null;
+        Objects.requireNonNull(patience).cancel();
+        return true;
+    }
+}

@@ -1,0 +1,29 @@
+package io.crossvenue.router.archive;
+
+/**
+ * Where a store stands. It is written with every batch.
+ *
+ * @param through every order through this version has been stored, or skipped as too old, and is in the holdings
+ * @param wholeAfter no order is missing between this version and {@code through}
+ * @param removedThrough no order is left through this version
+ * @param clockMillis how long routers have had the store open, which is the only clock that ages its orders
+ */
+record Marks(long through, long wholeAfter, long removedThrough, long clockMillis) {
+    static final Marks NEW = new Marks(0, 0, 0, 0);
+
+    Marks storedThrough(long version) {
+        return new Marks(Math.max(through, version), wholeAfter, removedThrough, clockMillis);
+    }
+
+    Marks skippedThrough(long version) {
+        return version <= through ? this : new Marks(version, version, removedThrough, clockMillis);
+    }
+
+    Marks withoutThrough(long version) {
+        return new Marks(through, Math.max(wholeAfter, version), version, clockMillis);
+    }
+
+    Marks later(long millis) {
+        return new Marks(through, wholeAfter, removedThrough, clockMillis + millis);
+    }
+}

@@ -1,0 +1,143 @@
+package io.crossvenue.router.archive;
+
+import io.crossvenue.platform.Tables;
+import io.crossvenue.platform.Tables.Table;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.NativeLibraryLoader;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+import org.rocksdb.util.Environment;
+
+/** Tables in RocksDB: a column family for each, and one write-ahead log for all. */
+final class RocksTables implements Tables {
+    private final Path folder;
+    private final RocksTuning tuning;
+    private final WriteOptions unsynced;
+    private final List<ColumnFamilyHandle> families = new ArrayList<>();
+    private final RocksDB db;
+
+    RocksTables(Path folder) {
+        this.folder = folder;
+        loadLibrary(folder);
+        tuning = new RocksTuning();
+        try {
+            db = RocksDB.open(tuning.database(), folder.toString(), tuning.families(), families);
+        } catch (RocksDBException e) {
+            tuning.close();
+            throw failure(e);
+        }
+        unsynced = new WriteOptions();
+    }
+
+    @Override
+    public byte @Nullable [] get(Table table, byte[] key) {
+        try {
+            return db.get(family(table), key);
+        } catch (RocksDBException e) {
+            throw failure(e);
+        }
+    }
+
+    @Override
+    public void scan(Table table, byte[] from, byte[] to, Visitor visitor) {
+        try (Slice end = new Slice(to);
+                ReadOptions options = new ReadOptions().setIterateUpperBound(end);
+                RocksIterator rows = db.newIterator(family(table), options)) {
+            rows.seek(from);
+            while (rows.isValid() && visitor.visit(rows.key(), rows.value())) {
+                rows.next();
+            }
+            rows.status(); // A damaged block ends the rows early, and only this tells it from their true end.
+        } catch (RocksDBException e) {
+            throw failure(e);
+        }
+    }
+
+    @Override
+    public boolean mayHold(byte[] key) {
+        return db.keyMayExist(family(Table.FILTERED), key, null);
+    }
+
+    @Override
+    public void write(List<Change> changes) {
+        try (WriteBatch batch = new WriteBatch()) {
+            for (Change change : changes) {
+                if (change.value() == null) {
+                    batch.delete(family(change.table()), change.key());
+                } else {
+                    batch.put(family(change.table()), change.key(), change.value());
+                }
+            }
+            db.write(unsynced, batch);
+        } catch (RocksDBException e) {
+            throw failure(e);
+        }
+    }
+
+    @Override
+    public void sync() {
+        try {
+            db.syncWal();
+        } catch (RocksDBException e) {
+            throw failure(e);
+        }
+    }
+
+    /** Drops whole files. Tombstones would make every new file overlap all the old ones, and be merged with them. */
+    @Override
+    public void discardBelow(byte[] key) {
+        try {
+            db.deleteFilesInRanges(family(Table.SERIES), List.of(new byte[1], key), false);
+        } catch (RocksDBException e) {
+            throw failure(e);
+        }
+    }
+
+    @Override
+    public void close() {
+        families.forEach(ColumnFamilyHandle::close);
+        db.close();
+        unsynced.close();
+        tuning.close();
+    }
+
+    private ColumnFamilyHandle family(Table table) {
+        return families.get(RocksTuning.TABLES.indexOf(table));
+    }
+
+    /** A full disk, a held lock or a refused permission is no damage: the files are good, and must be left alone. */
+    private RuntimeException failure(RocksDBException e) {
+        String what = "the finished orders in " + folder + ": " + e.getMessage();
+        org.rocksdb.Status status = e.getStatus();
+        boolean damaged = status != null
+                && switch (status.getCode()) {
+                    case Corruption, NotFound, InvalidArgument -> true;
+                    default -> what.contains("No such file");
+                };
+        return damaged ? new Damaged(what, e) : new UncheckedIOException(what, new IOException(e));
+    }
+
+    /** Left to itself, RocksDB unpacks 15 MB under a new name in the temporary folder, where each kill leaves it. */
+    private static synchronized void loadLibrary(Path folder) {
+        try {
+            Files.createDirectories(folder);
+            NativeLibraryLoader.getInstance().loadLibrary(folder.toString());
+            RocksDB.loadLibrary();
+            Files.deleteIfExists(folder.resolve(Environment.getJniLibraryFileName("rocksdb")));
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot unpack RocksDB's library in " + folder, e);
+        }
+    }
+}

@@ -1,0 +1,102 @@
+package io.crossvenue.router.archive;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.crossvenue.platform.Tables.Table;
+import java.util.ArrayList;
+import java.util.List;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.Cache;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
+import org.rocksdb.Env;
+import org.rocksdb.IndexType;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.LRUCache;
+import org.rocksdb.Priority;
+import org.rocksdb.RateLimiter;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksObject;
+import org.rocksdb.WALRecoveryMode;
+
+/** RocksDB's settings for one shard: bounded memory, a quick start, and little in the way of the Raft log's syncs. */
+final class RocksTuning implements AutoCloseable {
+    /** In the order of {@link #families}. */
+    static final List<Table> TABLES = List.of(Table.GENERAL, Table.FILTERED, Table.SERIES);
+
+    private static final long MIB = 1 << 20;
+    private static final int FILTER_BITS_PER_KEY = 14;
+
+    private final List<RocksObject> owned = new ArrayList<>();
+    private final Cache cache = own(new LRUCache(32 * MIB));
+
+    DBOptions database() {
+        Env.getDefault().lowerThreadPoolCPUPriority(Priority.LOW).lowerThreadPoolIOPriority(Priority.LOW);
+        return own(new DBOptions())
+                .setCreateIfMissing(true)
+                .setCreateMissingColumnFamilies(true)
+                // Safety: after a crash or damage, what is left is a prefix of the writes, across all families.
+                .setWalRecoveryMode(WALRecoveryMode.PointInTimeRecovery)
+                .setParanoidChecks(true)
+                // Every file stays open with its filter in memory, and readers never delete files: mayHold needs both.
+                .setMaxOpenFiles(-1)
+                .setAvoidUnnecessaryBlockingIO(true)
+                // A start replays at most this much.
+                .setMaxTotalWalSize(64 * MIB)
+                .setMaxManifestFileSize(16 * MIB)
+                // Dirty pages leave in small steps, so that a sync of the Raft log never queues behind a whole file.
+                .setBytesPerSync(MIB / 2)
+                .setWalBytesPerSync(MIB / 4)
+                .setRateLimiter(own(new RateLimiter(64 * MIB, 10_000)))
+                .setMaxBackgroundJobs(2)
+                .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+                .setMaxLogFileSize(MIB)
+                .setKeepLogFileNum(3)
+                .setStatsDumpPeriodSec(0);
+    }
+
+    List<ColumnFamilyDescriptor> families() {
+        BlockBasedTableConfig filtered = blocks(16).setFilterPolicy(own(new BloomFilter(FILTER_BITS_PER_KEY)));
+        return List.of(
+                new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, family(cachedIndex(blocks(4)), 32)),
+                new ColumnFamilyDescriptor("filtered".getBytes(US_ASCII), family(filtered, 32)),
+                // Its files never overlap, so they are moved down and never merged, unless they are rewritten for age.
+                new ColumnFamilyDescriptor(
+                        "series".getBytes(US_ASCII),
+                        family(cachedIndex(blocks(16)), 128)
+                                .setWriteBufferSize(64 * MIB)
+                                .setTtl(0)));
+    }
+
+    @Override
+    public void close() {
+        owned.forEach(RocksObject::close);
+    }
+
+    private ColumnFamilyOptions family(BlockBasedTableConfig blocks, int fileMib) {
+        return own(new ColumnFamilyOptions())
+                .setTableFormatConfig(blocks)
+                .setCompressionType(CompressionType.LZ4_COMPRESSION)
+                .setWriteBufferSize(16 * MIB)
+                .setMaxWriteBufferNumber(2)
+                .setTargetFileSizeBase(fileMib * MIB)
+                .setMaxBytesForLevelBase(64 * MIB);
+    }
+
+    private BlockBasedTableConfig blocks(int kib) {
+        return new BlockBasedTableConfig().setBlockCache(cache).setBlockSize(kib * 1024L);
+    }
+
+    /** The index is read in pieces through the cache, so it takes no more memory as the table grows. */
+    private static BlockBasedTableConfig cachedIndex(BlockBasedTableConfig blocks) {
+        return blocks.setIndexType(IndexType.kTwoLevelIndexSearch);
+    }
+
+    private <T extends RocksObject> T own(T object) {
+        owned.add(object);
+        return object;
+    }
+}

@@ -1,0 +1,280 @@
+package io.crossvenue.router.archive;
+
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderKey;
+import io.crossvenue.platform.Host;
+import io.crossvenue.platform.Loop;
+import io.crossvenue.replication.Membership;
+import io.crossvenue.replication.peer.Link;
+import io.crossvenue.replication.peer.Peers;
+import io.crossvenue.router.Codec;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The archive of one replica. The shard's loop owns this state, one worker writes to the store and another reads it.
+ * Orders reach the store strictly in order: while earlier ones are missing, later ones wait.
+ */
+public final class ShardArchive implements Archive {
+    /** More than this many wait only if no majority has them, and then the ledger holds the same objects. */
+    static final int BACKLOG_MAX = 50_000;
+
+    static final int READS_MAX = 4_096;
+
+    private static final Logger LOG = LoggerFactory.getLogger(ShardArchive.class);
+    private static final int BATCH_MAX = 1_000;
+    private static final long GATHER_NS = 50_000_000;
+    private static final long SYNC_NS = 500_000_000;
+    private static final long AGEING_MILLIS_MAX = 60_000;
+
+    private final Host host;
+    private final Loop loop;
+    private final int shard;
+    private final long retentionMillis;
+    private final OrderStore store;
+    private final Executor writer;
+    private final Executor reader;
+    private final Fellows fellows;
+    private final Copier copier;
+    private final Deque<Order> backlog = new ArrayDeque<>();
+    private final List<Waiter> waiters = new ArrayList<>();
+
+    private long stored;
+    private long synced;
+    /** Orders through this position will not come from the ledger. The backlog holds all that have come after it. */
+    private long copyThrough;
+
+    private int writes;
+    private int reads;
+    private boolean gathering;
+    private boolean syncPlanned;
+
+    private record Waiter(long through, Runnable task) {}
+
+    /** Opens the store, which blocks for a moment. Call it on the loop, or before the loop has any use for it. */
+    public ShardArchive(
+            Host host,
+            Loop loop,
+            Peers peers,
+            Membership membership,
+            int shard,
+            OrderStore.Factory stores,
+            Path folder,
+            long retentionMillis) {
+        this.host = host;
+        this.loop = loop;
+        this.shard = shard;
+        this.retentionMillis = retentionMillis;
+        StoreFolder storeFolder = new StoreFolder(host, folder);
+        store = storeFolder.open(stores, membership.replicas() > 1);
+        writer = storeFolder.newWorker("archive-write-" + shard);
+        reader = storeFolder.newWorker("archive-read-" + shard);
+        stored = store.through();
+        synced = stored;
+        fellows = new Fellows(new Message.Standing(synced, store.marks().wholeAfter()), new FromFellows());
+        copier = new Copier(host, loop, fellows, this::advance);
+        fellows.connect(loop, peers, membership, shard);
+        loop.execute(() -> planAgeing(loop.nowNs()));
+    }
+
+    @Override
+    public void add(Order finished) {
+        if (finished.version()
+                <= (backlog.isEmpty()
+                        ? Math.max(stored, copyThrough)
+                        : backlog.getLast().version())) {
+            return;
+        }
+        backlog.add(finished);
+        if (backlog.size() > BACKLOG_MAX && backlog.getFirst().version() <= fellows.safeThrough()) {
+            host.count(ArchiveEvent.BACKLOG_LEFT_TO_PEERS);
+            leaveToPeers(fellows.safeThrough());
+        }
+        if (!gathering) {
+            gathering = true;
+            loop.schedule(GATHER_NS, () -> {
+                gathering = false;
+                advance();
+            });
+        }
+    }
+
+    @Override
+    public void restored(long evictedThrough) {
+        // What already waits is history too, and needs no peer if it reaches as far.
+        if (evictedThrough
+                > Math.max(
+                        stored,
+                        backlog.isEmpty() ? copyThrough : backlog.getLast().version())) {
+            LOG.info("Shard {} copies finished orders {} to {} from its peers", shard, stored + 1, evictedThrough);
+            leaveToPeers(evictedThrough);
+            advance();
+        }
+    }
+
+    @Override
+    public long storedThrough() {
+        return stored;
+    }
+
+    @Override
+    public long safeThrough() {
+        return fellows.safeThrough();
+    }
+
+    @Override
+    public void whenSynced(long through, Runnable task) {
+        if (through <= synced) {
+            loop.execute(task);
+        } else {
+            waiters.add(new Waiter(through, task));
+        }
+    }
+
+    @Override
+    public boolean mayHold(OrderKey key) {
+        return store.mayHold(key);
+    }
+
+    @Override
+    public <T> boolean read(Function<FinishedOrders, T> read, Consumer<T> then) {
+        if (reads >= READS_MAX) {
+            host.count(ArchiveEvent.READ_REFUSED);
+            return false;
+        }
+        reads++;
+        reader.execute(() -> {
+            T result = read.apply(store);
+            loop.execute(() -> {
+                reads--;
+                then.accept(result);
+            });
+        });
+        return true;
+    }
+
+    private void leaveToPeers(long through) {
+        copyThrough = Math.max(copyThrough, through);
+        while (!backlog.isEmpty() && backlog.getFirst().version() <= copyThrough) {
+            backlog.removeFirst();
+        }
+    }
+
+    /** Starts whatever comes next, unless the writer is busy: it calls again when it is done. */
+    private void advance() {
+        if (writes > 0) {
+            return;
+        }
+        if (stored < copyThrough) {
+            copier.askAfter(stored);
+        } else if (!backlog.isEmpty() && (!gathering || backlog.size() >= BATCH_MAX)) {
+            List<Order> batch = new ArrayList<>();
+            while (!backlog.isEmpty() && batch.size() < BATCH_MAX) {
+                batch.add(backlog.removeFirst());
+            }
+            write(into -> into.append(batch), () -> {});
+        }
+    }
+
+    private void write(Consumer<OrderStore> change, Runnable then) {
+        writes++;
+        writer.execute(() -> {
+            change.accept(store);
+            long through = store.through();
+            loop.execute(() -> {
+                writes--;
+                stored = through;
+                then.run();
+                planSync();
+                advance();
+            });
+        });
+    }
+
+    private void planSync() {
+        if (!syncPlanned && stored > synced) {
+            syncPlanned = true;
+            loop.schedule(SYNC_NS, () -> {
+                long through = stored;
+                write(OrderStore::sync, () -> syncedThrough(through));
+            });
+        }
+    }
+
+    private void syncedThrough(long through) {
+        syncPlanned = false;
+        synced = through;
+        announce();
+        List<Waiter> due =
+                waiters.stream().filter(waiter -> waiter.through <= through).toList();
+        waiters.removeAll(due);
+        due.forEach(waiter -> waiter.task.run());
+    }
+
+    private void announce() {
+        fellows.announce(new Message.Standing(synced, store.marks().wholeAfter()));
+    }
+
+    /** Orders age by monotonic time alone, so no wrong or jumping wall clock can remove one early. */
+    private void planAgeing(long sinceNs) {
+        long periodMillis = Math.max(100, Math.min(retentionMillis / 10, AGEING_MILLIS_MAX));
+        loop.schedule(periodMillis * 1_000_000, () -> age(sinceNs));
+    }
+
+    private void age(long sinceNs) {
+        long elapsedMillis = (loop.nowNs() - sinceNs) / 1_000_000;
+        long countedToNs = sinceNs + elapsedMillis * 1_000_000;
+        long removedThrough = store.marks().removedThrough();
+        write(aged -> aged.age(elapsedMillis, retentionMillis), () -> {
+            if (store.marks().removedThrough() == removedThrough) {
+                planAgeing(countedToNs);
+            } else {
+                host.count(ArchiveEvent.ORDERS_REMOVED);
+                announce();
+                loop.schedule(GATHER_NS, () -> age(countedToNs));
+            }
+        });
+    }
+
+    private final class FromFellows implements Fellows.Listener {
+        @Override
+        public void standingChanged() {
+            advance();
+        }
+
+        /** A peer has one question open on a link, so these need no bound of their own. */
+        @Override
+        public void asked(Link link, Message question) {
+            reader.execute(() -> {
+                byte[] answer = Codec.encode(
+                        question instanceof Message.WantOrders want
+                                ? store.ordersPage(want.after())
+                                : store.holdingsPage(((Message.WantHoldings) question).from()));
+                loop.execute(() -> link.send(answer));
+            });
+        }
+
+        @Override
+        public void answered(Link link, Message answer) {
+            Consumer<OrderStore> change = copier.take(link, answer, stored);
+            if (change == null) {
+                advance();
+            } else {
+                write(change, () -> {});
+            }
+        }
+
+        @Override
+        public void lost(Link link) {
+            copier.lost(link);
+        }
+    }
+}

@@ -1,0 +1,197 @@
+package io.crossvenue.router.config;
+
+import io.crossvenue.core.Refusal;
+import io.crossvenue.core.desk.Contract;
+import io.crossvenue.core.desk.Desk;
+import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.Revision;
+import io.crossvenue.core.desk.Trader;
+import io.crossvenue.core.desk.VenueTerms;
+import io.crossvenue.platform.Address;
+import io.crossvenue.platform.Tls;
+import io.crossvenue.replication.Membership;
+import io.crossvenue.router.RouterSettings;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One file that describes a whole cluster, the same on every machine. Paths in it are relative to its folder. A mistake
+ * in it is an {@link IllegalArgumentException} that says where.
+ */
+public final class RouterConfig {
+    private final Path path;
+    private final ClusterFile file;
+
+    private RouterConfig(Path path) {
+        this.file = YamlFile.read(path, ClusterFile.class);
+        this.path = path.toAbsolutePath().normalize();
+    }
+
+    public static RouterConfig read(Path path) {
+        return new RouterConfig(path);
+    }
+
+    /** Writes a file with these keys, and reads it back. Values may be maps, lists, addresses, paths or records. */
+    public static RouterConfig write(Path path, Map<String, ?> keys) {
+        YamlFile.write(path, keys);
+        return read(path);
+    }
+
+    public List<RouterEntry> routers() {
+        return file.routers();
+    }
+
+    public Map<String, VenueEntry> venues() {
+        return file.venues();
+    }
+
+    /** Which router this is: by the flag, else by the file's {@code id}, else the only one. */
+    public int self(@Nullable Integer flag) {
+        Integer id = flag != null ? flag : file.id();
+        if (id == null && routers().size() > 1) {
+            throw new IllegalArgumentException(
+                    "say which of the " + routers().size() + " routers this is, with --id or with 'id' in " + path);
+        }
+        return membership(Objects.requireNonNullElse(id, 0)).self();
+    }
+
+    public Membership membership(int id) {
+        return file.membership(id);
+    }
+
+    public Path dataDir(int id) {
+        return resolve(routers().get(id).dataDir());
+    }
+
+    public Path witnessDir() {
+        return resolve(file.witnessDir());
+    }
+
+    public Credentials credentials() {
+        return new Credentials(resolve(file.credentialsDir()));
+    }
+
+    /** Whether the routers serve the calls by which tests cut them off. */
+    public boolean faultHooks() {
+        return file.faultHooks();
+    }
+
+    /** Where traders reach a router's HTTP API. */
+    public String httpUrl(int id) {
+        RouterEntry router = routers().get(id);
+        boolean https = router.certificate() != null || secured(router.http());
+        return (https ? "https://" : "http://") + router.publicHost() + ":"
+                + router.http().port();
+    }
+
+    public @Nullable Tls httpTls(int id) {
+        return tradersTls(id, routers().get(id).http());
+    }
+
+    public @Nullable Tls fixTls(int id) {
+        return tradersTls(id, routers().get(id).fix());
+    }
+
+    /** Whether anything that the routers serve or dial is inside TLS. */
+    public boolean usesTls() {
+        return routers().stream()
+                        .flatMap(router -> Stream.of(router.peer(), router.http(), router.fix()))
+                        .anyMatch(this::secured)
+                || venues().values().stream().anyMatch(venue -> venue.secured(file.tls()));
+    }
+
+    public RouterSettings settings(int id) {
+        Membership membership = membership(id);
+        Tls own = credentials().router(id, true);
+        List<RouterSettings.VenueEndpoint> venues = new ArrayList<>();
+        venues().forEach((name, venue) -> {
+            Path authority = venue.authority() == null ? own.authority() : resolve(venue.authority());
+            Tls tls = venue.secured(file.tls())
+                    ? readable(new Tls(authority, own.certificate(), own.key(), false))
+                    : null;
+            venues.add(new RouterSettings.VenueEndpoint(venue.terms(name), venue.orders(), venue.feed(), tls));
+        });
+        return new RouterSettings(
+                membership,
+                dataDir(id),
+                witnessDir(),
+                membership.routers().stream().anyMatch(this::secured) ? readable(own) : null,
+                file.replication(),
+                List.copyOf(venues),
+                () -> firstDesk(Text.decode(Text.bytesOf(credentials().operatorKeyHash()))
+                        .strip()),
+                RouterSettings.KEEP_IN_MEMORY_MILLIS,
+                file.retentionMillis());
+    }
+
+    /** What a new cluster starts with. It reads the files of contracts and traders, and checks the whole. */
+    DeskChange firstDesk(String operatorKeyHash) {
+        List<VenueTerms> terms = new ArrayList<>();
+        venues().forEach((name, venue) -> terms.add(venue.terms(name)));
+        List<Contract> contracts = new ArrayList<>();
+        file.contracts().forEach(entry -> contracts.add(entry.contract()));
+        contracts.addAll(sheet(file.contractsFile(), csv -> DeskCsv.contracts(csv, venues().keySet())));
+        List<Trader> traders = new ArrayList<>();
+        traders.add(new TraderEntry(Credentials.OPERATOR, "operator", operatorKeyHash, null).trader());
+        file.traders().forEach(entry -> traders.add(entry.trader()));
+        traders.addAll(sheet(file.tradersFile(), DeskCsv::traders));
+        DeskChange desk = new DeskChange.Together(List.of(
+                new DeskChange.PutVenues(terms),
+                new DeskChange.PutContracts(contracts),
+                new DeskChange.PutTraders(traders),
+                new DeskChange.SetLimits("", file.deskLimits())));
+        try {
+            Values.distinct("the list of contracts", contracts.stream().map(Contract::name));
+            Values.distinct(
+                    "the list of traders, to which init adds '" + Credentials.OPERATOR + "',",
+                    traders.stream().map(Trader::name));
+            Desk.EMPTY.after(new Revision(1, 0, "", 0, desk));
+        } catch (Refusal e) {
+            throw new IllegalArgumentException(path + ": " + e.detail(), e);
+        }
+        return desk;
+    }
+
+    private <T> List<T> sheet(@Nullable String name, Function<byte[], List<T>> reader) {
+        try {
+            return name == null ? List.of() : reader.apply(Text.bytesOf(resolve(name)));
+        } catch (Refusal e) {
+            throw new IllegalArgumentException(name + ": " + e.detail(), e);
+        }
+    }
+
+    private @Nullable Tls tradersTls(int id, Address address) {
+        RouterEntry router = routers().get(id);
+        if (router.certificate() != null && router.key() != null) {
+            Path certificate = resolve(router.certificate());
+            return readable(new Tls(certificate, certificate, resolve(router.key()), false));
+        }
+        return secured(address) ? readable(credentials().router(id, false)) : null;
+    }
+
+    private boolean secured(Address address) {
+        return Objects.requireNonNullElse(file.tls(), !Values.loopback(address));
+    }
+
+    private static Tls readable(Tls tls) {
+        for (Path needed : Arrays.asList(tls.authority(), tls.certificate(), tls.key())) {
+            if (!Files.isReadable(needed)) {
+                throw new IllegalArgumentException("TLS needs " + needed
+                        + ", which is missing or unreadable; copy this router's credentials from where init made them");
+            }
+        }
+        return tls;
+    }
+
+    private Path resolve(String name) {
+        return path.resolveSibling(name).normalize();
+    }
+}

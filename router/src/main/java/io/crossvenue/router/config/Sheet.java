@@ -1,0 +1,168 @@
+package io.crossvenue.router.config;
+
+import io.crossvenue.core.Refusal;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Function;
+import org.apache.commons.csv.CSVFormat;
+import org.apache.commons.csv.CSVParser;
+import org.apache.commons.csv.CSVRecord;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A table as a spreadsheet saves it: any common encoding, separator and line ending, with stray spaces, blank rows and
+ * blank columns. Headings are matched without regard to case, spaces or punctuation.
+ */
+final class Sheet {
+    private static final String SEPARATORS = ",;\t|";
+
+    private final List<String> headings = new ArrayList<>();
+    private final List<Row> rows = new ArrayList<>();
+    private final char separator;
+    private long headingLine = 1;
+
+    /** Refuses a heading that is not among the columns given: a misspelt limit must not pass for no limit. */
+    Sheet(byte[] bytes, List<String> columns) {
+        String text = Text.decode(bytes);
+        Refusal.require(
+                text.indexOf('\0') < 0 && !text.startsWith("PK\3\4"), "this is not text; save the sheet as CSV");
+        String first = text.lines().filter(line -> !line.isBlank()).findFirst().orElse("");
+        separator = (char) first.chars()
+                .filter(c -> SEPARATORS.indexOf(c) >= 0)
+                .findFirst()
+                .orElse(',');
+        read(text, columns);
+        Refusal.require(!headings.isEmpty(), "the file is empty; its first line must name the columns");
+        Refusal.require(headings.contains("name"), "line " + headingLine + ": there is no column 'name'");
+        Refusal.require(!rows.isEmpty(), "there are no rows under the headings");
+    }
+
+    boolean has(String column) {
+        return headings.contains(column);
+    }
+
+    /** One value for each row. Names must differ. A {@link Refusal} gains the row's line. */
+    <T> List<T> map(Function<Row, T> reader) {
+        Map<String, Long> lines = new HashMap<>();
+        List<T> values = new ArrayList<>();
+        for (Row row : rows) {
+            try {
+                Long earlier = lines.put(Values.required("name", row.text("name")), row.line);
+                Refusal.require(earlier == null, row.text("name") + " is also on line " + earlier);
+                values.add(reader.apply(row));
+            } catch (Refusal e) {
+                throw at(row.line, e.detail());
+            }
+        }
+        return List.copyOf(values);
+    }
+
+    private void read(String text, List<String> columns) {
+        CSVFormat format = CSVFormat.EXCEL
+                .builder()
+                .setDelimiter(separator)
+                .setIgnoreSurroundingSpaces(true)
+                .setLenientEof(false)
+                .setTrailingData(false)
+                .get();
+        long line = 1;
+        try (CSVParser parser = CSVParser.parse(text, format)) {
+            for (CSVRecord record : parser) {
+                List<String> cells = record.stream().map(Sheet::trimmed).toList();
+                boolean blank = cells.stream().allMatch(String::isEmpty);
+                if (!blank && !headings.isEmpty()) {
+                    addRow(line, cells);
+                } else if (!blank && !cells.get(0).equalsIgnoreCase("sep=")) {
+                    headingLine = line;
+                    cells.forEach(cell -> addHeading(cell, columns));
+                }
+                line = parser.getCurrentLineNumber() + 1;
+            }
+        } catch (IOException | UncheckedIOException e) {
+            throw at(line, "a quoted cell is not closed properly");
+        }
+    }
+
+    private void addHeading(String cell, List<String> columns) {
+        String column = columns.stream()
+                .filter(known -> known.equals(cell))
+                .findFirst()
+                .or(() -> columns.stream()
+                        .filter(known -> folded(known).equals(folded(cell)))
+                        .findFirst())
+                .orElse("");
+        if (column.isEmpty() && !cell.isEmpty()) {
+            // In a file without headings this cell could be someone's key.
+            String shown =
+                    cell.length() < 16 || cell.contains(" ") ? "'" + cell + "'" : "number " + (headings.size() + 1);
+            throw at(headingLine, "unknown column " + shown + "; the columns are " + String.join(", ", columns));
+        }
+        if (!column.isEmpty() && has(column)) {
+            throw at(headingLine, "there are two columns '" + column + "'");
+        }
+        headings.add(column);
+    }
+
+    private void addRow(long line, List<String> cells) {
+        for (int i = 0; i < cells.size(); i++) {
+            if (!cells.get(i).isEmpty()
+                    && (i >= headings.size() || headings.get(i).isEmpty())) {
+                throw at(line, "cell " + (i + 1) + " has no heading; quote a cell that holds a '" + separator + "'");
+            }
+        }
+        rows.add(new Row(line, cells));
+    }
+
+    private static Refusal at(long line, String complaint) {
+        return new Refusal(Refusal.Kind.INVALID, "line " + line + ": " + complaint);
+    }
+
+    private static String folded(String heading) {
+        return heading.replaceAll("[\\s\\h_.-]", "").toLowerCase(Locale.ROOT);
+    }
+
+    private static String trimmed(String cell) {
+        int from = 0;
+        int to = cell.length();
+        while (from < to && invisible(cell.charAt(from))) {
+            from++;
+        }
+        while (to > from && invisible(cell.charAt(to - 1))) {
+            to--;
+        }
+        return cell.substring(from, to);
+    }
+
+    private static boolean invisible(char c) {
+        return Character.isWhitespace(c) || Character.isSpaceChar(c) || c == '\u200B' || c == '\uFEFF' || c == '\u001A';
+    }
+
+    /** One row. An empty cell and a missing column are both null. */
+    final class Row {
+        private final long line;
+        private final List<String> cells;
+
+        private Row(long line, List<String> cells) {
+            this.line = line;
+            this.cells = cells;
+        }
+
+        @Nullable
+        String text(String column) {
+            int index = headings.indexOf(column);
+            return index < 0 || index >= cells.size() || cells.get(index).isEmpty() ? null : cells.get(index);
+        }
+
+        @Nullable
+        BigDecimal number(String column) {
+            String cell = text(column);
+            return cell == null ? null : Figures.read(column, cell, separator == ',');
+        }
+    }
+}
