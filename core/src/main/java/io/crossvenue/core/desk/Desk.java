@@ -28,6 +28,14 @@ public final class Desk {
 
     private Desk() {}
 
+    public static Desk of(List<Revision> history) {
+        Desk desk = EMPTY;
+        for (Revision revision : history) {
+            desk = desk.after(revision);
+        }
+        return desk;
+    }
+
     /** The desk after one more revision, or a {@link Refusal}. */
     public Desk after(Revision revision) {
         Invariant.check(revision.number() == revision() + 1, "desk revisions out of order");

@@ -36,14 +36,16 @@ public record FeeSchedule(FeeRates taker, FeeRates maker, long roundToMicros, Ro
      * {@code marginMicros} for each contract.
      */
     public long sizeWithin(FeeRates rates, int price, long marginMicros, long wanted) {
-        boolean coversUnrounded = marginMicros * FINE_PER_MICRO >= rates.perContract(price);
-        for (long size = 1; size <= wanted; size++) {
+        long room = marginMicros * FINE_PER_MICRO - rates.perContract(price);
+        // Rounding adds less than one step to a fill, and from this size on the room alone covers that.
+        long doubtful = room > 0 ? Math.min(wanted, roundToMicros * FINE_PER_MICRO / room) : wanted;
+        for (long size = 1; size <= doubtful; size++) {
             long allowed = marginMicros * size;
             if (feeMicros(rates, price, size) > allowed) {
                 return size - 1;
             }
             // From an even number of rounding steps the pattern repeats, with at least as much room as before.
-            if (coversUnrounded && allowed % (2 * roundToMicros) == 0) {
+            if (room >= 0 && allowed % (2 * roundToMicros) == 0) {
                 break;
             }
         }

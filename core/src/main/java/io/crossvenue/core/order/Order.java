@@ -112,8 +112,12 @@ public record Order(
     /** Its own key, and one for each amendment. */
     public List<OrderKey> keys() {
         List<OrderKey> keys = new ArrayList<>(List.of(key));
-        amendments.forEach(amendment -> keys.add(new OrderKey(key.trader(), key.contract(), amendment.id())));
+        amendments.forEach(amendment -> keys.add(keyOf(amendment)));
         return keys;
+    }
+
+    public OrderKey keyOf(Amendment amendment) {
+        return new OrderKey(key.trader(), key.contract(), amendment.id());
     }
 
     /** What its fills added to the trader's holding of YES. */

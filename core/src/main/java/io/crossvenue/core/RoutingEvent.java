@@ -1,0 +1,22 @@
+package io.crossvenue.core;
+
+/** Branches that healthy trading seldom takes. They are counted, for metrics and for the simulator's coverage. */
+public enum RoutingEvent {
+    INTENT_ABANDONED,
+    INTENT_INHERITED,
+    CHILD_FOUND_BY_QUERY,
+    NOT_FOUND_FINAL,
+    NOT_FOUND_INCONCLUSIVE,
+    CANCEL_REFUSED,
+    CANCEL_REPEATED,
+    OUTCOME_VAGUE,
+    RATE_LIMITED,
+    END_BEFORE_FILLS,
+    FILL_SUSPECTED_FROM_FEED,
+    ORDER_UNANSWERED,
+    ORDER_WAITED_FOR_VENUE,
+    RESTING_CHILD_MOVED,
+    VENUE_CONTRADICTED_ITSELF,
+    /** A bug in the planner, which the ledger kept from the venues. */
+    INTENT_REFUSED
+}

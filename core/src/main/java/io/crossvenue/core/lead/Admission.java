@@ -1,0 +1,105 @@
+package io.crossvenue.core.lead;
+
+import io.crossvenue.core.Refusal;
+import io.crossvenue.core.Refusal.Kind;
+import io.crossvenue.core.Time;
+import io.crossvenue.core.ledger.Ledger;
+import io.crossvenue.core.market.Book;
+import io.crossvenue.core.money.Dollars;
+import io.crossvenue.core.order.OrderKey;
+import io.crossvenue.core.order.Side;
+import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.settle.Availability;
+import io.crossvenue.core.settle.TokenBucket;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** The checks on a new order that need the leader's own view. The ledger makes the rest. Each throws a {@link Refusal}. */
+final class Admission {
+    /** Past this many open orders on a shard, new ones are refused. */
+    private static final int OPEN_ORDERS_MAX = 200_000;
+
+    private final Ledger ledger;
+    private final Liquidity liquidity;
+    private final Time time;
+    private final Map<String, Rate> rates = new HashMap<>();
+
+    private record Rate(int perSec, TokenBucket bucket) {}
+
+    Admission(Ledger ledger, Liquidity liquidity, Time time) {
+        this.ledger = ledger;
+        this.liquidity = liquidity;
+        this.time = time;
+    }
+
+    void submit(OrderKey key, Terms terms) {
+        List<Book> books = booksOf(key.contract());
+        rate(key.trader());
+        if (ledger.orders().openCount() >= OPEN_ORDERS_MAX) {
+            throw new Refusal(Kind.UNAVAILABLE, "this shard already has " + OPEN_ORDERS_MAX + " open orders");
+        }
+        if (liquidity.closed(key.contract())) {
+            throw new Refusal(Kind.NOT_ALLOWED, "contract " + key.contract() + " is closed");
+        }
+        if (books.stream().allMatch(book -> book.state() == Book.State.UNLISTED)) {
+            throw new Refusal(Kind.NOT_ALLOWED, "no venue lists contract " + key.contract());
+        }
+        if (books.stream().noneMatch(this::inContact)) {
+            throw new Refusal(Kind.UNAVAILABLE, "no venue that lists " + key.contract() + " is in contact");
+        }
+        distance(key, terms);
+    }
+
+    List<Book> booksOf(String contract) {
+        if (ledger.desk().contract(contract) == null) {
+            throw new Refusal(Kind.INVALID, "unknown contract '" + contract + "'");
+        }
+        return liquidity.books(contract);
+    }
+
+    void rate(String trader) {
+        int perSec = ledger.desk().limitsOf(trader).messagesPerSec();
+        if (perSec == 0) {
+            return;
+        }
+        Rate rate = rates.get(trader);
+        if (rate == null || rate.perSec != perSec) {
+            rate = new Rate(perSec, new TokenBucket(perSec, 1, 1, time.nowNs()));
+            rates.put(trader, rate);
+        }
+        if (!rate.bucket.has(0, time.nowNs())) {
+            throw new Refusal(Kind.TOO_FAST, "message rate is over the limit of " + perSec + " a second");
+        }
+        rate.bucket.take();
+    }
+
+    /** With nothing to trade against, the best price on the order's own side stands in. An empty market checks nothing. */
+    void distance(OrderKey key, Terms terms) {
+        int allowed = ledger.desk().limitsOf(key.trader()).distance();
+        if (allowed == 0) {
+            return;
+        }
+        Side side = terms.side();
+        Optional<Long> best = costs(key, terms, side)
+                .min(Long::compare)
+                .or(() -> costs(key, terms, side.opposite()).max(Long::compare));
+        if (best.isPresent() && side.cost(terms.limit()) - best.get() > allowed) {
+            throw new Refusal(
+                    Kind.NOT_ALLOWED,
+                    "limit is further than " + Dollars.priceText(allowed) + " from the market at "
+                            + Dollars.priceText(side.cost(best.get())));
+        }
+    }
+
+    private Stream<Long> costs(OrderKey key, Terms terms, Side taker) {
+        return liquidity.levels(key.contract(), terms.outcome(), taker, 1).stream()
+                .map(level -> terms.side().cost(level.price()));
+    }
+
+    private boolean inContact(Book book) {
+        return liquidity.gateway(book).loggedOn() || liquidity.availability(book) != Availability.AWAY;
+    }
+}

@@ -1,0 +1,244 @@
+package io.crossvenue.core.lead;
+
+import io.crossvenue.core.RoutingEvent;
+import io.crossvenue.core.Time;
+import io.crossvenue.core.ledger.Command;
+import io.crossvenue.core.ledger.Entry;
+import io.crossvenue.core.ledger.Ledger;
+import io.crossvenue.core.market.Market;
+import io.crossvenue.core.order.Amendment;
+import io.crossvenue.core.order.Child;
+import io.crossvenue.core.order.Execution;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderIds;
+import io.crossvenue.core.order.OrderKey;
+import io.crossvenue.core.order.Outcome;
+import io.crossvenue.core.order.Side;
+import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.plan.MergedBook;
+import io.crossvenue.core.plan.Quote;
+import io.crossvenue.core.settle.Gateway;
+import io.crossvenue.core.settle.VenueReport;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A shard's leader for one term. Requests, venue reports, books and timers go in; log entries come out, and children
+ * leave once their entry has come back committed. None of its own state is replicated, and a successor needs none of it.
+ */
+public final class Leader {
+    private static final int BOOK_DEPTH = 100;
+
+    private final long term;
+    private final int shards;
+    private final Time time;
+    private final Tactics tactics;
+    private final Listener listener;
+    private final Proposals proposals;
+    private final Liquidity liquidity;
+    private final Admission admission;
+    private final Routing routing;
+    private final Standing standing;
+    private final Map<String, Gateway> gateways = new LinkedHashMap<>();
+    private final Set<Long> undecided = new LinkedHashSet<>();
+
+    /** Hears from a leader. */
+    public interface Listener {
+        /** {@link #nextEntry} should be called once the input at hand has been handled. */
+        void entryWanted();
+
+        void count(RoutingEvent event);
+    }
+
+    /** Takes over from a ledger that holds every entry of earlier terms. */
+    public Leader(
+            Ledger committed, Market market, int shards, long term, Time time, Tactics tactics, Listener listener) {
+        this.term = term;
+        this.shards = shards;
+        this.time = time;
+        this.tactics = tactics;
+        this.listener = listener;
+        proposals = new Proposals(committed.copy(new Changes()), time, listener::entryWanted);
+        liquidity = new Liquidity(market, proposals, this::gateway, tactics);
+        admission = new Admission(proposals.ledger(), liquidity, time);
+        routing = new Routing(proposals, liquidity, this::gateway, tactics, time, listener::count, this::attend);
+        standing = new Standing(proposals, liquidity, routing, time, this::attend);
+        committed.orders().open().forEach(this::inherit);
+    }
+
+    /** The ledger as it will be once all that has been proposed commits. Nothing in it may be told to anyone. */
+    public Ledger ahead() {
+        return proposals.ledger();
+    }
+
+    public Gateway gateway(String venue) {
+        Gateway known = gateways.get(venue);
+        if (known == null) {
+            known = new Gateway(
+                    Objects.requireNonNull(ahead().desk().venue(venue)), shards, term, time, tactics, new Reports());
+            gateways.put(venue, known);
+        }
+        return known;
+    }
+
+    /** Plans a new order's first children at once, so that they share its entry. Returns its number. */
+    public long submit(OrderKey key, Terms terms, Command.Checked checked) {
+        admission.submit(key, terms);
+        proposals.propose(new Command.Submit(key, terms, checked, liquidity.arrival(key.contract(), terms)));
+        long number = Objects.requireNonNull(ahead().orders().byKey(key)).number();
+        routing.decide(number);
+        undecided.remove(number);
+        return number;
+    }
+
+    public boolean amend(Order order, Amendment amendment, Command.Checked checked, String by) {
+        if (!order.amendments().contains(amendment)) {
+            admission.rate(order.key().trader());
+            if (amendment.limit() != 0) {
+                admission.distance(order.key(), amendment.applyTo(order.terms()));
+            }
+        }
+        return propose(new Command.Amend(order.number(), amendment, checked, by));
+    }
+
+    public boolean settle(Command.Settle settle) {
+        propose(settle);
+        Order order = proposals.order(settle.order());
+        Child child = Objects.requireNonNull(order.child(settle.childId()));
+        gateway(child.venue()).forget(child.id());
+        liquidity.ended(order, child, 0);
+        return true;
+    }
+
+    /** For commands that need nothing of the leader's own. Returns whether it changes anything. */
+    public boolean propose(Command command) {
+        return proposals.propose(command);
+    }
+
+    /** Decides for every order that something has happened to, and hands over the commands so far, if any. */
+    public @Nullable Entry nextEntry() {
+        while (!undecided.isEmpty()) {
+            long number = undecided.iterator().next();
+            routing.decide(number);
+            undecided.remove(number);
+        }
+        return proposals.take();
+    }
+
+    /** The committed ledger has accepted the order's newest child, from an entry of this term. */
+    public void committed(Order order) {
+        Child child = order.children().get(order.children().size() - 1);
+        gateway(child.venue()).committed(child.id());
+    }
+
+    /** The desk, a halt or the books in use have changed. */
+    public void reconsider() {
+        ahead().desk().venues().forEach(venue -> gateway(venue.name()).revise(venue));
+        ahead().orders().open().forEach(order -> attend(order.number()));
+    }
+
+    public Quote quote(String contract, Terms terms) {
+        admission.booksOf(contract);
+        return liquidity.quote(contract, terms);
+    }
+
+    public MergedBook book(String contract, Outcome outcome) {
+        return new MergedBook(
+                liquidity.levels(contract, outcome, Side.SELL, BOOK_DEPTH),
+                liquidity.levels(contract, outcome, Side.BUY, BOOK_DEPTH));
+    }
+
+    /** The caller also stops this leader's timers and closes its connections. */
+    public void close() {
+        standing.close();
+    }
+
+    private void inherit(Order order) {
+        for (Child child : order.children()) {
+            if (!child.settled()) {
+                gateway(child.venue()).inherit(order, child);
+            }
+            if (!child.state().ended()) {
+                liquidity.opened(order, child);
+            }
+        }
+        standing.follow(order);
+        attend(order.number());
+    }
+
+    private void attend(long order) {
+        undecided.add(order);
+        listener.entryWanted();
+    }
+
+    private final class Changes implements Ledger.Listener {
+        @Override
+        public void changed(Order order) {
+            standing.follow(order);
+            attend(order.number());
+        }
+
+        @Override
+        public void rulesChanged() {
+            reconsider();
+        }
+    }
+
+    private final class Reports implements Gateway.Listener {
+        @Override
+        public @Nullable Child report(String venue, VenueReport.Found report, int queries) {
+            Order order = ahead().orders().byNumber(ahead().ids().number(OrderIds.parentOf(report.childId())));
+            Child before = order == null ? null : order.child(report.childId());
+            if (order == null || before == null || !before.venue().equals(venue)) {
+                return null;
+            }
+            Outcome listed = before.intent().listing().outcome();
+            List<Execution> executions = report.executions().stream()
+                    .map(each -> new Execution(
+                            each.execId(),
+                            listed.price(each.price(), order.terms().outcome()),
+                            each.size(),
+                            each.feeMicros()))
+                    .toList();
+            boolean trusted = ahead().halt(venue).isEmpty();
+            propose(new Command.Report(
+                    order.number(),
+                    before.id(),
+                    report.state(),
+                    report.filled(),
+                    executions,
+                    queries,
+                    report.reason()));
+            if (trusted && !ahead().halt(venue).isEmpty()) {
+                listener.count(RoutingEvent.VENUE_CONTRADICTED_ITSELF);
+            }
+            Child after = Objects.requireNonNull(proposals.order(order.number()).child(before.id()));
+            if (after.state().ended() && !before.state().ended()) {
+                liquidity.ended(order, after, report.asOfMicros());
+            } else if (before.settled() && !after.settled()) {
+                gateway(venue).inherit(order, after);
+            }
+            return after;
+        }
+
+        @Override
+        public void waitChanged(long order) {
+            attend(order);
+        }
+
+        @Override
+        public void committed(long tookNs) {
+            routing.committed(tookNs);
+        }
+
+        @Override
+        public void count(RoutingEvent event) {
+            listener.count(event);
+        }
+    }
+}

@@ -1,0 +1,67 @@
+package io.crossvenue.core.lead;
+
+import io.crossvenue.core.Time;
+import io.crossvenue.core.ledger.Command;
+import io.crossvenue.core.ledger.Entry;
+import io.crossvenue.core.ledger.Ledger;
+import io.crossvenue.core.order.Order;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A leader's commands on their way to the log. Each is applied at once to a copy of the ledger. A term's entries commit
+ * in order or not at all, so that copy is exactly what the replicas will hold, and planning need not wait for commits.
+ * Nothing in it may be told to anyone.
+ */
+final class Proposals {
+    private final Ledger ahead;
+    private final Time time;
+    private final Runnable wanted;
+    private List<Command> batch = new ArrayList<>();
+    private long batchMicros;
+
+    Proposals(Ledger ahead, Time time, Runnable wanted) {
+        this.ahead = ahead;
+        this.time = time;
+        this.wanted = wanted;
+    }
+
+    /** The ledger as it will be. */
+    Ledger ledger() {
+        return ahead;
+    }
+
+    /** The time that the replicas will apply the next command with. */
+    long atMicros() {
+        if (batch.isEmpty()) {
+            batchMicros = time.wallMicros();
+        }
+        return batchMicros;
+    }
+
+    /** Returns whether the command changes anything, and logs it only if so. Throws the ledger's {@link Refusal}. */
+    boolean propose(Command command) {
+        if (!ahead.apply(command, atMicros())) {
+            return false;
+        }
+        batch.add(command);
+        wanted.run();
+        return true;
+    }
+
+    Order order(long number) {
+        return Objects.requireNonNull(ahead.orders().byNumber(number));
+    }
+
+    @Nullable
+    Entry take() {
+        if (batch.isEmpty()) {
+            return null;
+        }
+        Entry entry = new Entry(batchMicros, batch);
+        batch = new ArrayList<>();
+        return entry;
+    }
+}

@@ -1,0 +1,27 @@
+package io.crossvenue.core.lead;
+
+import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.plan.Offer;
+import io.crossvenue.core.plan.Planner;
+import io.crossvenue.core.settle.Asking;
+import java.util.List;
+
+/** The choices that bear on speed and price. None of them bears on safety, which the ledger and gateways keep. */
+public interface Tactics extends Asking {
+    Tactics STANDARD = new Tactics() {};
+
+    /** Which parts of the offers to take in one round. */
+    default List<Offer> split(List<Offer> offers, Terms terms, long size, long wallMicros) {
+        return Planner.split(offers, terms.side(), size);
+    }
+
+    /** Whether a parent leaves alone the size that others' children are aimed at. */
+    default boolean respectsClaims() {
+        return true;
+    }
+
+    /** Whether a parent goes on trading its free size while one of its children is unanswered. */
+    default boolean tradesPastUnknown() {
+        return true;
+    }
+}

@@ -1,0 +1,62 @@
+package io.crossvenue.core.ledger;
+
+import io.crossvenue.core.desk.Revision;
+import io.crossvenue.core.order.Amendment;
+import io.crossvenue.core.order.Arrival;
+import io.crossvenue.core.order.ChildState;
+import io.crossvenue.core.order.Execution;
+import io.crossvenue.core.order.Holding;
+import io.crossvenue.core.order.Intent;
+import io.crossvenue.core.order.OrderKey;
+import io.crossvenue.core.order.Stop;
+import io.crossvenue.core.order.Terms;
+import java.util.List;
+
+/** One step of a shard's history. It is stored, so components are only ever added, at the end. */
+public sealed interface Command {
+    /** A new parent. */
+    record Submit(OrderKey key, Terms terms, Checked checked, Arrival arrival) implements Command {}
+
+    /** A new child. The ledger gives it its id. */
+    record Route(long order, Intent intent) implements Command {}
+
+    /** What a venue said of a child, or what the leader may conclude from that. {@code filled} is cumulative. */
+    record Report(
+            long order,
+            String childId,
+            ChildState state,
+            long filled,
+            List<Execution> executions,
+            int queries,
+            String reason)
+            implements Command {}
+
+    /** No more children for this order. */
+    record StopOrder(long order, Stop why, String by) implements Command {}
+
+    /** New terms, to take effect when they safely can. */
+    record Amend(long order, Amendment amendment, Checked checked, String by) implements Command {}
+
+    /** Shows or stops showing an order as paused. */
+    record MarkUnanswered(long order, boolean unanswered) implements Command {}
+
+    /** An operator's word that a child has ended with these fills and those already known. */
+    record Settle(long order, String childId, List<Execution> executions, String by, String note) implements Command {}
+
+    /** An operator lets an order go on past its cap on children. */
+    record Resume(long order, String by) implements Command {}
+
+    /** A change to the desk. */
+    record Revise(Revision revision) implements Command {}
+
+    /** Forgets finished orders through this version, which a majority of the replicas have stored. */
+    record Evict(long through) implements Command {}
+
+    /**
+     * What the archive said of a request.
+     *
+     * @param through the archive's position when it was found not to hold the request's id
+     * @param holding the trader's, if a position limit applies
+     */
+    record Checked(long through, Holding holding) {}
+}

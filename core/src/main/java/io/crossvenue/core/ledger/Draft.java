@@ -1,0 +1,113 @@
+package io.crossvenue.core.ledger;
+
+import io.crossvenue.core.order.Amendment;
+import io.crossvenue.core.order.Child;
+import io.crossvenue.core.order.Fill;
+import io.crossvenue.core.order.Note;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.Status;
+import io.crossvenue.core.order.Stop;
+import io.crossvenue.core.order.Terms;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** An order being changed. {@link #build} holds the parent's life cycle: its status follows from the rest. */
+final class Draft {
+    final Order old;
+    final long atMicros;
+    final long version;
+    List<Amendment> amendments;
+
+    @Nullable
+    Terms amending;
+
+    @Nullable
+    Stop stop;
+
+    boolean unanswered;
+    int childrenMax;
+    List<Child> children;
+    List<Fill> fills;
+    List<Note> notes;
+
+    Draft(Order old, long atMicros, long version) {
+        this.old = old;
+        this.atMicros = atMicros;
+        this.version = version;
+        amendments = old.amendments();
+        amending = old.amending();
+        stop = old.stop();
+        unanswered = old.unanswered();
+        childrenMax = old.childrenMax();
+        children = old.children();
+        fills = old.fills();
+        notes = old.notes();
+    }
+
+    static <T> List<T> plus(List<T> list, T item) {
+        List<T> longer = new ArrayList<>(list.size() + 1);
+        longer.addAll(list);
+        longer.add(item);
+        return Collections.unmodifiableList(longer);
+    }
+
+    void replace(Child child) {
+        List<Child> changed = new ArrayList<>(children);
+        changed.replaceAll(other -> other.id().equals(child.id()) ? child : other);
+        children = Collections.unmodifiableList(changed);
+    }
+
+    void note(String by, String text) {
+        notes = plus(notes, new Note(atMicros, by, text));
+    }
+
+    Order build() {
+        boolean settled = true;
+        long reserved = 0;
+        for (Child child : children) {
+            settled &= child.settled();
+            reserved += child.reserved();
+        }
+        Terms terms = old.terms();
+        if (amending != null && (settled || (amending.limit() == terms.limit() && reserved <= amending.size()))) {
+            // Fills that beat the amendment stand, so the size comes down no further than to them.
+            terms = amending.with(Math.max(amending.size(), Math.min(reserved, terms.size())), amending.limit());
+            amending = null;
+        }
+        unanswered &= !settled;
+        return new Order(
+                old.id(),
+                old.number(),
+                old.key(),
+                old.submitted(),
+                terms,
+                amendments,
+                amending,
+                stop,
+                unanswered,
+                childrenMax,
+                status(settled, terms.size() - reserved),
+                children,
+                fills,
+                old.arrival(),
+                notes,
+                old.createdAtMicros(),
+                atMicros,
+                version);
+    }
+
+    private Status status(boolean settled, long free) {
+        if (settled && free <= 0) {
+            return Status.FILLED;
+        } else if (settled && stop != null) {
+            return stop.unlessFilled();
+        } else if (unanswered) {
+            return Status.PAUSED;
+        } else if (stop != null) {
+            return Status.CANCELLING;
+        }
+        return free > 0 && children.size() >= childrenMax ? Status.PAUSED : Status.WORKING;
+    }
+}

@@ -1,0 +1,20 @@
+package io.crossvenue.core.ledger;
+
+import io.crossvenue.core.desk.Revision;
+import io.crossvenue.core.order.Note;
+import io.crossvenue.core.order.Order;
+import java.util.List;
+
+/**
+ * All of a ledger, as a snapshot stores it.
+ *
+ * @param halts why routing has stopped, with the venue as each note's author
+ */
+public record LedgerState(
+        long lastNumber,
+        long version,
+        long evictedThrough,
+        List<Order> orders,
+        List<Revision> desk,
+        List<Note> halts,
+        List<Note> alerts) {}

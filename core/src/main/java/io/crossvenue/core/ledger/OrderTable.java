@@ -1,0 +1,90 @@
+package io.crossvenue.core.ledger;
+
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderKey;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The orders that a ledger holds in memory: all open ones, and finished ones until they are evicted. */
+public final class OrderTable {
+    private final Map<Long, Order> byNumber = new LinkedHashMap<>();
+    private final Map<OrderKey, Long> byKey = new HashMap<>();
+    private final Map<String, Set<Long>> byTrader = new HashMap<>();
+    private final Deque<Order> finished = new ArrayDeque<>();
+
+    OrderTable(Collection<Order> orders) {
+        orders.forEach(this::index);
+        orders.stream()
+                .filter(Order::isFinal)
+                .sorted(Comparator.comparingLong(Order::version))
+                .forEach(finished::add);
+    }
+
+    public @Nullable Order byNumber(long number) {
+        return byNumber.get(number);
+    }
+
+    public @Nullable Order byKey(OrderKey key) {
+        Long number = byKey.get(key);
+        return number == null ? null : byNumber.get(number);
+    }
+
+    /** Oldest first. */
+    public Collection<Order> all() {
+        return Collections.unmodifiableCollection(byNumber.values());
+    }
+
+    public Stream<Order> open() {
+        return byNumber.values().stream().filter(order -> !order.isFinal());
+    }
+
+    public Stream<Order> of(String trader) {
+        return byTrader.getOrDefault(trader, Set.of()).stream()
+                .map(number -> Objects.requireNonNull(byNumber.get(number)));
+    }
+
+    /** In version order. */
+    public Collection<Order> finished() {
+        return Collections.unmodifiableCollection(finished);
+    }
+
+    public int openCount() {
+        return byNumber.size() - finished.size();
+    }
+
+    void put(Order order) {
+        index(order);
+        if (order.isFinal()) {
+            finished.add(order);
+        }
+    }
+
+    void evict(long through) {
+        while (!finished.isEmpty() && finished.getFirst().version() <= through) {
+            Order order = finished.removeFirst();
+            byNumber.remove(order.number());
+            order.keys().forEach(byKey::remove);
+            Objects.requireNonNull(byTrader.get(order.key().trader())).remove(order.number());
+        }
+    }
+
+    private void index(Order order) {
+        Order old = byNumber.put(order.number(), order);
+        if (old == null || old.amendments().size() != order.amendments().size()) {
+            order.keys().forEach(key -> byKey.put(key, order.number()));
+            byTrader.computeIfAbsent(order.key().trader(), trader -> new LinkedHashSet<>())
+                    .add(order.number());
+        }
+    }
+}

@@ -1,0 +1,95 @@
+package io.crossvenue.core.ledger;
+
+import io.crossvenue.core.Refusal;
+import io.crossvenue.core.Refusal.Kind;
+import io.crossvenue.core.desk.Contract;
+import io.crossvenue.core.desk.Desk;
+import io.crossvenue.core.desk.Finality;
+import io.crossvenue.core.desk.Kill;
+import io.crossvenue.core.desk.Limits;
+import io.crossvenue.core.desk.VenueTerms;
+import io.crossvenue.core.desk.WorstFill;
+import io.crossvenue.core.money.Dollars;
+import io.crossvenue.core.order.Holding;
+import io.crossvenue.core.order.Intent;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderKey;
+import io.crossvenue.core.order.Side;
+import io.crossvenue.core.order.Terms;
+
+/** The checks that every replica makes on a new order, an amendment and an intent. Each throws a {@link Refusal}. */
+final class RiskCheck {
+    private RiskCheck() {}
+
+    /** {@code replaced} is the number of the order being amended, or 0. */
+    static void order(Ledger ledger, OrderKey key, Terms terms, Holding stored, long replaced) {
+        Desk desk = ledger.desk();
+        if (desk.contract(key.contract()) == null) {
+            throw new Refusal(Kind.INVALID, "unknown contract '" + key.contract() + "'");
+        }
+        Kill kill = desk.killOf(key);
+        if (kill != null) {
+            throw new Refusal(Kind.NOT_ALLOWED, "the kill switch is on for " + kill.describe());
+        }
+        Limits limits = desk.limitsOf(key.trader());
+        if (limits.orderSize() != 0 && terms.size() > limits.orderSize()) {
+            throw new Refusal(Kind.NOT_ALLOWED, "size is over the limit of " + limits.orderSize());
+        }
+        int atStake = terms.side() == Side.BUY ? terms.limit() : Dollars.ONE - terms.limit();
+        long value = atStake * Dollars.MICROS_PER_PRICE_UNIT * terms.size();
+        if (limits.orderValueMicros() != 0 && value > limits.orderValueMicros()) {
+            throw new Refusal(
+                    Kind.NOT_ALLOWED,
+                    "order value " + Dollars.moneyText(value) + " is over the limit of "
+                            + Dollars.moneyText(limits.orderValueMicros()));
+        }
+        if (limits.position() != 0) {
+            long position = worstPosition(ledger, key, terms, stored, replaced);
+            if (position > limits.position()) {
+                throw new Refusal(
+                        Kind.NOT_ALLOWED,
+                        "position in " + key.contract() + " could reach " + position + ", over the limit of "
+                                + limits.position());
+            }
+        }
+    }
+
+    static void intent(Ledger ledger, Order order, Intent intent, long atMicros) {
+        String name = intent.listing().venue();
+        VenueTerms venue = ledger.desk().venue(name);
+        Contract contract = ledger.desk().contract(order.key().contract());
+        if (venue == null || contract == null || !intent.listing().equals(contract.on(name))) {
+            throw new Refusal(Kind.INVALID, "not the contract's listing");
+        }
+        Refusal.require(
+                !order.isFinal() && order.stop() == null && order.amending() == null, "the order takes no children");
+        Refusal.require(!order.atChildCap(), "the order is at its cap on children");
+        Refusal.require(intent.size() >= 1 && intent.size() <= order.free(), "the order could overfill");
+        Refusal.require(ledger.mayRouteTo(name), "routing to the venue has stopped");
+        Refusal.require(!intent.resting() || !order.terms().immediate(), "an immediate order cannot rest");
+        Refusal.require((intent.lastEntryMicros() != 0) == (venue.finality() == Finality.DEADLINE), "wrong finality");
+        Refusal.require(
+                new WorstFill(venue, intent.listing(), order.terms(), atMicros).admits(intent),
+                "a fill could break the limit");
+    }
+
+    /** How far the trader could get in this order's direction. Open orders count whole, unknown children included. */
+    private static long worstPosition(Ledger ledger, OrderKey key, Terms terms, Holding stored, long replaced) {
+        Side side = terms.yesSide();
+        return side.cost(stored.netYes())
+                + terms.size()
+                + ledger.orders()
+                        .of(key.trader())
+                        .filter(order -> order.key().contract().equals(key.contract()) && order.number() != replaced)
+                        .filter(order -> !order.isFinal() || order.version() > stored.throughVersion())
+                        .mapToLong(order -> !order.isFinal() && order.terms().yesSide() == side
+                                ? most(order)
+                                : side.cost(order.netYes()))
+                        .sum();
+    }
+
+    private static long most(Order order) {
+        Terms amending = order.amending();
+        return Math.max(order.terms().size(), amending == null ? 0 : amending.size());
+    }
+}

@@ -1,0 +1,84 @@
+package io.crossvenue.core.market;
+
+import io.crossvenue.core.desk.Listing;
+import io.crossvenue.core.order.Outcome;
+import io.crossvenue.core.order.Side;
+import org.jspecify.annotations.Nullable;
+
+/** One contract on one venue, in prices of YES whichever outcome the venue lists. */
+public final class Book {
+    private final String contract;
+    private final Feed feed;
+    private final Listing listing;
+    private final Ladder bids = new Ladder(true);
+    private final Ladder asks = new Ladder(false);
+    private State state = State.AWAITED;
+
+    @Nullable
+    Watcher watcher;
+
+    /** What the feed has said of the contract. */
+    public enum State {
+        /** No snapshot since the feed last broke. */
+        AWAITED,
+        OPEN,
+        CLOSED,
+        UNLISTED
+    }
+
+    /** Hears a book change. */
+    public interface Watcher {
+        void levelChanged(Book book, Side maker, int price, long size);
+
+        void stateChanged();
+    }
+
+    Book(String contract, Feed feed, Listing listing) {
+        this.contract = contract;
+        this.feed = feed;
+        this.listing = listing;
+    }
+
+    public String contract() {
+        return contract;
+    }
+
+    public Feed feed() {
+        return feed;
+    }
+
+    public Listing listing() {
+        return listing;
+    }
+
+    public State state() {
+        return state;
+    }
+
+    /** The orders that rest on this side. */
+    public Ladder side(Side maker) {
+        return maker == Side.BUY ? bids : asks;
+    }
+
+    public void watch(@Nullable Watcher newWatcher) {
+        watcher = newWatcher;
+    }
+
+    void reset(State newState) {
+        state = newState;
+        bids.clear();
+        asks.clear();
+        if (watcher != null) {
+            watcher.stateChanged();
+        }
+    }
+
+    void set(Side venueSide, int venuePrice, long size) {
+        Side maker = listing.outcome().side(venueSide, Outcome.YES);
+        int price = listing.outcome().price(venuePrice, Outcome.YES);
+        side(maker).set(price, size);
+        if (watcher != null) {
+            watcher.levelChanged(this, maker, price, size);
+        }
+    }
+}

@@ -1,0 +1,77 @@
+package io.crossvenue.core.market;
+
+import io.crossvenue.core.desk.Contract;
+import io.crossvenue.core.desk.Desk;
+import io.crossvenue.core.desk.Listing;
+import io.crossvenue.core.desk.VenueTerms;
+import io.crossvenue.core.order.OrderIds;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** A shard's books. Every replica keeps them, so that a new leader can plan at once, and none of it is logged. */
+public final class Market {
+    private final int shard;
+    private final int shards;
+    private final Map<String, Feed> feeds = new LinkedHashMap<>();
+    private final Map<String, List<Book>> byContract = new HashMap<>();
+    private Desk followed = Desk.EMPTY;
+
+    public Market(int shard, int shards) {
+        this.shard = shard;
+        this.shards = shards;
+    }
+
+    public Feed feed(String venue) {
+        return feeds.computeIfAbsent(venue, Feed::new);
+    }
+
+    /** One for each venue that the desk says lists it. */
+    public List<Book> books(String contract) {
+        return byContract.getOrDefault(contract, List.of());
+    }
+
+    public boolean inUse(Book book) {
+        return books(book.contract()).contains(book);
+    }
+
+    /** Whether its venues have closed it: one at least says so, and none trades it. */
+    public boolean closed(String contract) {
+        boolean closed = false;
+        for (Book book : books(contract)) {
+            if (book.state() == Book.State.OPEN) {
+                return false;
+            }
+            closed |= book.state() == Book.State.CLOSED;
+        }
+        return closed && books(contract).stream().noneMatch(book -> book.state() == Book.State.AWAITED);
+    }
+
+    /** Adds a book for each new listing. */
+    public void follow(Desk desk) {
+        for (Contract contract : desk.contracts()) {
+            boolean same = contract.equals(followed.contract(contract.name()))
+                    && desk.venues().size() == followed.venues().size();
+            if (!same && OrderIds.shardOfContract(contract.name(), shards) == shard) {
+                byContract.put(contract.name(), booksOf(desk, contract));
+            }
+        }
+        followed = desk;
+    }
+
+    private List<Book> booksOf(Desk desk, Contract contract) {
+        List<Book> books = new ArrayList<>();
+        for (VenueTerms venue : desk.venues()) {
+            Listing listing = contract.on(venue.name());
+            if (listing != null) {
+                books.add(books(contract.name()).stream()
+                        .filter(book -> book.listing().equals(listing))
+                        .findFirst()
+                        .orElseGet(() -> feed(venue.name()).add(contract.name(), listing)));
+            }
+        }
+        return books;
+    }
+}

@@ -1,0 +1,134 @@
+package io.crossvenue.core.settle;
+
+import io.crossvenue.core.Time;
+import io.crossvenue.core.desk.VenueTerms;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Keeps one shard's messages to a venue within its share of the venue's limits. Cancels go first, then urgent queries,
+ * then new children, then sweeps. A child waits in each queue at most once, which bounds them.
+ */
+final class Outbox {
+    /** The venue's bucket and ours see a message at different times, so we stay a little inside it. */
+    private static final double RATE_SHARE = 0.97;
+
+    private static final double BURST_SEC = 0.85;
+
+    /** The last leader may just have spent the rest. */
+    private static final double START_SHARE = 0.5;
+
+    private static final double KEPT_FROM_CHILDREN = 0.2;
+    private static final double KEPT_FROM_SWEEPS = 0.3;
+    private static final long RETRY_NS = 5 * Time.MILLIS;
+
+    private final Time time;
+    private final Consumer<Watch> sendCancel;
+    private final Consumer<Watch> sendQuery;
+    private final Set<Watch> cancels = new LinkedHashSet<>();
+    private final Set<Watch> urgent = new LinkedHashSet<>();
+    private final Set<Watch> sweeps = new LinkedHashSet<>();
+    private TokenBucket messages;
+    private TokenBucket queries;
+    private boolean retrying;
+
+    Outbox(Time time, VenueTerms venue, int shards, Consumer<Watch> sendCancel, Consumer<Watch> sendQuery) {
+        this.time = time;
+        this.sendCancel = sendCancel;
+        this.sendQuery = sendQuery;
+        messages = bucket(venue.messagesPerSec(), shards);
+        queries = bucket(queriesPerSec(venue), shards);
+    }
+
+    void limit(VenueTerms venue, int shards) {
+        messages = bucket(venue.messagesPerSec(), shards);
+        queries = bucket(queriesPerSec(venue), shards);
+    }
+
+    boolean roomForChild() {
+        return cancels.isEmpty() && messages.has(KEPT_FROM_CHILDREN, time.nowNs());
+    }
+
+    /** Whether queries are so plentiful that some may be spent on a hunch. */
+    boolean roomToSpare() {
+        return messages.has(0.6, time.nowNs()) && queries.has(0.6, time.nowNs());
+    }
+
+    void childProposed() {
+        messages.take();
+    }
+
+    void cancel(Watch watch) {
+        cancels.add(watch);
+        pump();
+    }
+
+    void ask(Watch watch) {
+        sweeps.remove(watch);
+        urgent.add(watch);
+        pump();
+    }
+
+    void sweep(Watch watch) {
+        sweeps.add(watch);
+        pump();
+    }
+
+    void forget(Watch watch) {
+        cancels.remove(watch);
+        urgent.remove(watch);
+        sweeps.remove(watch);
+    }
+
+    void clear() {
+        cancels.clear();
+        urgent.clear();
+        sweeps.clear();
+    }
+
+    void overLimit(boolean query) {
+        (query ? queries : messages).drain();
+    }
+
+    private void pump() {
+        long now = time.nowNs();
+        while (!cancels.isEmpty() && messages.has(0, now)) {
+            messages.take();
+            sendCancel.accept(first(cancels));
+        }
+        drain(urgent, 0, now);
+        drain(sweeps, KEPT_FROM_SWEEPS, now);
+        if (!retrying && !(cancels.isEmpty() && urgent.isEmpty() && sweeps.isEmpty())) {
+            retrying = true;
+            time.after(RETRY_NS, () -> {
+                retrying = false;
+                pump();
+            });
+        }
+    }
+
+    private void drain(Set<Watch> waiting, double kept, long now) {
+        while (!waiting.isEmpty() && messages.has(kept, now) && queries.has(kept, now)) {
+            messages.take();
+            queries.take();
+            sendQuery.accept(first(waiting));
+        }
+    }
+
+    private TokenBucket bucket(int perSec, int shards) {
+        return new TokenBucket(RATE_SHARE * perSec / shards, BURST_SEC, START_SHARE, time.nowNs());
+    }
+
+    private static int queriesPerSec(VenueTerms venue) {
+        return venue.queriesPerSec() == 0 ? venue.messagesPerSec() : venue.queriesPerSec();
+    }
+
+    private static Watch first(Set<Watch> waiting) {
+        Iterator<Watch> all = waiting.iterator();
+        Watch first = all.next();
+        all.remove();
+        return first;
+    }
+}

@@ -1,0 +1,32 @@
+package io.crossvenue.core.settle;
+
+/** A rate with a burst. */
+public final class TokenBucket {
+    private final double perNs;
+    private final double capacity;
+    private double tokens;
+    private long filledNs;
+
+    /** Holds {@code burstSec} of its rate, and at least one token. It starts with that share of its capacity. */
+    public TokenBucket(double perSec, double burstSec, double startShare, long nowNs) {
+        perNs = perSec / 1e9;
+        capacity = Math.max(1, perSec * burstSec);
+        tokens = capacity * startShare;
+        filledNs = nowNs;
+    }
+
+    /** Whether a token can be taken while leaving that share of the rest for others. */
+    public boolean has(double keptShare, long nowNs) {
+        tokens = Math.min(capacity, tokens + (nowNs - filledNs) * perNs);
+        filledNs = nowNs;
+        return tokens >= 1 + keptShare * (capacity - 1);
+    }
+
+    public void take() {
+        tokens--;
+    }
+
+    void drain() {
+        tokens = Math.min(tokens, 0);
+    }
+}

@@ -1,0 +1,46 @@
+package io.crossvenue.core.settle;
+
+import io.crossvenue.core.Time;
+
+/** What a gateway has learned of its venue's clock and delays. It steers when we ask, and never what an answer proves. */
+public final class VenueTiming {
+    private static final long ROUND_TRIP_GUESS_NS = 50 * Time.MILLIS;
+    private static final long CLOCK_WINDOW_NS = 5_000 * Time.MILLIS;
+
+    private final Quantiles roundTrips = new Quantiles(ROUND_TRIP_GUESS_NS);
+    private long statusLagNs;
+    private long offsetMicros = Long.MIN_VALUE;
+    private long earlierOffsetMicros = Long.MIN_VALUE;
+    private long windowStartNs;
+
+    public long roundTripNs(double quantile) {
+        return roundTrips.at(quantile);
+    }
+
+    /** How far behind its engine the venue's status answers are. */
+    public long statusLagNs() {
+        return statusLagNs;
+    }
+
+    /** The venue's clock, less the quickest recent trip from it. */
+    long venueMicros(long nowNs) {
+        return nowNs / 1_000 + Math.max(offsetMicros, earlierOffsetMicros);
+    }
+
+    void stamped(long venueMicros, long nowNs) {
+        if (nowNs - windowStartNs > CLOCK_WINDOW_NS) {
+            earlierOffsetMicros = offsetMicros;
+            offsetMicros = Long.MIN_VALUE;
+            windowStartNs = nowNs;
+        }
+        offsetMicros = Math.max(offsetMicros, venueMicros - nowNs / 1_000);
+    }
+
+    void roundTrip(long ns) {
+        roundTrips.add(ns);
+    }
+
+    void answered(long atMicros, long asOfMicros) {
+        statusLagNs = Math.max(0, atMicros - asOfMicros) * 1_000;
+    }
+}
