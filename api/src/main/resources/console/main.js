@@ -1,0 +1,52 @@
+import { showConnection, watchKills } from "./banners.js";
+import { get } from "./net/api.js";
+import { routers } from "./net/routers.js";
+import { signOut } from "./net/session.js";
+import { OrderStream } from "./net/stream.js";
+import { startOperations } from "./operations/page.js";
+import { signIn } from "./sign-in.js";
+import { Orders } from "./trade/orders.js";
+import { startTrade } from "./trade/page.js";
+import { byId, say } from "./ui/dom.js";
+import { shortcuts, startHelp } from "./ui/shortcuts.js";
+import { setVenues } from "./ui/venues.js";
+
+routers.watch();
+const me = await signIn(async () => {
+  /** @type {{venues: {name: string}[]}} */
+  const { venues } = await get("/v1/venues");
+  setVenues(venues.map(({ name }) => name));
+});
+const operator = me.role === "operator";
+
+function showPage() {
+  const shown = operator && location.hash === "#operations" ? "operations" : "trade";
+  for (const page of ["trade", "operations"]) {
+    byId(page).hidden = page !== shown;
+    byId(`to-${page}`).ariaCurrent = page === shown ? "page" : null;
+  }
+}
+
+say(byId("who"), me.name);
+byId("app").hidden = false;
+byId("to-operations").hidden = !operator;
+byId("sign-out").addEventListener("click", () => signOut(false));
+addEventListener("hashchange", showPage);
+showPage();
+startHelp();
+shortcuts(byId("app"), { 1: () => byId("to-trade").click(), 2: () => operator && byId("to-operations").click() });
+
+const orders = new Orders();
+const stream = new OrderStream({
+  onOrder: (order) => orders.merge(order),
+  onLiveChange: () => {
+    showConnection(stream.live);
+    // Only once the stream is live, so that no order can finish unseen between the list and the stream.
+    if (stream.live) orders.loadRecent();
+  },
+});
+routers.addEventListener("change", () => showConnection(stream.live));
+
+const kills = watchKills();
+startTrade(me, orders);
+if (operator) startOperations(() => kills.restart());

@@ -1,0 +1,68 @@
+import { markFresh, markStale } from "../ui/stale.js";
+import { routers } from "./routers.js";
+
+const SLOW_MS = 1500;
+
+/**
+ * Keeps a panel up to date, with one request at a time and none while the panel is out of sight. It marks the panel as
+ * stale when an answer fails or is slow.
+ * @template T
+ */
+export class Poll {
+  #round = 0;
+  #timer = 0;
+  #waiting = false;
+  #again = false;
+  #options;
+
+  /**
+   * @param {object} options
+   * @param {HTMLElement[]} options.panels
+   * @param {number} options.everyMs
+   * @param {() => Promise<T> | null} options.load null when there is nothing to ask
+   * @param {(answer: T) => void} options.show
+   * @param {(detail: string) => void} [options.refused] shows why the question itself was refused
+   */
+  constructor(options) {
+    this.#options = options;
+    routers.addEventListener("moved", () => this.restart());
+    document.addEventListener("visibilitychange", () => this.refresh());
+    addEventListener("hashchange", () => setTimeout(() => this.refresh()));
+  }
+
+  /** Asks now. The question has changed, so an answer that is on its way is dropped. */
+  async restart() {
+    const { panels, everyMs, load, show, refused } = this.#options;
+    const round = ++this.#round;
+    const current = () => round === this.#round;
+    clearTimeout(this.#timer);
+    this.#again = false;
+    const request = !document.hidden && panels[0].checkVisibility() ? load() : null;
+    this.#waiting = request !== null;
+    if (request) {
+      this.#timer = setTimeout(() => panels.forEach(markStale), SLOW_MS);
+      try {
+        const answer = await request;
+        if (!current()) return;
+        panels.forEach(markFresh);
+        show(answer);
+      } catch (caught) {
+        if (!current()) return;
+        const error = /** @type {import("./api.js").ApiError} */ (caught);
+        const shown = error.judged && refused;
+        panels.forEach(shown ? markFresh : markStale);
+        if (shown) refused(error.message);
+        if (error.status === undefined) reportError(error);
+      }
+      clearTimeout(this.#timer);
+      this.#waiting = false;
+    }
+    this.#timer = setTimeout(() => this.restart(), this.#again ? 50 : everyMs);
+  }
+
+  /** Asks the same question again soon. */
+  refresh() {
+    if (this.#waiting) this.#again = true;
+    else this.restart();
+  }
+}

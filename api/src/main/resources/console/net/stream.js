@@ -1,0 +1,77 @@
+import { routers } from "./routers.js";
+import { savedKey, signOut } from "./session.js";
+
+const KEY_REVOKED = 4401;
+const RECONNECT_MS = 400;
+/** A router sends a heartbeat every second. */
+const SILENCE_MS = 4000;
+
+/** The trader's order updates, resumed from the last one on whichever router is chosen. */
+export class OrderStream {
+  /** Whether everything up to now has been heard. */
+  live = false;
+  #cursor = "";
+  /** @type {WebSocket | undefined} */
+  #socket;
+  #timer = 0;
+  #listener;
+
+  /** @param {{onOrder: (order: import("./types.js").Order) => void, onLiveChange: () => void}} listener */
+  constructor(listener) {
+    this.#listener = listener;
+    routers.addEventListener("moved", () => this.#reconnectIn(0));
+    this.#connect();
+  }
+
+  #connect() {
+    const query = new URLSearchParams({
+      live: "true",
+      heartbeat: "true",
+      ...(this.#cursor ? { cursor: this.#cursor } : {}),
+    });
+    const url = `${routers.url.replace(/^http/, "ws")}/v1/stream?${query}`;
+    this.#socket = new WebSocket(url, ["crossvenue", `bearer.${base64url(savedKey())}`]);
+    this.#socket.onmessage = ({ data }) => this.#hear(JSON.parse(data));
+    this.#socket.onclose = ({ code }) => {
+      if (code === KEY_REVOKED) return signOut(true);
+      routers.suspect();
+      this.#reconnectIn(RECONNECT_MS);
+    };
+    this.#expectMessage();
+  }
+
+  /** @param {import("./types.js").Order & {cursor: string, live?: boolean, heartbeat?: boolean}} message */
+  #hear(message) {
+    this.#expectMessage();
+    if (message.heartbeat) return;
+    this.#cursor = message.cursor;
+    if (message.live) this.#setLive(true);
+    else this.#listener.onOrder(message);
+  }
+
+  #expectMessage() {
+    clearTimeout(this.#timer);
+    this.#timer = setTimeout(() => this.#reconnectIn(0), SILENCE_MS);
+  }
+
+  /** @param {number} delayMs */
+  #reconnectIn(delayMs) {
+    if (this.#socket) {
+      this.#socket.onmessage = this.#socket.onclose = null;
+      this.#socket.close();
+    }
+    clearTimeout(this.#timer);
+    this.#timer = setTimeout(() => this.#connect(), delayMs);
+    this.#setLive(false);
+  }
+
+  /** @param {boolean} live */
+  #setLive(live) {
+    if (this.live === live) return;
+    this.live = live;
+    this.#listener.onLiveChange();
+  }
+}
+
+/** @param {string} ascii */
+const base64url = (ascii) => btoa(ascii).replaceAll("+", "-").replaceAll("/", "_").replaceAll("=", "");

@@ -1,0 +1,110 @@
+// The parts of /v1/openapi.json that the console reads. Dollars and times are strings.
+
+/**
+ * @typedef {object} Terms
+ * @property {string} contract
+ * @property {string} side
+ * @property {string} outcome
+ * @property {number} size
+ * @property {string} limit
+ * @property {string} timeInForce
+ * @property {string} [expireAt]
+ *
+ * @typedef {Terms & {clientOrderId: string}} OrderRequest
+ *
+ * @typedef {object} Progress
+ * @property {string} orderId
+ * @property {"working" | "paused" | "cancelling" | "filled" | "cancelled" | "expired"} status
+ * @property {string} [reason]
+ * @property {{size: number, limit: string}} [amending]
+ * @property {number} filled
+ * @property {string} fees
+ * @property {string | null} averageNetPrice
+ * @property {number} version
+ * @property {string} createdAt
+ * @property {string} updatedAt
+ *
+ * @typedef {OrderRequest & Progress} Summary
+ * @typedef {Summary & {children: Child[], fills: Fill[]}} Order
+ *
+ * @typedef {object} Child
+ * @property {string} id
+ * @property {string} venue
+ * @property {string} price
+ * @property {number} size
+ * @property {number} filled
+ * @property {string} state
+ * @property {boolean} resting
+ * @property {string} createdAt
+ * @property {string} [acknowledgedAt]
+ * @property {string} [endedAt]
+ * @property {number} queries
+ * @property {string} [reason]
+ *
+ * @typedef {{childId: string, execId: string, venue: string, price: string, size: number, at: string}} Fill
+ * @typedef {{venue: string, price: string, netPrice: string, size: number}} Level
+ * @typedef {{bids: Level[], asks: Level[]}} Book
+ * @typedef {{name: string, title: string}} Contract
+ * @typedef {{bestSingleVenue: {venue: string, size: number} | null, saving: string}} Comparison
+ *
+ * @typedef {object} Split
+ * @property {number} filled
+ * @property {string} fees
+ * @property {string} total
+ * @property {string | null} averageNetPrice
+ * @property {(Level & {fee: string})[]} children
+ *
+ * @typedef {Split & Comparison} Quote
+ * @typedef {Comparison & {order: Order, seen: Level[], history: {at: string, text: string}[]}} Explanation
+ *
+ * @typedef {{scope: string, name?: string}} Kill
+ * @typedef {{name: string, role: string, kills: Kill[]}} Me
+ * @typedef {{id: number, http: string}} Router
+ * @typedef {{id: number, serving: boolean, routers: Router[]}} Status
+ *
+ * @typedef {object} Replica
+ * @property {number} shard
+ * @property {number} router
+ * @property {string} role
+ * @property {number} term
+ * @property {number} appliedIndex
+ * @property {boolean} ready
+ * @property {string} waitingFor
+ *
+ * @typedef {object} VenueHealth
+ * @property {string} name
+ * @property {boolean} loggedOn
+ * @property {boolean} feedLive
+ * @property {string} halt
+ * @property {number} roundTripMs
+ * @property {number} openChildren
+ *
+ * @typedef {object} UnknownChild
+ * @property {string} childId
+ * @property {string} trader
+ * @property {string} contract
+ * @property {string} venue
+ * @property {number} size
+ * @property {number} ageMs
+ * @property {number} queries
+ *
+ * @typedef {object} ShardHealth
+ * @property {number} shard
+ * @property {number} openOrders
+ * @property {number} pausedOrders
+ * @property {number} unknownChildren
+ * @property {VenueHealth[]} venues
+ * @property {UnknownChild[]} oldestUnknown
+ * @property {{at: string, by: string, text: string}[]} alerts
+ *
+ * @typedef {object} Health
+ * @property {Replica[]} replicas
+ * @property {ShardHealth[]} shards
+ * @property {{shard: number, detail: string}[]} unreachable
+ * @property {Kill[]} kills
+ *
+ * @typedef {{at: string, orders: number, p50Ms: number, p99Ms: number, maxMs: number}} LatencyPoint
+ * @typedef {{number: number, by: string, at: string, summary: string}} Revision
+ */
+
+export {};

@@ -1,0 +1,63 @@
+import { get } from "../net/api.js";
+import { Poll } from "../net/poll.js";
+import { byId, fill } from "../ui/dom.js";
+import { time } from "../ui/format.js";
+import { table } from "../ui/table.js";
+import { showKills, startKillSwitch } from "./kill-switch.js";
+import { startLatencyChart } from "./latency-chart.js";
+import { showReplicas } from "./replicas.js";
+import { showUnknownChildren } from "./unknown-children.js";
+import { showVenues } from "./venue-health.js";
+
+/** @typedef {import("../net/types.js").Health} Health */
+
+/** @param {() => void} onKillChange */
+export function startOperations(onKillChange) {
+  const health = new Poll({
+    panels: ["replicas", "kills", "venue-health", "unknown", "alerts"].map(byId),
+    everyMs: 1000,
+    load: () => get("/v1/admin/health"),
+    show: (/** @type {Health} */ health) => {
+      showReplicas(health);
+      showKills(health.kills);
+      showVenues(health);
+      showUnknownChildren(health);
+      const alerts = health.shards.flatMap((shard) => shard.alerts).sort((a, b) => Date.parse(b.at) - Date.parse(a.at));
+      fill(byId("alerts-body"), record(alerts, "Alert", health.unreachable.length ? "Not known." : "No alerts."));
+    },
+  });
+  const history = new Poll({
+    panels: [byId("history")],
+    everyMs: 2000,
+    load: () => get("/v1/admin/history"),
+    show: (/** @type {{changes: import("../net/types.js").Revision[]}} */ { changes }) => {
+      const entries = changes.map(({ at, by, summary }) => ({ at, by, text: summary }));
+      fill(byId("history-body"), record(entries, "Change", "No changes."));
+    },
+  });
+
+  startKillSwitch(() => {
+    health.restart();
+    history.restart();
+    onKillChange();
+  });
+  startLatencyChart();
+  health.restart();
+  history.restart();
+}
+
+/**
+ * Who did what, and when.
+ * @param {{at: string, by: string, text: string}[]} entries
+ * @param {string} title
+ * @param {string} whenEmpty
+ */
+function record(entries, title, whenEmpty) {
+  /** @type {import("../ui/table.js").Column<typeof entries[number]>[]} */
+  const columns = [
+    { title: "Time", style: "faint.tight", cell: ({ at }) => time(at) },
+    { title: "By", style: "tight", cell: ({ by }) => by },
+    { title, style: "prose", cell: ({ text }) => text },
+  ];
+  return table(columns, entries, whenEmpty);
+}

@@ -1,0 +1,33 @@
+import { button, byId, say } from "../ui/dom.js";
+import { count, duration } from "../ui/format.js";
+import { redraw, state, table } from "../ui/table.js";
+import { venueLabel } from "../ui/venues.js";
+import { askToSettle } from "./settle.js";
+
+/** Younger children are nearly always settled by their venue's next answer. */
+const STUCK_MS = 5000;
+
+/** @type {import("../ui/table.js").Column<import("../net/types.js").UnknownChild>[]} */
+const COLUMNS = [
+  { title: "Age", cell: ({ ageMs }) => state(ageMs < STUCK_MS ? "idle" : "warn", duration(ageMs)) },
+  { title: "Child", cell: ({ childId }) => childId },
+  { title: "Venue", cell: ({ venue }) => venueLabel(venue) },
+  { title: "Trader", cell: ({ trader }) => trader },
+  { title: "Contract", cell: ({ contract }) => contract },
+  { title: "Size", style: "number", cell: ({ size }) => count(size) },
+  { title: "Queries", style: "number", cell: ({ queries }) => count(queries) },
+  {
+    title: "By hand",
+    style: "number.tight",
+    cell: (child) => child.ageMs >= STUCK_MS && button("Settle", () => askToSettle(child), `Settle ${child.childId}`),
+  },
+];
+
+/** @param {import("../net/types.js").Health} health */
+export function showUnknownChildren({ shards, unreachable }) {
+  const oldest = shards.flatMap((shard) => shard.oldestUnknown).sort((a, b) => b.ageMs - a.ageMs);
+  const total = shards.reduce((sum, shard) => sum + shard.unknownChildren, 0);
+  const whenEmpty = unreachable.length ? "Not known." : "No child has waited 100 ms for its venue.";
+  say(byId("unknown-note"), total > oldest.length ? `The oldest ${oldest.length} of ${count(total)}` : count(total));
+  redraw(byId("unknown-body"), table(COLUMNS, oldest, whenEmpty));
+}

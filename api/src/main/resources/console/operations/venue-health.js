@@ -1,0 +1,62 @@
+import { button, byId } from "../ui/dom.js";
+import { count, duration, NONE } from "../ui/format.js";
+import { redraw, state, table } from "../ui/table.js";
+import { venueLabel } from "../ui/venues.js";
+import { askToSwitch } from "./kill-switch.js";
+
+/** @typedef {import("../net/types.js").VenueHealth} VenueHealth */
+/** @typedef {{name: string, views: VenueHealth[], killed: boolean, deskKilled: boolean, halt: string}} Line */
+
+/** @type {import("../ui/table.js").Column<Line>[]} */
+const COLUMNS = [
+  { title: "Venue", cell: ({ name }) => venueLabel(name) },
+  { title: "Session", cell: ({ views }) => onEveryShard(views, "loggedOn", "Logged on", "Down") },
+  { title: "Feed", cell: ({ views }) => onEveryShard(views, "feedLive", "Live", "Down") },
+  { title: "Round trip", style: "number", cell: ({ views }) => slowest(views) },
+  { title: "Open", style: "number", cell: ({ views }) => count(views.reduce((n, view) => n + view.openChildren, 0)) },
+  { title: "Routing", style: "prose", cell: routing },
+  { title: "Switch", style: "number.tight", cell: switchButton },
+];
+
+/** @param {import("../net/types.js").Health} health */
+export function showVenues({ shards, kills }) {
+  const byName = Map.groupBy(
+    shards.flatMap(({ venues }) => venues),
+    ({ name }) => name,
+  );
+  const lines = [...byName].map(([name, views]) => ({
+    name,
+    views,
+    killed: kills.some((kill) => kill.scope === "venue" && kill.name === name),
+    halt: views.find(({ halt }) => halt)?.halt ?? "",
+    deskKilled: kills.some(({ scope }) => scope === "desk"),
+  }));
+  redraw(byId("venue-health-body"), table(COLUMNS, lines, "Not known: no shard's leader answers."));
+}
+
+/** @param {VenueHealth[]} views @param {"loggedOn" | "feedLive"} check @param {string} up @param {string} down */
+function onEveryShard(views, check, up, down) {
+  const failing = views.filter((view) => !view[check]).length;
+  if (failing === 0) return state("good", up);
+  return failing === views.length ? state("bad", down) : state("warn", `${down} on ${failing} of ${views.length}`);
+}
+
+/** @param {VenueHealth[]} views */
+function slowest(views) {
+  const millis = Math.max(...views.map(({ roundTripMs }) => roundTripMs));
+  return millis > 0 ? duration(millis) : NONE;
+}
+
+/** @param {Line} line */
+function routing({ views, killed, halt, deskKilled }) {
+  if (killed || deskKilled) return state("bad", "Killed");
+  if (halt) return state("bad", `Halted: ${halt}`);
+  return views.some((view) => view.loggedOn && view.feedLive) ? state("good", "In use") : state("warn", "Left out");
+}
+
+/** @param {Line} line */
+function switchButton({ name, killed, halt }) {
+  const stopped = killed || halt !== "";
+  const label = stopped ? "Resume" : "Kill";
+  return button(label, () => askToSwitch({ scope: "venue", name }, !stopped), `${label} ${name}`);
+}

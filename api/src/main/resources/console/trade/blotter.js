@@ -1,0 +1,107 @@
+import { attempt } from "../net/api.js";
+import { byId, element, fill, formById, inputById, oncePerFrame, say } from "../ui/dom.js";
+import { count, counted, isToday, money, NONE, price, time } from "../ui/format.js";
+import { LongList } from "../ui/long-list.js";
+import { splitBar } from "../ui/venues.js";
+import { isOpen, sideLabel, statusLabel } from "./words.js";
+
+const OLDER_PAGES = 10;
+
+/** @typedef {import("./orders.js").Row} Row */
+
+/** @type {import("../ui/table.js").Column<Row>[]} */
+const COLUMNS = [
+  { title: "Time", style: "faint", cell: (row) => time(row.at) },
+  { title: "Contract", cell: (row) => row.contract },
+  { title: "Side", cell: sideLabel },
+  { title: "Size", style: "number", cell: (row) => count(row.size) },
+  { title: "Limit", style: "number", cell: (row) => price(row.limit) },
+  { title: "TIF", style: "faint", cell: (row) => row.timeInForce.toUpperCase() },
+  { title: "Status", cell: statusLabel },
+  { title: "Filled", style: "number", cell: (row) => count(row.filled) },
+  { title: "By venue", cell: (row) => splitBar(row.split, row.size) },
+  { title: "Avg net", style: "number", cell: (row) => price(row.averageNetPrice) },
+  { title: "Fees", style: "number", cell: (row) => (row.filled ? money(row.fees) : NONE) },
+  { title: "Reference", style: "faint", cell: (row) => row.clientOrderId },
+];
+
+/** @type {Record<string, (row: Row) => boolean>} */
+const VIEWS = { all: () => true, open: isOpen, traded: (row) => row.filled > 0 };
+
+/**
+ * @param {import("./orders.js").Orders} orders
+ * @param {(orderId: string) => void} onSelect
+ */
+export function startBlotter(orders, onSelect) {
+  const filter = formById("blotter-filter");
+  const viewport = byId("blotter-rows");
+  const headings = COLUMNS.map(({ title, style = "" }) => element(`div.${style}`, { role: "columnheader" }, title));
+  fill(byId("blotter-headings"), ...headings);
+
+  /** @type {LongList<Row>} */
+  const list = new LongList({
+    viewport,
+    key: (row) => row.orderId,
+    row: (row) => {
+      const cells = COLUMNS.map(({ cell, style = "" }) => element(`div.${style}`, { role: "gridcell" }, cell(row)));
+      return element("div.row", { role: "row" }, ...cells);
+    },
+    onSelect: (row) => onSelect(row.orderId),
+  });
+
+  const draw = oncePerFrame(() => {
+    const inView = VIEWS[String(new FormData(filter).get("view"))];
+    const words = inputById("blotter-search").value.toLowerCase().split(/\s+/).filter(Boolean);
+    const shown = orders.rows.filter((row) => inView(row) && words.every((word) => row.words.includes(word)));
+    const held = orders.rows.length;
+    list.show(shown.reverse());
+    viewport.classList.toggle("dated", held > 0 && !isToday(orders.rows[0].at));
+    viewport.ariaRowCount = String(shown.length + 1);
+    const of = shown.length === held ? "" : `${count(shown.length)} of `;
+    say(byId("blotter-count"), `${of}${counted(held, "order")}, ${count(orders.openCount)} open`);
+    const whenEmpty = held ? "No order matches." : orders.loaded ? "You have no orders yet." : "Loading…";
+    say(byId("blotter-empty"), shown.length ? "" : whenEmpty);
+    byId("load-older").hidden = !orders.hasOlder;
+  });
+
+  orders.addEventListener("change", draw);
+  filter.addEventListener("submit", (event) => event.preventDefault());
+  filter.addEventListener("input", () => {
+    list.toTop();
+    draw();
+  });
+  onClick("load-older", () => orders.loadOlder(OLDER_PAGES));
+  onClick("export", exportFills);
+  draw();
+
+  return {
+    /** @param {string} orderId */
+    select(orderId) {
+      list.mark(orderId);
+      onSelect(orderId);
+    },
+  };
+}
+
+/**
+ * Runs a slow action with its button disabled, and says so if it fails.
+ * @param {string} id
+ * @param {() => Promise<void>} action
+ */
+function onClick(id, action) {
+  const button = byId(id);
+  button.addEventListener("click", async () => {
+    button.toggleAttribute("disabled", true);
+    say(byId("blotter-problem"), "");
+    await action().catch((error) => say(byId("blotter-problem"), `${button.textContent} failed: ${error.message}.`));
+    button.toggleAttribute("disabled", false);
+  });
+}
+
+/** Saves the router's own CSV, which is safe to open in a spreadsheet. A plain link could not carry the key. */
+async function exportFills() {
+  const { body } = await attempt("GET", "/v1/fills", { download: true });
+  const href = URL.createObjectURL(body);
+  element("a", { href, download: `fills-${new Date().toISOString().slice(0, 10)}.csv` }).click();
+  URL.revokeObjectURL(href);
+}

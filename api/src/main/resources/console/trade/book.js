@@ -1,0 +1,104 @@
+import { get, path } from "../net/api.js";
+import { Poll } from "../net/poll.js";
+import { byId, element, fill, say, tag } from "../ui/dom.js";
+import { count, micros, price } from "../ui/format.js";
+import { venueClass, venueLabel, venueNames } from "../ui/venues.js";
+import { parseLimit } from "./ticket.js";
+
+const LEVELS_SHOWN = 40;
+const CENT = 10_000;
+
+/** @typedef {import("../net/types.js").Book} Book */
+/** @typedef {import("../net/types.js").Level} Level */
+
+/** @param {import("./ticket.js").Ticket} ticket */
+export function startBook(ticket) {
+  /** @type {Book} */
+  let book = { bids: [], asks: [] };
+  let whenEmpty = "";
+
+  function draw() {
+    const shown = [book.bids, book.asks].map((levels) => levels.slice(0, LEVELS_SHOWN));
+    const largest = Math.max(...shown.flat().map(({ size }) => size));
+    fill(byId("bids"), ...rows(shown[0], "sell", largest, ticket));
+    fill(byId("asks"), ...rows(shown[1], "buy", largest, ticket));
+    fill(byId("tops"), ...venueNames().map((venue) => top(venue, book)));
+    say(byId("book-empty"), shown.flat().length ? "" : whenEmpty);
+  }
+
+  /** @param {Book} next @param {string} reasonIfEmpty */
+  function show(next, reasonIfEmpty = "No venue shows a price for this contract.") {
+    book = next;
+    whenEmpty = reasonIfEmpty;
+    draw();
+  }
+
+  const poll = new Poll({
+    panels: [byId("book")],
+    everyMs: 250,
+    load: () =>
+      ticket.contract.name ? get(path`/v1/books/${ticket.contract.name}`, { outcome: ticket.value("outcome") }) : null,
+    show,
+    refused: (detail) => show({ bids: [], asks: [] }, detail),
+  });
+
+  ticket.addEventListener("market", () => {
+    say(byId("book-name"), `${ticket.contract.name} ${ticket.value("outcome").toUpperCase()}`);
+    say(byId("book-title"), ticket.contract.title);
+    show({ bids: [], asks: [] }, "");
+    poll.restart();
+  });
+  ticket.addEventListener("change", draw);
+}
+
+/**
+ * @param {Level[]} levels
+ * @param {"buy" | "sell"} taker the side that would trade with them
+ * @param {number} largest
+ * @param {import("./ticket.js").Ticket} ticket
+ */
+function rows(levels, taker, largest, ticket) {
+  const sign = taker === "buy" ? 1 : -1;
+  const limit = ticket.value("side") === taker ? parseLimit(ticket.value("limit")) : "";
+  let total = 0;
+  return levels.map((level) => {
+    total += level.size;
+    const bar = tag(`span.depth.${venueClass(level.venue)}`);
+    bar.style.width = `${100 * Math.sqrt(level.size / largest)}%`;
+    const cells = [
+      element("td.number.net", { title: level.netPrice }, price(level.netPrice)),
+      tag("td.number.faint", price(level.price)),
+      tag("td.number.size", bar, count(level.size)),
+      tag("td.number.faint.total", count(total)),
+      tag("td", venueLabel(level.venue)),
+    ];
+    const within = limit && sign * (micros(limit) - micros(level.netPrice)) >= 0;
+    const row = tag(within ? "tr.within" : "tr", ...(taker === "buy" ? cells : cells.reverse()));
+    // On the press, because the row may have been redrawn by the time of the release.
+    row.addEventListener("mousedown", (event) => {
+      event.preventDefault();
+      ticket.begin(taker, limitReaching(level, sign));
+    });
+    return row;
+  });
+}
+
+/**
+ * The net price, rounded outward to a cent: a venue is used only if a one-contract fill, whose fee may round up to a
+ * whole cent, is within the limit.
+ * @param {Level} level
+ * @param {number} sign 1 for a buyer, -1 for a seller
+ */
+function limitReaching(level, sign) {
+  const cents = sign * Math.ceil((sign * micros(level.netPrice)) / CENT);
+  return cents <= 0 ? "0.0001" : cents >= 100 ? "0.9999" : (cents / 100).toFixed(2);
+}
+
+/** One venue's best net bid and ask. @param {string} venue @param {Book} book */
+function top(venue, book) {
+  const [bid, ask] = [book.bids, book.asks].map((levels) => {
+    const best = levels.find((level) => level.venue === venue);
+    return tag(best && best === levels[0] ? "b" : "span.faint", price(best?.netPrice));
+  });
+  return tag("li", venueLabel(venue), tag("div", bid, " ", ask));
+}

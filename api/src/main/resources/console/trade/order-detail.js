@@ -1,0 +1,128 @@
+// The selected order: where it stands, what can be done to it, and why it went where it did.
+
+import { deliver, get, path } from "../net/api.js";
+import { Poll } from "../net/poll.js";
+import { byId, fill, say, tag } from "../ui/dom.js";
+import { count, duration, epochMillis, money, price, time } from "../ui/format.js";
+import { figures, table } from "../ui/table.js";
+import { venueLabel } from "../ui/venues.js";
+import { askToAmend } from "./amend.js";
+import { timeline } from "./timeline.js";
+import { isOpen, savingSentence, sideLabel, standing, statusLabel } from "./words.js";
+
+const EVENTS_SHOWN = 300;
+
+/** @typedef {import("../net/types.js").Explanation} Explanation */
+
+/** @type {import("../ui/table.js").Column<import("../net/types.js").Level>[]} */
+const SEEN = [
+  { title: "Venue", cell: (level) => venueLabel(level.venue) },
+  { title: "Free size", style: "number", cell: (level) => count(level.size) },
+  { title: "Price", style: "number", cell: (level) => price(level.price) },
+  { title: "Net", style: "number", cell: (level) => price(level.netPrice) },
+];
+
+/** @param {import("./orders.js").Orders} orders */
+export function startOrderDetail(orders) {
+  const body = byId("detail-body");
+  /** @type {import("./orders.js").Row | undefined} */
+  let selected;
+  let finalShown = false;
+
+  const poll = new Poll({
+    panels: [byId("detail")],
+    everyMs: 1000,
+    load: () => (selected && !finalShown ? get(path`/v1/orders/${selected.orderId}/explanation`) : null),
+    show: (/** @type {Explanation} */ explanation) => {
+      finalShown = !isOpen(explanation.order);
+      fill(body, ...explain(explanation));
+      orders.merge(explanation.order);
+    },
+    refused: (detail) => fill(body, tag("p.problem", detail)),
+  });
+
+  const changeable = () => (selected && isOpen(selected) && selected.status !== "cancelling" ? selected : null);
+
+  /** @param {string} orderId */
+  function select(orderId) {
+    selected = orders.get(orderId);
+    say(byId("detail-name"), `Order ${orderId}`);
+    byId("detail-actions").hidden = !changeable();
+  }
+
+  function amend() {
+    const order = changeable();
+    if (order) askToAmend(order, orders);
+  }
+
+  async function cancel() {
+    const order = changeable();
+    if (!order) return;
+    say(byId("detail-problem"), "");
+    try {
+      orders.merge((await deliver("DELETE", path`/v1/orders/${order.orderId}`)).body);
+    } catch (error) {
+      say(byId("detail-problem"), `Cancel of ${order.orderId} failed: ${/** @type {Error} */ (error).message}.`);
+    }
+  }
+
+  orders.addEventListener("change", () => {
+    if (!selected || (orders.get(selected.orderId) ?? selected) === selected) return;
+    select(selected.orderId);
+    poll.refresh();
+  });
+  byId("amend").addEventListener("click", amend);
+  byId("cancel").addEventListener("click", cancel);
+
+  return {
+    amend,
+    cancel,
+    /** @param {string} orderId */
+    show(orderId) {
+      if (orderId === selected?.orderId) return;
+      select(orderId);
+      finalShown = false;
+      // The buttons act on the new order at once, so the old one must not stay on show.
+      fill(body, selected && summary(selected));
+      poll.restart();
+    },
+  };
+}
+
+/** @param {import("../net/types.js").Summary} order */
+function summary(order) {
+  const until = order.expireAt ? ` until ${time(order.expireAt)}` : "";
+  const terms = ` ${count(order.size)} ${order.contract}, limit ${order.limit}, ${order.timeInForce.toUpperCase()}`;
+  const took = duration(epochMillis(order.updatedAt) - epochMillis(order.createdAt));
+  return tag(
+    "div",
+    tag("p.terms", sideLabel(order), terms, until, " ", tag("span.faint", order.clientOrderId)),
+    figures([
+      ["Status", statusLabel(order)],
+      ["Filled", count(order.filled)],
+      ["Average net", price(order.averageNetPrice)],
+      ["Fees", money(order.fees)],
+      isOpen(order) ? ["Accepted", time(order.createdAt)] : ["Took", took],
+    ]),
+  );
+}
+
+/** @param {Explanation} explanation */
+function explain(explanation) {
+  const { order, seen, history } = explanation;
+  const start = epochMillis(order.createdAt);
+  /** @type {import("../ui/table.js").Column<Explanation["history"][number]>[]} */
+  const events = [
+    { title: "After", style: "number.faint.tight", cell: ({ at }) => duration(Math.max(0, epochMillis(at) - start)) },
+    { title: "Event", style: "prose", cell: ({ text }) => text },
+  ];
+  return [
+    summary(order),
+    tag("p", order.filled > 0 && savingSentence(explanation, "Saved", "Cost"), " ", standing(order)),
+    timeline(order),
+    tag("h3", "Each venue's best free price on arrival"),
+    table(SEEN, seen, "No venue showed a price."),
+    tag("h3", history.length > EVENTS_SHOWN ? `The last ${EVENTS_SHOWN} of ${count(history.length)} events` : "Events"),
+    table(events, history.slice(-EVENTS_SHOWN)),
+  ];
+}

@@ -1,0 +1,35 @@
+import { byId, inputById } from "../ui/dom.js";
+import { shortcuts } from "../ui/shortcuts.js";
+import { startBlotter } from "./blotter.js";
+import { startBook } from "./book.js";
+import { startContracts } from "./contracts.js";
+import { startOrderDetail } from "./order-detail.js";
+import { startPreview } from "./preview.js";
+import { startSubmission } from "./submission.js";
+import { Ticket } from "./ticket.js";
+
+/**
+ * @param {import("../net/types.js").Me} me
+ * @param {import("./orders.js").Orders} orders
+ */
+export function startTrade(me, orders) {
+  const ticket = new Ticket();
+  const detail = startOrderDetail(orders);
+  const blotter = startBlotter(orders, detail.show);
+  startBook(ticket);
+  startPreview(ticket);
+  startSubmission(me.name, ticket, orders, blotter.select);
+  startContracts(ticket);
+
+  shortcuts(byId("trade"), {
+    "/": () => inputById("contract-search").select(),
+    b: () => ticket.begin("buy"),
+    s: () => ticket.begin("sell"),
+    y: () => ticket.set({ outcome: "yes" }),
+    n: () => ticket.set({ outcome: "no" }),
+    o: () => byId("blotter-rows").focus(),
+    f: () => inputById("blotter-search").select(),
+    a: detail.amend,
+    Delete: detail.cancel,
+  });
+}

@@ -1,0 +1,60 @@
+// The split that the ticket would get now, asked for again on each keystroke and as the market moves.
+
+import { attempt } from "../net/api.js";
+import { Poll } from "../net/poll.js";
+import { byId, fill, tag } from "../ui/dom.js";
+import { count, money, price } from "../ui/format.js";
+import { figures, table } from "../ui/table.js";
+import { splitBar, venueLabel } from "../ui/venues.js";
+import { savingSentence } from "./words.js";
+
+/** @typedef {import("../net/types.js").Quote} Quote */
+/** @typedef {import("../net/types.js").Terms} Terms */
+
+/** @type {import("../ui/table.js").Column<Quote["children"][number]>[]} */
+const COLUMNS = [
+  { title: "Venue", cell: (leg) => venueLabel(leg.venue) },
+  { title: "Size", style: "number", cell: (leg) => count(leg.size) },
+  { title: "Price", style: "number", cell: (leg) => price(leg.price) },
+  { title: "Fee", style: "number", cell: (leg) => money(leg.fee) },
+  { title: "Net", style: "number", cell: (leg) => price(leg.netPrice) },
+];
+
+/** @param {import("./ticket.js").Ticket} ticket */
+export function startPreview(ticket) {
+  const body = byId("preview-body");
+  const poll = new Poll({
+    panels: [byId("preview")],
+    everyMs: 500,
+    load: () => {
+      const terms = ticket.terms();
+      return terms && attempt("POST", "/v1/quotes", { body: terms }).then(({ body: quote }) => ({ quote, terms }));
+    },
+    show: ({ quote, terms }) => fill(body, ...describe(quote, terms)),
+    refused: (detail) => fill(body, tag("p.problem", detail)),
+  });
+
+  ticket.addEventListener("change", () => {
+    if (ticket.mistake()) fill(body, tag("p.problem", ticket.mistake()));
+    else if (!ticket.terms()) fill(body, tag("p.empty", "Type a size and a limit, or click a price in the book."));
+    poll.restart();
+  });
+}
+
+/** @param {Quote} quote @param {Terms} terms */
+function describe(quote, terms) {
+  const fate = terms.timeInForce === "ioc" ? "be cancelled" : "rest on a venue";
+  const left = terms.size - quote.filled;
+  if (quote.filled === 0) return [tag("p.empty", `No venue has free size within this limit. The order would ${fate}.`)];
+  return [
+    figures([
+      ["Fills now", count(quote.filled)],
+      ["Average net", price(quote.averageNetPrice)],
+      ["Fees", money(quote.fees)],
+      [terms.side === "buy" ? "You pay" : "You get", money(quote.total)],
+    ]),
+    tag("p", savingSentence(quote, "Saves", "Costs"), left > 0 && ` The other ${count(left)} would ${fate}.`),
+    splitBar(quote.children, terms.size),
+    table(COLUMNS, quote.children),
+  ];
+}

@@ -1,0 +1,46 @@
+import { button, element, say, tag } from "./dom.js";
+
+/**
+ * Asks before acting. The dialog stays open, with the reason, if the action fails.
+ * @param {object} question
+ * @param {string} question.title
+ * @param {import("./dom.js").Content[]} question.content
+ * @param {string} question.verb the confirming button's label
+ * @param {boolean} [question.dangerous]
+ * @param {(fields: FormData) => Promise<unknown>} question.action
+ */
+export function ask({ title, content, verb, dangerous = false, action }) {
+  const problem = element("p.problem", { role: "alert" });
+  const confirm = element(dangerous ? "button.danger" : "button.primary", { type: "submit" }, verb);
+  const back = button("Back", () => back.ariaDisabled || dialog.close());
+  const form = /** @type {HTMLFormElement} */ (
+    element("form", { autocomplete: "off" }, tag("h2", title), ...content, problem, tag("div.actions", back, confirm))
+  );
+  const dialog = /** @type {HTMLDialogElement} */ (element("dialog", { "aria-label": title }, form));
+
+  form.addEventListener("submit", async (event) => {
+    event.preventDefault();
+    if (confirm.ariaDisabled) return;
+    // There is no going back on a request that has left.
+    confirm.ariaDisabled = back.ariaDisabled = "true";
+    say(problem, "");
+    try {
+      await action(new FormData(form));
+      dialog.close();
+    } catch (error) {
+      say(problem, /** @type {Error} */ (error).message);
+    } finally {
+      confirm.ariaDisabled = back.ariaDisabled = null;
+    }
+  });
+  dialog.addEventListener("cancel", (event) => back.ariaDisabled && event.preventDefault());
+  dialog.addEventListener("close", () => dialog.remove());
+  document.body.append(dialog);
+  dialog.showModal();
+}
+
+/**
+ * @param {string} label
+ * @param {Record<string, string | number | boolean>} attributes of the input
+ */
+export const field = (label, attributes) => tag("label.field", tag("span", label), element("input", attributes));

@@ -1,0 +1,139 @@
+import { oncePerFrame } from "./dom.js";
+
+/** Matches `--row` in the style sheet. */
+const ROW_HEIGHT = 24;
+const SPARE_ROWS = 6;
+
+/**
+ * A list of any length that keeps only the rows in view in the page. It has one selected row, which the arrow keys
+ * move. While it is scrolled, rows that arrive above do not move those in view.
+ * @template T
+ */
+export class LongList {
+  /** @type {T[]} */
+  #items = [];
+  /** @type {T[]} */
+  #drawnItems = [];
+  /** @type {Map<string, {item: T, row: HTMLElement}>} */
+  #rows = new Map();
+  #selected = "";
+  #viewport;
+  #body;
+  #options;
+  #drawSoon = oncePerFrame(() => this.#draw());
+
+  /**
+   * @param {object} options
+   * @param {HTMLElement} options.viewport what scrolls and takes the focus; its last child holds the rows
+   * @param {(item: T) => string} options.key
+   * @param {(item: T) => HTMLElement} options.row called again whenever a key has a new item
+   * @param {(item: T) => void} options.onSelect
+   */
+  constructor(options) {
+    this.#options = options;
+    this.#viewport = options.viewport;
+    this.#body = /** @type {HTMLElement} */ (options.viewport.lastElementChild);
+    this.#viewport.addEventListener("scroll", () => this.#draw());
+    this.#viewport.addEventListener("keydown", (event) => this.onKey(event));
+    new ResizeObserver(this.#drawSoon).observe(this.#viewport);
+  }
+
+  /** @param {T[]} items a new array each time */
+  show(items) {
+    this.#items = items;
+    this.#draw();
+  }
+
+  /** Marks a row as selected without telling `onSelect`. @param {string} key */
+  mark(key) {
+    this.#selected = key;
+    this.#drawSoon();
+  }
+
+  toTop() {
+    this.#viewport.scrollTop = 0;
+  }
+
+  /** @param {KeyboardEvent} event */
+  onKey(event) {
+    const page = Math.max(1, Math.floor(this.#roomForRows() / ROW_HEIGHT));
+    const steps = { ArrowDown: 1, ArrowUp: -1, PageDown: page, PageUp: -page, End: Infinity, Home: -Infinity };
+    const step = steps[/** @type {keyof typeof steps} */ (event.key)];
+    if (!step || this.#items.length === 0) return;
+    event.preventDefault();
+    const index = Math.max(0, Math.min(this.#items.length - 1, this.#indexOf(this.#selected) + step));
+    const top = index * ROW_HEIGHT;
+    this.#viewport.scrollTop = Math.min(
+      top,
+      Math.max(this.#viewport.scrollTop, top + ROW_HEIGHT - this.#roomForRows()),
+    );
+    this.#select(this.#items[index]);
+  }
+
+  /** @param {T} item */
+  #select(item) {
+    this.mark(this.#options.key(item));
+    this.#options.onSelect(item);
+  }
+
+  /** @param {string} key */
+  #indexOf(key) {
+    return this.#items.findIndex((item) => this.#options.key(item) === key);
+  }
+
+  #roomForRows() {
+    return this.#viewport.clientHeight - this.#body.offsetTop;
+  }
+
+  #draw() {
+    const scrollTop = this.#keepPlace();
+    const first = Math.max(0, Math.floor(scrollTop / ROW_HEIGHT) - SPARE_ROWS);
+    const end = Math.ceil((scrollTop + this.#viewport.clientHeight) / ROW_HEIGHT) + SPARE_ROWS;
+    const gone = this.#rows;
+    this.#rows = new Map();
+    this.#viewport.removeAttribute("aria-activedescendant");
+    let previous = /** @type {HTMLElement | null} */ (null);
+    this.#items.slice(first, end).forEach((item, offset) => {
+      const key = this.#options.key(item);
+      const kept = gone.get(key);
+      const row = kept?.item === item ? kept.row : this.#newRow(item);
+      if (row === kept?.row) gone.delete(key);
+      else if (previous) previous.after(row);
+      else this.#body.prepend(row);
+      this.#place(row, first + offset, key === this.#selected);
+      this.#rows.set(key, { item, row });
+      previous = row;
+    });
+    gone.forEach(({ row }) => row.remove());
+  }
+
+  /** Sizes the list for its items, and scrolls so that the top row stays where it was. */
+  #keepPlace() {
+    const before = this.#viewport.scrollTop;
+    if (this.#drawnItems === this.#items) return before;
+    const was = Math.floor(before / ROW_HEIGHT);
+    const anchor = before > 0 && this.#drawnItems[was];
+    const now = anchor ? this.#indexOf(this.#options.key(anchor)) : -1;
+    this.#drawnItems = this.#items;
+    this.#body.style.height = `${this.#items.length * ROW_HEIGHT}px`;
+    if (now >= 0 && now !== was) this.#viewport.scrollTop = before + (now - was) * ROW_HEIGHT;
+    return this.#viewport.scrollTop;
+  }
+
+  /** @param {T} item */
+  #newRow(item) {
+    const row = this.#options.row(item);
+    // On the press, because the row may have been replaced by the time of the release.
+    row.addEventListener("pointerdown", () => this.#select(item));
+    return row;
+  }
+
+  /** @param {HTMLElement} row @param {number} index @param {boolean} selected */
+  #place(row, index, selected) {
+    row.style.top = `${index * ROW_HEIGHT}px`;
+    row.id = `${this.#viewport.id}-${index}`;
+    row.ariaSelected = String(selected);
+    if (row.role === "row") row.ariaRowIndex = String(index + 2);
+    if (selected) this.#viewport.setAttribute("aria-activedescendant", row.id);
+  }
+}
