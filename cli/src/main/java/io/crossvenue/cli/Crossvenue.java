@@ -19,6 +19,7 @@ import picocli.CommandLine.ScopeType;
         versionProvider = Crossvenue.Version.class,
         scope = ScopeType.INHERIT,
         subcommands = {
+            InitCommand.class,
             CommandLine.HelpCommand.class,
         })
 public final class Crossvenue {

@@ -42,7 +42,7 @@ final class Copier {
         Link source = asked == null ? fellows.sourceAfter(position, slow) : null;
         if (source != null) {
             asked = source;
-            patience = loop.schedule(PATIENCE_NS, () -> giveUp(source));
+            patience = loop.schedule(PATIENCE_NS, () -> reconsider(source, position));
             source.send(Codec.encode(
                     holdingsFrom == null ? new Message.WantOrders(position) : new Message.WantHoldings(holdingsFrom)));
         }
@@ -80,10 +80,12 @@ final class Copier {
         }
     }
 
-    /** A peer with a stuck disk keeps its link alive. Its late answer is used only if it is the one asked by then. */
-    private void giveUp(Link link) {
+    /** A peer with a stuck disk keeps its link alive. Closing the link makes sure that no late answer comes. */
+    private void reconsider(Link link, long position) {
         slow = link;
-        if (fellows.sourceAfter(0, link) != link) {
+        if (fellows.sourceAfter(position, link) == link) {
+            patience = loop.schedule(PATIENCE_NS, () -> reconsider(link, position));
+        } else {
             link.close();
             lost(link);
         }

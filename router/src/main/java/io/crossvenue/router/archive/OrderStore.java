@@ -25,7 +25,7 @@ public final class OrderStore implements FinishedOrders, AutoCloseable {
     public static final Factory ROCKSDB = folder -> new OrderStore(new RocksTables(folder));
 
     private static final int PAGE_BYTES = 1 << 20;
-    private static final int PAGE_ROWS = 2_000;
+    static final int PAGE_ROWS = 2_000;
     private static final byte[] END = Rows.version(Long.MAX_VALUE);
 
     private final Tables tables;
@@ -118,8 +118,8 @@ public final class OrderStore implements FinishedOrders, AutoCloseable {
         return marks;
     }
 
-    /** Moves the store's clock on, and removes one page of the orders that are then too old. True if there are more. */
-    boolean age(long elapsedMillis, long retentionMillis) {
+    /** Moves the store's clock on, and removes one page of the orders that are then too old. Returns how many. */
+    int age(long elapsedMillis, long retentionMillis) {
         Marks now = marks.later(elapsedMillis);
         List<Order> old = new ArrayList<>();
         tables.scan(Table.SERIES, Rows.above(Rows.version(now.removedThrough())), END, (version, row) -> {
@@ -135,7 +135,7 @@ public final class OrderStore implements FinishedOrders, AutoCloseable {
             tables.sync(); // Else a power cut could bring back marks that promise the discarded rows.
             tables.discardBelow(Rows.version(marks.removedThrough()));
         }
-        return old.size() == PAGE_ROWS;
+        return old.size();
     }
 
     /** The next orders for a peer that has those through {@code after}. */

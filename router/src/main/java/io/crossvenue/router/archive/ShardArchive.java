@@ -33,12 +33,10 @@ public final class ShardArchive implements Archive {
     private static final int BATCH_MAX = 1_000;
     private static final long GATHER_NS = 50_000_000;
     private static final long SYNC_NS = 500_000_000;
-    private static final long AGEING_MILLIS_MAX = 60_000;
 
     private final Host host;
     private final Loop loop;
     private final int shard;
-    private final long retentionMillis;
     private final OrderStore store;
     private final Executor writer;
     private final Executor reader;
@@ -72,7 +70,6 @@ public final class ShardArchive implements Archive {
         this.host = host;
         this.loop = loop;
         this.shard = shard;
-        this.retentionMillis = retentionMillis;
         StoreFolder storeFolder = new StoreFolder(host, folder);
         store = storeFolder.open(stores, membership.replicas() > 1);
         writer = storeFolder.newWorker("archive-write-" + shard);
@@ -82,7 +79,7 @@ public final class ShardArchive implements Archive {
         fellows = new Fellows(new Message.Standing(synced, store.marks().wholeAfter()), new FromFellows());
         copier = new Copier(host, loop, fellows, this::advance);
         fellows.connect(loop, peers, membership, shard);
-        loop.execute(() -> planAgeing(loop.nowNs()));
+        loop.execute(new Retention(host, loop, retentionMillis, this::write, this::announce)::start);
     }
 
     @Override
@@ -221,27 +218,6 @@ public final class ShardArchive implements Archive {
 
     private void announce() {
         fellows.announce(new Message.Standing(synced, store.marks().wholeAfter()));
-    }
-
-    /** Orders age by monotonic time alone, so no wrong or jumping wall clock can remove one early. */
-    private void planAgeing(long sinceNs) {
-        long periodMillis = Math.max(100, Math.min(retentionMillis / 10, AGEING_MILLIS_MAX));
-        loop.schedule(periodMillis * 1_000_000, () -> age(sinceNs));
-    }
-
-    private void age(long sinceNs) {
-        long elapsedMillis = (loop.nowNs() - sinceNs) / 1_000_000;
-        long countedToNs = sinceNs + elapsedMillis * 1_000_000;
-        long removedThrough = store.marks().removedThrough();
-        write(aged -> aged.age(elapsedMillis, retentionMillis), () -> {
-            if (store.marks().removedThrough() == removedThrough) {
-                planAgeing(countedToNs);
-            } else {
-                host.count(ArchiveEvent.ORDERS_REMOVED);
-                announce();
-                loop.schedule(GATHER_NS, () -> age(countedToNs));
-            }
-        });
     }
 
     private final class FromFellows implements Fellows.Listener {

@@ -3,27 +3,30 @@ package io.crossvenue.router.config;
 import io.crossvenue.platform.Tls;
 import java.nio.file.Path;
 
-/** The folder of certificates, their keys and the first operator's key hash. It outlives any data folder. */
+/** A folder of certificates and their keys. It is apart from the data folder, so that it outlives a lost disk. */
 public record Credentials(Path folder) {
-    /** The name of the operator that {@code init} makes. */
-    public static final String OPERATOR = "operator";
+    static final String AUTHORITY = "ca";
 
     /** The cluster's own certificate authority, which clients trust. */
     public Path authority() {
-        return certificate("ca");
-    }
-
-    public Path operatorKeyHash() {
-        return folder.resolve("operator.sha256");
+        return certificate(AUTHORITY);
     }
 
     public Tls router(int id, boolean mutual) {
-        return new Tls(authority(), certificate("router-" + id), key("router-" + id), mutual);
+        return new Tls(authority(), certificate(routerName(id)), key(routerName(id)), mutual);
     }
 
     /** For a simulated venue to serve with. It lets in only this cluster's routers. */
     public Tls venue(String name) {
-        return new Tls(authority(), certificate("venue-" + name), key("venue-" + name), true);
+        return new Tls(authority(), certificate(venueName(name)), key(venueName(name)), true);
+    }
+
+    static String routerName(int id) {
+        return "router-" + id;
+    }
+
+    static String venueName(String name) {
+        return "venue-" + name;
     }
 
     Path certificate(String holder) {

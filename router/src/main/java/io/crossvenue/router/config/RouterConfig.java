@@ -1,12 +1,5 @@
 package io.crossvenue.router.config;
 
-import io.crossvenue.core.Refusal;
-import io.crossvenue.core.desk.Contract;
-import io.crossvenue.core.desk.Desk;
-import io.crossvenue.core.desk.DeskChange;
-import io.crossvenue.core.desk.Revision;
-import io.crossvenue.core.desk.Trader;
-import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.platform.Address;
 import io.crossvenue.platform.Tls;
 import io.crossvenue.replication.Membership;
@@ -18,7 +11,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -126,46 +118,13 @@ public final class RouterConfig {
                 membership.routers().stream().anyMatch(this::secured) ? readable(own) : null,
                 file.replication(),
                 List.copyOf(venues),
-                () -> firstDesk(Text.decode(Text.bytesOf(credentials().operatorKeyHash()))
-                        .strip()),
+                () -> FirstDesk.read(dataDir(id)),
                 RouterSettings.KEEP_IN_MEMORY_MILLIS,
                 file.retentionMillis());
     }
 
-    /** What a new cluster starts with. It reads the files of contracts and traders, and checks the whole. */
-    DeskChange firstDesk(String operatorKeyHash) {
-        List<VenueTerms> terms = new ArrayList<>();
-        venues().forEach((name, venue) -> terms.add(venue.terms(name)));
-        List<Contract> contracts = new ArrayList<>();
-        file.contracts().forEach(entry -> contracts.add(entry.contract()));
-        contracts.addAll(sheet(file.contractsFile(), csv -> DeskCsv.contracts(csv, venues().keySet())));
-        List<Trader> traders = new ArrayList<>();
-        traders.add(new TraderEntry(Credentials.OPERATOR, "operator", operatorKeyHash, null).trader());
-        file.traders().forEach(entry -> traders.add(entry.trader()));
-        traders.addAll(sheet(file.tradersFile(), DeskCsv::traders));
-        DeskChange desk = new DeskChange.Together(List.of(
-                new DeskChange.PutVenues(terms),
-                new DeskChange.PutContracts(contracts),
-                new DeskChange.PutTraders(traders),
-                new DeskChange.SetLimits("", file.deskLimits())));
-        try {
-            Values.distinct("the list of contracts", contracts.stream().map(Contract::name));
-            Values.distinct(
-                    "the list of traders, to which init adds '" + Credentials.OPERATOR + "',",
-                    traders.stream().map(Trader::name));
-            Desk.EMPTY.after(new Revision(1, 0, "", 0, desk));
-        } catch (Refusal e) {
-            throw new IllegalArgumentException(path + ": " + e.detail(), e);
-        }
-        return desk;
-    }
-
-    private <T> List<T> sheet(@Nullable String name, Function<byte[], List<T>> reader) {
-        try {
-            return name == null ? List.of() : reader.apply(Text.bytesOf(resolve(name)));
-        } catch (Refusal e) {
-            throw new IllegalArgumentException(name + ": " + e.detail(), e);
-        }
+    ClusterFile file() {
+        return file;
     }
 
     private @Nullable Tls tradersTls(int id, Address address) {
@@ -191,7 +150,7 @@ public final class RouterConfig {
         return tls;
     }
 
-    private Path resolve(String name) {
+    Path resolve(String name) {
         return path.resolveSibling(name).normalize();
     }
 }

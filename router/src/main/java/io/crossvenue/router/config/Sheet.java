@@ -30,8 +30,6 @@ final class Sheet {
     /** Refuses a heading that is not among the columns given: a misspelt limit must not pass for no limit. */
     Sheet(byte[] bytes, List<String> columns) {
         String text = Text.decode(bytes);
-        Refusal.require(
-                text.indexOf('\0') < 0 && !text.startsWith("PK\3\4"), "this is not text; save the sheet as CSV");
         String first = text.lines().filter(line -> !line.isBlank()).findFirst().orElse("");
         separator = (char) first.chars()
                 .filter(c -> SEPARATORS.indexOf(c) >= 0)

@@ -1,14 +1,17 @@
 package io.crossvenue.router.config;
 
+import io.crossvenue.core.Refusal;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.charset.CharacterCodingException;
+import java.io.UncheckedIOException;
 import java.nio.charset.Charset;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Objects;
+import org.apache.commons.io.ByteOrderMark;
+import org.apache.commons.io.input.BOMInputStream;
 
 /** The text of files that people save. */
 final class Text {
@@ -31,23 +34,24 @@ final class Text {
         }
     }
 
-    /** UTF-8 or UTF-16, with or without a byte order mark. What is neither is taken for Excel's Windows-1252. */
+    /** UTF-8, unless a byte order mark says UTF-16. Anything else is refused by its line, never guessed at. */
     static String decode(byte[] bytes) {
-        String text;
-        if (bytes.length >= 2 && ((bytes[0] == -1 && bytes[1] == -2) || (bytes[0] != 0 && bytes[1] == 0))) {
-            text = new String(bytes, StandardCharsets.UTF_16LE);
-        } else if (bytes.length >= 2 && ((bytes[0] == -2 && bytes[1] == -1) || (bytes[0] == 0 && bytes[1] != 0))) {
-            text = new String(bytes, StandardCharsets.UTF_16BE);
-        } else {
-            try {
-                text = StandardCharsets.UTF_8
-                        .newDecoder()
-                        .decode(ByteBuffer.wrap(bytes))
-                        .toString();
-            } catch (CharacterCodingException e) {
-                text = new String(bytes, Charset.forName("windows-1252"));
+        try (BOMInputStream in = BOMInputStream.builder()
+                .setInputStream(new ByteArrayInputStream(bytes))
+                .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
+                .get()) {
+            Charset charset = Charset.forName(Objects.requireNonNullElse(in.getBOMCharsetName(), "UTF-8"));
+            String text = new String(in.readAllBytes(), charset);
+            int bad = text.replace('\0', '\uFFFD').indexOf('\uFFFD');
+            if (bad >= 0) {
+                long line = text.substring(0, bad + 1).lines().count();
+                throw new Refusal(
+                        Refusal.Kind.INVALID,
+                        "line " + line + ": this is not UTF-8 text; save it as UTF-8 (in a spreadsheet, 'CSV UTF-8')");
             }
+            return text;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
-        return text.startsWith("\uFEFF") ? text.substring(1) : text;
     }
 }

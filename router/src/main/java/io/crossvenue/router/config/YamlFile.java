@@ -20,6 +20,7 @@ import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
 import com.fasterxml.jackson.dataformat.yaml.YAMLFactory;
 import com.fasterxml.jackson.dataformat.yaml.YAMLGenerator;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import io.crossvenue.core.Refusal;
 import io.crossvenue.platform.Address;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -52,7 +53,12 @@ public final class YamlFile {
     private YamlFile() {}
 
     public static <T> T read(Path file, Class<T> type) {
-        String text = Text.decode(Text.bytesOf(file));
+        String text;
+        try {
+            text = Text.decode(Text.bytesOf(file));
+        } catch (Refusal e) {
+            throw new IllegalArgumentException(file + " " + e.detail(), e);
+        }
         try {
             T value =
                     text.lines().allMatch(line -> line.isBlank() || line.strip().startsWith("#"))
