@@ -1,0 +1,128 @@
+package io.crossvenue.lab.client;
+
+import com.fasterxml.jackson.core.io.JsonStringEncoder;
+import io.crossvenue.core.money.Dollars;
+import io.crossvenue.core.order.Terms;
+import io.crossvenue.lab.scenario.Scenario;
+import io.crossvenue.lab.traffic.PlannedOrder;
+import java.util.Locale;
+import java.util.function.Consumer;
+
+/** Writes the lines of {@code client.jsonl}: what traders sent and heard. For one thread. */
+public final class ClientRecord {
+    static final long STREAMED = -1;
+
+    private static final int VERSION = 1;
+
+    private final Consumer<String> lines;
+    private final StringBuilder line = new StringBuilder();
+
+    /** Each line comes without its line break. */
+    public ClientRecord(Consumer<String> lines) {
+        this.lines = lines;
+    }
+
+    /** What the audit needs to know of the scenario. */
+    void run(long startMicros, Scenario scenario) {
+        begin(startMicros, "run")
+                .value("version", VERSION)
+                .value("timedFrom", startMicros + scenario.sinceStartMicros(0))
+                .value("timedUntil", startMicros + scenario.endMicros())
+                .flag("mayPause", scenario.mayLeaveOrdersPaused())
+                .end();
+    }
+
+    /** {@code sentMicros} shows the client's own delay. */
+    void submit(PlannedOrder order, int shard, String via, long sentMicros) {
+        Terms terms = order.terms();
+        begin(order.dueMicros(), "submit")
+                .key(order)
+                .word("side", terms.side())
+                .text("contract", order.contract())
+                .value("size", terms.size())
+                .text("limit", Dollars.priceText(terms.limit()))
+                .word("timeInForce", terms.timeInForce())
+                .flag("timed", order.timed())
+                .value("shard", shard)
+                .text("via", via)
+                .value("sent", sentMicros);
+        if (terms.expireAtMicros() != 0) {
+            value("expireAt", terms.expireAtMicros());
+        }
+        if (order.burst()) {
+            flag("burst", true);
+        }
+        end();
+    }
+
+    void ack(long t, PlannedOrder order, String orderId) {
+        begin(t, "ack").key(order).text("orderId", orderId).end();
+    }
+
+    void refused(long t, PlannedOrder order, String reason) {
+        begin(t, "refused").key(order).text("reason", reason).end();
+    }
+
+    /** The submit is about to be sent again, for this reason. */
+    void retry(long t, PlannedOrder order, String reason) {
+        begin(t, "retry").key(order).text("reason", reason).end();
+    }
+
+    void cancel(PlannedOrder order) {
+        begin(order.cancelAtMicros(), "cancel").key(order).end();
+    }
+
+    /** A router denied knowing an order that had been acknowledged before it was asked. */
+    void denied(long t, String orderId, String reason) {
+        begin(t, "denied").text("orderId", orderId).text("reason", reason).end();
+    }
+
+    void report(long t, Heard order, long askedMicros) {
+        begin(t, "report")
+                .text("orderId", order.orderId())
+                .word("status", order.status())
+                .value("filled", order.filled());
+        if (askedMicros != STREAMED) {
+            value("asked", askedMicros);
+        }
+        end();
+    }
+
+    private ClientRecord begin(long t, String event) {
+        line.setLength(0);
+        line.append("{\"t\":").append(t);
+        return text("event", event);
+    }
+
+    private ClientRecord key(PlannedOrder order) {
+        return text("key", Scenario.traderName(order.trader()) + "/" + order.contract() + "/" + order.clientOrderId());
+    }
+
+    private ClientRecord word(String name, Enum<?> value) {
+        return text(name, value.name().toLowerCase(Locale.ROOT));
+    }
+
+    private ClientRecord text(String name, String value) {
+        JsonStringEncoder.getInstance().quoteAsString(value, named(name).append('"'));
+        line.append('"');
+        return this;
+    }
+
+    private ClientRecord value(String name, long value) {
+        named(name).append(value);
+        return this;
+    }
+
+    private ClientRecord flag(String name, boolean value) {
+        named(name).append(value);
+        return this;
+    }
+
+    private StringBuilder named(String name) {
+        return line.append(",\"").append(name).append("\":");
+    }
+
+    private void end() {
+        lines.accept(line.append('}').toString());
+    }
+}

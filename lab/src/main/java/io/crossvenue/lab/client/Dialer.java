@@ -1,0 +1,21 @@
+package io.crossvenue.lab.client;
+
+import io.crossvenue.lab.traffic.PlannedOrder;
+import java.util.function.Consumer;
+
+/** How traders reach routers: over real sockets, or inside the simulator. No callback comes during a call. */
+public interface Dialer {
+    TraderLine open(int trader, int router, TraderLine.Resume resume, TraderLine.Listener listener);
+
+    /** The record's name for the interface that this trader uses. */
+    String interfaceOf(int trader);
+
+    /** Submits to any router, apart from the trader's own line. */
+    void submitAside(int router, PlannedOrder order, Answer answer);
+
+    /** Looks an order up on any router, apart from the trader's own line. */
+    void readAside(int router, PlannedOrder order, String orderId, Answer answer);
+
+    /** Asks whether a router can take orders. A dead one gives false, and a paused one may never answer. */
+    void probe(int router, Consumer<Boolean> ready);
+}

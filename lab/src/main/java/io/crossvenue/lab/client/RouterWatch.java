@@ -1,0 +1,106 @@
+package io.crossvenue.lab.client;
+
+import io.crossvenue.platform.Loop;
+import java.util.function.IntConsumer;
+
+/**
+ * Which routers are worth using. A paused router closes no connection, so each is probed all the time, and one verdict
+ * moves all of its traders. Time is counted in ticks, so that a stall of this process condemns nobody.
+ */
+final class RouterWatch {
+    private static final long TICK_NS = 25_000_000;
+    private static final int SILENT_TICKS = 6;
+    /** Longer than an election, in which every router is unready and there is nowhere better to go. */
+    private static final int UNREADY_TICKS = 16;
+
+    private static final int PROBE_AGAIN_TICKS = 80;
+
+    private final Loop loop;
+    private final Dialer dialer;
+    private final IntConsumer leave;
+    private final Watched[] routers;
+    private boolean stopped;
+
+    /** {@code leave} is told, on every tick, of each router that is unfit while another is ready. */
+    RouterWatch(Loop loop, Dialer dialer, int count, IntConsumer leave) {
+        this.loop = loop;
+        this.dialer = dialer;
+        this.leave = leave;
+        routers = new Watched[count];
+        for (int router = 0; router < count; router++) {
+            routers[router] = new Watched();
+        }
+    }
+
+    void tick() {
+        if (stopped) {
+            return;
+        }
+        boolean anyReady = false;
+        for (int router = 0; router < routers.length; router++) {
+            probe(router);
+            anyReady |= ready(router);
+        }
+        for (int router = 0; router < routers.length; router++) {
+            Watched watched = routers[router];
+            watched.unreadyTicks = watched.ready || !anyReady ? 0 : watched.unreadyTicks + 1;
+            if (anyReady && !fit(router)) {
+                leave.accept(router);
+            }
+        }
+        loop.schedule(TICK_NS, this::tick);
+    }
+
+    void stop() {
+        stopped = true;
+    }
+
+    /** A connection to it has just failed. It is unfit until a probe says otherwise. */
+    void suspect(int router) {
+        routers[router].ready = false;
+        routers[router].suspected = true;
+    }
+
+    boolean ready(int router) {
+        return routers[router].ready && fit(router);
+    }
+
+    /** A fit router other than {@code not} if there is one, spread evenly by {@code turn}; or else any other. */
+    int another(int not, int turn) {
+        int others = routers.length - 1;
+        for (int i = 0; i < others; i++) {
+            int router = (not + 1 + (turn + i) % others) % routers.length;
+            if (fit(router)) {
+                return router;
+            }
+        }
+        return others == 0 || fit(not) ? not : (not + 1) % routers.length;
+    }
+
+    boolean fit(int router) {
+        Watched watched = routers[router];
+        return !watched.suspected && watched.silentTicks < SILENT_TICKS && watched.unreadyTicks < UNREADY_TICKS;
+    }
+
+    private void probe(int router) {
+        Watched watched = routers[router];
+        if (watched.asking && ++watched.silentTicks % PROBE_AGAIN_TICKS != 0) {
+            return;
+        }
+        watched.asking = true;
+        dialer.probe(router, ready -> {
+            watched.asking = false;
+            watched.ready = ready;
+            watched.suspected = !ready && (watched.suspected || watched.silentTicks >= SILENT_TICKS);
+            watched.silentTicks = 0;
+        });
+    }
+
+    private static final class Watched {
+        boolean asking;
+        boolean ready;
+        boolean suspected;
+        int silentTicks;
+        int unreadyTicks;
+    }
+}

@@ -1,0 +1,236 @@
+package io.crossvenue.lab.client;
+
+import io.crossvenue.core.order.OrderIds;
+import io.crossvenue.core.order.Status;
+import io.crossvenue.lab.traffic.PlannedOrder;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One order as its trader sees it: submitted until acknowledged or refused, perhaps cancelled, and followed to its end. */
+final class Ticket {
+    private static final long FIRST_RETRY_NS = 10_000_000;
+    private static final long RETRY_MAX_NS = 500_000_000;
+    /** Longer than a router takes to answer, even if only to say that it does not know. */
+    private static final long PATIENCE_NS = 6_000_000_000L;
+
+    private final Floor floor;
+    private final Trader trader;
+    private final PlannedOrder order;
+    private @Nullable String orderId;
+    private Status status = Status.WORKING;
+    private int submits;
+    /** Submits that got no definite refusal. While there is one, the order may have been saved. */
+    private int inDoubt;
+
+    private boolean givenUp;
+    private boolean cancelWanted;
+    private int cancels;
+
+    Ticket(Floor floor, Trader trader, PlannedOrder order) {
+        this.floor = floor;
+        this.trader = trader;
+        this.order = order;
+    }
+
+    void start() {
+        submit();
+        long sentMicros = floor.now();
+        if (order.repeated()) {
+            submitElsewhere();
+        }
+        int shard = OrderIds.shardOfContract(order.contract(), floor.shards());
+        floor.record().submit(order, shard, floor.dialer().interfaceOf(order.trader()), sentMicros);
+        if (order.cancelAtMicros() != 0) {
+            floor.at(order.cancelAtMicros(), this::cancelFallsDue);
+        }
+        if (order.readAtMicros() != 0) {
+            floor.at(order.readAtMicros(), this::read);
+        }
+        floor.later(PATIENCE_NS, this::losePatience);
+    }
+
+    /** Whatever was asked on the old line will not be answered. */
+    void lineReplaced() {
+        if (submitting()) {
+            floor.record().retry(floor.now(), order, "reconnected");
+            submit();
+        }
+        cancel();
+    }
+
+    void heard(Heard state, long askedMicros) {
+        long now = floor.now();
+        boolean first = orderId == null;
+        // A second id for the same order is recorded too, for the audit to condemn.
+        if (!state.orderId().equals(orderId)) {
+            floor.record().ack(now, order, state.orderId());
+        }
+        floor.record().report(now, state, askedMicros);
+        if (first) {
+            orderId = state.orderId();
+        }
+        if (!status.isFinal()) {
+            status = state.status();
+            if (status.isFinal()) {
+                trader.forget(order);
+                floor.tally().ended(order, now);
+            } else if (first) {
+                cancel();
+            }
+        }
+    }
+
+    void addIfOpen(List<TraderLine.Open> open) {
+        if (orderId != null) {
+            open.add(new TraderLine.Open(order, orderId));
+        }
+    }
+
+    boolean expectsNewsSoon() {
+        return !givenUp && (orderId == null || order.terms().immediate() || cancelWanted);
+    }
+
+    /** When it must have ended, given when new orders stopped; 0 if nothing more is expected of it. */
+    long deadlineMicros(long timeOverMicros) {
+        return givenUp && orderId == null
+                ? 0
+                : Math.max(timeOverMicros, order.terms().expireAtMicros()) + Floor.GRACE_MICROS;
+    }
+
+    private boolean submitting() {
+        return orderId == null && !givenUp;
+    }
+
+    private void submit() {
+        TraderLine line = trader.line();
+        if (line != null) {
+            line.submit(order, new SubmitAnswer());
+        }
+    }
+
+    private void submitElsewhere() {
+        floor.dialer().submitAside(floor.watch().another(trader.router(), submits), order, new SubmitAnswer());
+    }
+
+    private void losePatience() {
+        if (submitting()) {
+            floor.record().retry(floor.now(), order, "no answer");
+            submitElsewhere();
+            floor.later(PATIENCE_NS, this::losePatience);
+        }
+    }
+
+    private void cancelFallsDue() {
+        if (!status.isFinal() && !givenUp) {
+            cancelWanted = true;
+            floor.record().cancel(order);
+            cancel();
+        }
+    }
+
+    private void cancel() {
+        TraderLine line = trader.line();
+        if (cancelWanted && orderId != null && line != null && status != Status.CANCELLING && !status.isFinal()) {
+            cancels++;
+            line.cancel(order, orderId, new LookAnswer(true));
+        }
+    }
+
+    private void read() {
+        if (orderId != null) {
+            floor.dialer().readAside(floor.watch().another(trader.router(), 0), order, orderId, new LookAnswer(false));
+        }
+    }
+
+    private static long backoffNs(int tries) {
+        return Math.min(RETRY_MAX_NS, FIRST_RETRY_NS << Math.min(tries - 1, 10));
+    }
+
+    private final class SubmitAnswer implements Answer {
+        private final long askedMicros = floor.now();
+        private final int attempt = ++submits;
+
+        SubmitAnswer() {
+            inDoubt++;
+        }
+
+        @Override
+        public void order(Heard state) {
+            heard(state, askedMicros);
+        }
+
+        /** If another attempt may have been saved, the ticket stays, in case the stream tells of it. */
+        @Override
+        public void refused(String reason) {
+            inDoubt--;
+            givenUp = orderId == null;
+            if (givenUp && inDoubt == 0) {
+                floor.record().refused(floor.now(), order, reason);
+                floor.tally().refused();
+                trader.forget(order);
+            }
+        }
+
+        /** Before it counts as a refusal, it is tried as many times as there are routers. */
+        @Override
+        public void unavailable(String reason) {
+            if (givenUp || (inDoubt == 1 && submits >= floor.routers())) {
+                refused(reason);
+            } else {
+                inDoubt--;
+                retry(reason);
+            }
+        }
+
+        @Override
+        public void unknown(String reason) {
+            retry(reason);
+        }
+
+        private void retry(String reason) {
+            floor.later(backoffNs(attempt), () -> {
+                if (submitting() && attempt == submits) {
+                    floor.record().retry(floor.now(), order, reason);
+                    submitElsewhere();
+                }
+            });
+        }
+    }
+
+    /** The answer to a cancel or a read, both of which name an order that was acknowledged. */
+    private final class LookAnswer implements Answer {
+        private final long askedMicros = floor.now();
+        private final int attempt = cancels;
+        private final boolean repeat;
+
+        LookAnswer(boolean repeat) {
+            this.repeat = repeat;
+        }
+
+        @Override
+        public void order(Heard state) {
+            heard(state, askedMicros);
+        }
+
+        @Override
+        public void refused(String reason) {
+            floor.record().denied(floor.now(), String.valueOf(orderId), reason);
+        }
+
+        @Override
+        public void unavailable(String reason) {
+            unknown(reason);
+        }
+
+        @Override
+        public void unknown(String reason) {
+            if (repeat) {
+                floor.later(backoffNs(attempt), () -> {
+                    if (attempt == cancels) {
+                        cancel();
+                    }
+                });
+            }
+        }
+    }
+}

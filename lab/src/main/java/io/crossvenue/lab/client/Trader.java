@@ -1,0 +1,141 @@
+package io.crossvenue.lab.client;
+
+import io.crossvenue.lab.traffic.PlannedOrder;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One trader: a line to some router, which is replaced when it fails, and the orders that have not ended. */
+final class Trader implements TraderLine.Listener {
+    private static final long REDIAL_NS = 200_000_000;
+
+    private final Floor floor;
+    private final int number;
+    private final int home;
+    private final Map<String, Ticket> tickets = new LinkedHashMap<>();
+    private @Nullable TraderLine line;
+    private int router;
+    private boolean up;
+    private int failedDials;
+    private String cursor = "";
+
+    Trader(Floor floor, int number) {
+        this.floor = floor;
+        this.number = number;
+        home = number % floor.routers();
+        router = home;
+    }
+
+    void place(PlannedOrder order) {
+        Ticket ticket = new Ticket(floor, this, order);
+        tickets.put(order.clientOrderId(), ticket);
+        ticket.start();
+    }
+
+    void forget(PlannedOrder order) {
+        tickets.remove(order.clientOrderId());
+    }
+
+    Collection<Ticket> tickets() {
+        return tickets.values();
+    }
+
+    /** Null between a failure and the next dial, which sends all that is waiting. */
+    @Nullable
+    TraderLine line() {
+        return line;
+    }
+
+    int router() {
+        return router;
+    }
+
+    boolean isUp() {
+        return up;
+    }
+
+    void dial(int to) {
+        hangUp();
+        router = to;
+        List<TraderLine.Open> open = new ArrayList<>();
+        tickets.values().forEach(ticket -> ticket.addIfOpen(open));
+        line = floor.dialer().open(number, router, new TraderLine.Resume(cursor, open), this);
+        List.copyOf(tickets.values()).forEach(Ticket::lineReplaced);
+    }
+
+    void leave(int unfit) {
+        if (router == unfit) {
+            dial(nextRouter());
+        }
+    }
+
+    /** Keeps traders spread over all routers after one has come back. Returns whether this one moved. */
+    boolean returnHomeIfIdle() {
+        boolean move = up
+                && router != home
+                && floor.watch().ready(home)
+                && tickets.values().stream().noneMatch(Ticket::expectsNewsSoon);
+        if (move) {
+            dial(home);
+        }
+        return move;
+    }
+
+    void hangUp() {
+        if (line != null) {
+            line.close();
+        }
+        line = null;
+        up = false;
+    }
+
+    @Override
+    public void up() {
+        up = true;
+        failedDials = 0;
+    }
+
+    @Override
+    public void streamed(Heard order) {
+        read(order, ClientRecord.STREAMED);
+    }
+
+    @Override
+    public void read(Heard order, long askedMicros) {
+        Ticket ticket = tickets.get(order.clientOrderId());
+        if (ticket != null) {
+            ticket.heard(order, askedMicros);
+        } else if (floor.isOurs(order.clientOrderId())) {
+            floor.record().report(floor.now(), order, askedMicros);
+        }
+    }
+
+    @Override
+    public void reached(String next) {
+        cursor = next;
+    }
+
+    @Override
+    public void down(String why) {
+        floor.lineFailed(router, why);
+        line = null;
+        up = false;
+        int next = nextRouter();
+        if (failedDials++ < floor.routers() && floor.watch().fit(next)) {
+            dial(next);
+        } else {
+            floor.later(REDIAL_NS + number % 100 * 1_000_000L, () -> {
+                if (line == null) {
+                    dial(nextRouter());
+                }
+            });
+        }
+    }
+
+    private int nextRouter() {
+        return floor.watch().another(router, number / floor.routers());
+    }
+}

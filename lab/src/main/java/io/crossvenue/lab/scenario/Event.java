@@ -1,0 +1,128 @@
+package io.crossvenue.lab.scenario;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import io.crossvenue.venue.config.VenueEvent;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Something that a scenario makes happen. */
+public sealed interface Event {
+    /** As a venue or a target: every one. */
+    String ALL = "all";
+
+    /** Counted from the end of the warm-up. */
+    double atSec();
+
+    /** Extra orders from different traders on one contract. What is absent is as under {@code orders}. */
+    record Burst(
+            double atSec,
+            String contract,
+            int orders,
+            double withinMs,
+            Sides side,
+            OrderFlow.@Nullable Size size,
+            @Nullable Double iocShare,
+            @Nullable List<BigDecimal> reach)
+            implements Event {
+        public Burst {
+            Bounds.present("contract", contract);
+            Bounds.within("orders", orders, 1, 1_000_000);
+            Bounds.within("withinMs", withinMs, 0, 1e9);
+            Bounds.present("side", side);
+            Bounds.within("iocShare", iocShare, 0, 1);
+            if (reach != null) {
+                Bounds.range("reach", reach, -1, 1);
+            }
+        }
+    }
+
+    /** A new order rate, a new feed rate, or both. */
+    record Rate(
+            double atSec, @Nullable Double perSec, @Nullable Double updatesPerSec) implements Event {
+        public Rate {
+            Bounds.require(perSec != null || updatesPerSec != null, "perSec is missing");
+            Bounds.within("perSec", perSec, 0, OrderFlow.PER_SEC_MAX);
+            Bounds.within("updatesPerSec", updatesPerSec, 0, 1e8);
+        }
+    }
+
+    /**
+     * An event that venues play, and undo, themselves.
+     *
+     * @param venue a name, or {@link #ALL}
+     */
+    record AtVenues(double atSec, String venue, VenueEvent event) implements Event {}
+
+    /**
+     * A fault of routers.
+     *
+     * @param target {@code leader} or {@code follower} of the shard that holds C0, a router's number, or {@link #ALL}
+     * @param forSec absent to last until the time is over
+     * @param disk what a killed router finds when it restarts
+     * @param ms how far a skewed clock is moved
+     */
+    record AtRouters(
+            double atSec,
+            @JsonProperty("do") Fault fault,
+            String target,
+            @Nullable Double forSec,
+            Disk disk,
+            double ms) implements Event {
+        public static final String LEADER = "leader";
+        public static final String FOLLOWER = "follower";
+
+        public AtRouters {
+            Bounds.present("target", target);
+            Bounds.require(
+                    target.matches("leader|follower|all|[0-9]{1,4}"),
+                    "target must be leader, follower, all or a router's number, not " + target);
+            Bounds.within("forSec", forSec, 0, 1e7);
+            Bounds.require(disk == null || disk == Disk.KEPT || fault == Fault.KILL, "disk is only for kill");
+            Bounds.require(ms == 0 || fault == Fault.CLOCK_SKEW, "ms is only for clockSkew");
+            Bounds.within("ms", ms, -1e11, 1e11);
+            disk = Objects.requireNonNullElse(disk, Disk.KEPT);
+        }
+    }
+
+    /** Which way a burst trades. */
+    enum Sides {
+        @JsonProperty("buy")
+        BUY,
+        @JsonProperty("sell")
+        SELL,
+        @JsonProperty("both")
+        BOTH;
+
+        double buyShare() {
+            return switch (this) {
+                case BUY -> 1;
+                case SELL -> 0;
+                case BOTH -> 0.5;
+            };
+        }
+    }
+
+    /** What can be done to a router. */
+    enum Fault {
+        @JsonProperty("kill")
+        KILL,
+        @JsonProperty("pause")
+        PAUSE,
+        @JsonProperty("isolate")
+        ISOLATE,
+        @JsonProperty("clockSkew")
+        CLOCK_SKEW
+    }
+
+    /** A killed router's data folder. {@code OLD} is the folder as it was when the warm-up ended. */
+    enum Disk {
+        @JsonProperty("kept")
+        KEPT,
+        @JsonProperty("empty")
+        EMPTY,
+        @JsonProperty("old")
+        OLD
+    }
+}

@@ -1,0 +1,94 @@
+package io.crossvenue.lab.scenario;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.crossvenue.venue.config.VenueEvent;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/** Reads a scenario's {@code events}, and checks that what they name exists. */
+final class EventReader {
+    private static final String KINDS = "burst, rate, jump, faults, settings, close, clockSkew, kill, pause, isolate, "
+            + "venueCut, venueStall, venueHalt, resend, feedGap, feedFreeze";
+
+    private final Scenario scenario;
+    private final Outline outline;
+    private final Binder binder;
+
+    EventReader(Scenario scenario, Outline outline) {
+        this.scenario = scenario;
+        this.outline = outline;
+        this.binder = new Binder(outline);
+    }
+
+    /** In order of time, and then of the file. */
+    List<Event> read(JsonNode list) {
+        check(list.isArray() || list.isMissingNode(), "events", "must be a list");
+        List<Event> events = new ArrayList<>();
+        for (JsonNode item : list) {
+            String path = "events." + events.size();
+            check(item.isObject(), path, "must be a map with atSec and do");
+            events.add(event(item.deepCopy(), path));
+        }
+        events.sort(Comparator.comparingDouble(Event::atSec));
+        return List.copyOf(events);
+    }
+
+    private Event event(ObjectNode item, String path) {
+        double atSec = item.path("atSec").asDouble(-1);
+        check(atSec >= 0 && atSec <= 1e7, path + ".atSec", "must be a number of seconds, from 0");
+        checkContract(item, path);
+        return switch (item.path("do").asText()) {
+            case "burst" -> binder.bind(item.without("do"), path, Event.Burst.class);
+            case "rate" -> binder.bind(item.without("do"), path, Event.Rate.class);
+            case "kill", "pause", "isolate", "clockSkew" -> atRouters(item, path);
+            case "jump", "close" -> {
+                check(!item.has("venue"), path + ".venue", "is not a key of this event, which is at every venue");
+                yield atVenues(atSec, Event.ALL, item, path);
+            }
+            case "faults", "settings", "venueCut", "venueStall", "venueHalt", "resend", "feedGap", "feedFreeze" ->
+                atVenues(atSec, item.path("venue").asText(), item, path);
+            default -> throw outline.complaint(path + ".do", path + ".do must be one of " + KINDS);
+        };
+    }
+
+    private Event atRouters(ObjectNode item, String path) {
+        Event.AtRouters event = binder.bind(item, path, Event.AtRouters.class);
+        check(event.fault() != Event.Fault.CLOCK_SKEW || item.has("ms"), path + ".ms", "is missing");
+        int routers = scenario.cluster().routers();
+        check(
+                !Character.isDigit(event.target().charAt(0)) || Integer.parseInt(event.target()) < routers,
+                path + ".target",
+                "must be below " + routers + ", the number of routers");
+        check(
+                !event.target().equals(Event.AtRouters.FOLLOWER)
+                        || scenario.cluster().replicasOfEachShard() > 1,
+                path + ".target",
+                "cannot be follower when a shard has one replica");
+        return event;
+    }
+
+    private Event atVenues(double atSec, String venue, ObjectNode item, String path) {
+        check(
+                venue.equals(Event.ALL) || scenario.venues().containsKey(venue),
+                path + ".venue",
+                "must be all or one of " + String.join(", ", scenario.venueNames()));
+        check(!item.has("perSec"), path + ".perSec", "is not a key of this event");
+        return new Event.AtVenues(atSec, venue, binder.bind(item, path, VenueEvent.class));
+    }
+
+    private void checkContract(ObjectNode item, String path) {
+        String name = item.path("contract").asText("C0");
+        check(
+                name.matches("C(0|[1-9][0-9]{0,8})") && Integer.parseInt(name.substring(1)) < scenario.contracts(),
+                path + ".contract",
+                "must be from C0 to " + Scenario.contractName(scenario.contracts() - 1) + ", not " + name);
+    }
+
+    private void check(boolean holds, String path, String otherwise) {
+        if (!holds) {
+            throw outline.complaint(path, path + " " + otherwise);
+        }
+    }
+}

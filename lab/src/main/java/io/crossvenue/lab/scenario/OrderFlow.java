@@ -1,0 +1,62 @@
+package io.crossvenue.lab.scenario;
+
+import io.crossvenue.core.order.Terms;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.Objects;
+
+/** A scenario's {@code orders}: how the desk's traders behave. Each list is the two ends of a uniform draw. */
+public record OrderFlow(
+        double perSec,
+        double skew,
+        double traderSkew,
+        Size size,
+        double buyShare,
+        double iocShare,
+        List<BigDecimal> iocReach,
+        List<BigDecimal> gtdReach,
+        List<Double> gtdLifeMs,
+        double cancelShare,
+        double repeatShare) {
+
+    static final double PER_SEC_MAX = 1e6;
+
+    public OrderFlow {
+        Bounds.within("perSec", perSec, 0, PER_SEC_MAX);
+        Bounds.within("skew", skew, 0, 10);
+        Bounds.within("traderSkew", traderSkew, 0, 10);
+        Bounds.present("size", size);
+        Bounds.within("buyShare", buyShare, 0, 1);
+        Bounds.within("iocShare", iocShare, 0, 1);
+        Bounds.range("iocReach", iocReach, -1, 1);
+        Bounds.range("gtdReach", gtdReach, -1, 1);
+        Bounds.range("gtdLifeMs", gtdLifeMs, 1, 86_400_000);
+        Bounds.within("cancelShare", cancelShare, 0, 1);
+        Bounds.within("repeatShare", repeatShare, 0, 1);
+    }
+
+    /** How a burst's orders behave: like these, except where the burst says. */
+    public OrderFlow during(Event.Burst burst) {
+        return new OrderFlow(
+                perSec,
+                skew,
+                traderSkew,
+                Objects.requireNonNullElse(burst.size(), size),
+                burst.side().buyShare(),
+                Objects.requireNonNullElse(burst.iocShare(), iocShare),
+                Objects.requireNonNullElse(burst.reach(), iocReach),
+                Objects.requireNonNullElse(burst.reach(), gtdReach),
+                gtdLifeMs,
+                cancelShare,
+                repeatShare);
+    }
+
+    /** Log-normal, in contracts. Without a {@code p99} every order has the median size. */
+    public record Size(double median, double p99) {
+        public Size {
+            p99 = p99 == 0 ? median : p99;
+            Bounds.within("median", median, 1, Terms.SIZE_MAX);
+            Bounds.within("p99", p99, median, Terms.SIZE_MAX);
+        }
+    }
+}

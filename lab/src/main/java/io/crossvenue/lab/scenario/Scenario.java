@@ -1,0 +1,144 @@
+package io.crossvenue.lab.scenario;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.crossvenue.platform.Address;
+import io.crossvenue.venue.config.Faults;
+import io.crossvenue.venue.config.MarketSettings;
+import io.crossvenue.venue.config.VenueConfig;
+import io.crossvenue.venue.config.VenueSettings;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A market, the desk's orders, the venues' faults and timed events, with every default filled in.
+ *
+ * @param venues in the file's order
+ * @param source what was given on top of the defaults; saved as a file, it reads back as this scenario
+ */
+public record Scenario(
+        long seed,
+        double warmupSec,
+        double durationSec,
+        Cluster cluster,
+        int traders,
+        int contracts,
+        MarketSettings market,
+        OrderFlow orders,
+        Faults faults,
+        Map<String, VenueSettings> venues,
+        List<Event> events,
+        JsonNode source) {
+
+    public Scenario {
+        Bounds.within("warmupSec", warmupSec, 0, 1e6);
+        Bounds.within("durationSec", durationSec, 0.001, 1e7);
+        Bounds.within("traders", traders, 1, 1_000_000);
+        Bounds.within("contracts", contracts, 1, 1_000_000);
+        Bounds.present("cluster", cluster);
+        Bounds.present("market", market);
+        Bounds.present("orders", orders);
+        Bounds.require(venues != null && !venues.isEmpty() && venues.size() <= 64, "venues must name 1 to 64 venues");
+        for (String name : venues.keySet()) {
+            Bounds.require(
+                    name.matches("\\w[\\w.-]{0,31}") && !name.equals(Event.ALL), "venues cannot name one " + name);
+        }
+        faults = Objects.requireNonNullElse(faults, Faults.NONE);
+    }
+
+    public static String traderName(int trader) {
+        return "T" + trader;
+    }
+
+    public static String contractName(int contract) {
+        return "C" + contract;
+    }
+
+    public static long micros(double seconds) {
+        return Math.round(seconds * 1e6);
+    }
+
+    /** When an event's {@code atSec} comes, counted from the first order of the warm-up. */
+    public long sinceStartMicros(double atSec) {
+        return micros(warmupSec) + micros(atSec);
+    }
+
+    /** When new orders stop, on the same clock. */
+    public long endMicros() {
+        return sinceStartMicros(durationSec);
+    }
+
+    public List<String> venueNames() {
+        return List.copyOf(venues.keySet());
+    }
+
+    /** Whether some venue's "not found" proves nothing, so that an order may be left paused for an operator. */
+    public boolean mayLeaveOrdersPaused() {
+        return venues.values().stream().anyMatch(venue -> venue.finality() == VenueSettings.Finality.NONE);
+    }
+
+    public Scenario withSeed(long other) {
+        return ScenarioFile.of(source, List.of("seed=" + other));
+    }
+
+    /** With other events, which {@code source} does not show. */
+    public Scenario withEvents(List<Event> others) {
+        return new Scenario(
+                seed,
+                warmupSec,
+                durationSec,
+                cluster,
+                traders,
+                contracts,
+                market,
+                orders,
+                faults,
+                venues,
+                others,
+                source);
+    }
+
+    public VenueConfig venueConfig(
+            String name, long startMicros, Address fix, Address feed, Address control, Path record) {
+        return new VenueConfig(
+                name,
+                seed,
+                startMicros,
+                fix,
+                feed,
+                control,
+                null,
+                record,
+                contracts,
+                null,
+                venues.size(),
+                venueNames().indexOf(name),
+                market,
+                Objects.requireNonNull(venues.get(name)),
+                faults);
+    }
+
+    /**
+     * The routers.
+     *
+     * @param replicas how many hold each shard, if the scenario says
+     */
+    public record Cluster(int routers, int shards, @Nullable Integer replicas) {
+        public Cluster {
+            Bounds.within("routers", routers, 1, 64);
+            Bounds.within("shards", shards, 1, 1024);
+            Bounds.require(
+                    replicas == null || (replicas >= 1 && replicas % 2 == 1 && replicas <= routers),
+                    "replicas must be odd and at most the " + routers + " routers, not " + replicas);
+        }
+
+        public int replicasOfEachShard() {
+            if (replicas != null) {
+                return replicas;
+            }
+            return routers == 5 ? 5 : routers < 3 ? 1 : 3;
+        }
+    }
+}

@@ -1,0 +1,96 @@
+package io.crossvenue.lab.traffic;
+
+import io.crossvenue.lab.scenario.Event;
+import io.crossvenue.lab.scenario.OrderFlow;
+import io.crossvenue.lab.scenario.Scenario;
+import io.crossvenue.venue.random.Streams;
+import io.crossvenue.venue.random.Zipf;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.PriorityQueue;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** When orders arrive, from whom and on what: a Poisson stream whose rate may change, merged with the bursts. */
+final class Arrivals {
+    private final Scenario scenario;
+    private final RandomGenerator random;
+    private final Zipf contracts;
+    private final Zipf traders;
+    private final Deque<RateChange> rateChanges = new ArrayDeque<>();
+    private final PriorityQueue<Arrival> bursts = new PriorityQueue<>(Comparator.comparingLong(Arrival::atMicros));
+    private double perSec;
+    private double steadyMicros;
+
+    Arrivals(Scenario scenario) {
+        this.scenario = scenario;
+        random = Streams.of(scenario.seed(), "orders");
+        contracts = new Zipf(scenario.contracts(), scenario.orders().skew());
+        traders = new Zipf(scenario.traders(), scenario.orders().traderSkew());
+        perSec = scenario.orders().perSec();
+        int burstCount = 0;
+        for (Event event : scenario.events()) {
+            if (event instanceof Event.Rate rate && rate.perSec() != null) {
+                rateChanges.add(new RateChange(scenario.sinceStartMicros(rate.atSec()), rate.perSec()));
+            } else if (event instanceof Event.Burst burst) {
+                addBurst(burst, Streams.of(scenario.seed(), "burst " + burstCount++));
+            }
+        }
+        stepSteadyStream();
+    }
+
+    /** Null once the time is over. */
+    @Nullable
+    Arrival next() {
+        Arrival burst = bursts.peek();
+        if (burst != null && (double) burst.atMicros <= steadyMicros) {
+            return burst.atMicros < scenario.endMicros() ? bursts.remove() : null;
+        }
+        if (steadyMicros >= (double) scenario.endMicros()) {
+            return null;
+        }
+        Arrival arrival = new Arrival(
+                (long) steadyMicros,
+                traders.sample(random),
+                contracts.sample(random),
+                scenario.orders(),
+                random,
+                false);
+        stepSteadyStream();
+        return arrival;
+    }
+
+    /** A Poisson stream has no memory, so a gap that crosses a change of rate is drawn again from there. */
+    private void stepSteadyStream() {
+        steadyMicros += gapMicros();
+        while (!rateChanges.isEmpty() && (double) rateChanges.getFirst().atMicros <= steadyMicros) {
+            RateChange change = rateChanges.removeFirst();
+            perSec = change.perSec;
+            steadyMicros = (double) change.atMicros + gapMicros();
+        }
+    }
+
+    private double gapMicros() {
+        return perSec == 0 ? Double.POSITIVE_INFINITY : Streams.exponential(random) * 1e6 / perSec;
+    }
+
+    private void addBurst(Event.Burst burst, RandomGenerator own) {
+        OrderFlow flow = scenario.orders().during(burst);
+        int contract = Integer.parseInt(burst.contract().substring(1));
+        int firstTrader = own.nextInt(scenario.traders());
+        for (int i = 0; i < burst.orders(); i++) {
+            long at = scenario.sinceStartMicros(burst.atSec()) + (long) (own.nextDouble() * burst.withinMs() * 1000);
+            bursts.add(new Arrival(at, (firstTrader + i) % scenario.traders(), contract, flow, own, true));
+        }
+    }
+
+    /**
+     * An order's time since the start, before its terms are drawn.
+     *
+     * @param random the stream to draw them from, so that adding a burst changes no other order
+     */
+    record Arrival(long atMicros, int trader, int contract, OrderFlow flow, RandomGenerator random, boolean burst) {}
+
+    private record RateChange(long atMicros, double perSec) {}
+}
