@@ -20,6 +20,7 @@ import picocli.CommandLine.ScopeType;
         scope = ScopeType.INHERIT,
         subcommands = {
             InitCommand.class,
+            AuditCommand.class,
             CommandLine.HelpCommand.class,
         })
 public final class Crossvenue {

@@ -1,0 +1,91 @@
+package io.crossvenue.lab.audit;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Checks a run's folder against the promises, from the client's and the venues' records alone. Lines are first grouped
+ * by the client's key, to pair submits with order ids, and then by order id, to judge one order at a time.
+ */
+public final class Audit {
+    public static final String CLIENT_RECORD = "client.jsonl";
+    public static final String VENUE_RECORDS = "venues";
+
+    private Audit() {}
+
+    public static Report of(Path folder) {
+        return of(folder, Options.STRICT);
+    }
+
+    public static Report of(Path folder, Options options) {
+        // A line takes up to about three times its length in memory.
+        return of(folder, options, Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 10));
+    }
+
+    static Report of(Path folder, Options options, long bytesPerPile) {
+        Path client = folder.resolve(CLIENT_RECORD);
+        if (!Files.isRegularFile(client) || !Files.isDirectory(folder.resolve(VENUE_RECORDS))) {
+            throw new IllegalArgumentException(
+                    folder + " is not a run's folder: it needs " + CLIENT_RECORD + " and " + VENUE_RECORDS + "/");
+        }
+        try (Stream<Path> files = Files.list(folder.resolve(VENUE_RECORDS))) {
+            List<Path> venues = files.filter(file -> file.toString().endsWith(".jsonl"))
+                    .sorted()
+                    .toList();
+            long bytes = Files.size(client);
+            for (Path venue : venues) {
+                bytes += Files.size(venue);
+            }
+            int piles = (int) (bytes / bytesPerPile) + 1;
+            try (Piles byKey = new Piles(piles, folder, line -> line.key);
+                    Piles byOrder = new Piles(piles, folder, Line::orderId)) {
+                return judge(client, venues, options, byKey, byOrder);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static Report judge(Path client, List<Path> venues, Options options, Piles byKey, Piles byOrder)
+            throws IOException {
+        Violations violations = new Violations();
+        RunFacts run = new RunFacts();
+        Records records = new Records(byKey, byOrder, run, violations);
+        records.readClient(client);
+        for (Path venue : venues) {
+            records.readVenue(venue);
+        }
+        if (run.lines(Line.Kind.ACK) == 0 || run.lines(Line.Kind.FILL) == 0) {
+            violations.add("vacuous", "a run with no acknowledged order or no fill shows nothing");
+        }
+
+        Figures figures = new Figures(run);
+        Orphans orphans = new Orphans(violations);
+        byKey.drain(new Submits(byOrder, figures, orphans, violations)::join);
+
+        Promises promises = new Promises(run, options, violations);
+        byOrder.drain(lines -> {
+            Parent parent = new Parent(lines, violations);
+            promises.check(parent);
+            figures.add(parent, promises.isHeld(parent));
+            if (parent.submit == null && !(parent.children.isEmpty() && parent.reports.isEmpty())) {
+                orphans.add(parent);
+            }
+        });
+        return figures.report(violations.list());
+    }
+
+    /**
+     * What to let pass.
+     *
+     * @param allowPaused orders left paused, even if the client's record does not say that its scenario allows them
+     * @param clockSlackMicros how far the client's clock may be from the venues'
+     */
+    public record Options(boolean allowPaused, long clockSlackMicros) {
+        public static final Options STRICT = new Options(false, 0);
+    }
+}

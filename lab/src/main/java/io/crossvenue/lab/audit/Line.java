@@ -1,0 +1,126 @@
+package io.crossvenue.lab.audit;
+
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+
+/**
+ * One line of a record, of any event; what its event lacks stays empty. Times are in microseconds since the epoch, and
+ * prices and fees in millionths of a dollar.
+ */
+final class Line {
+    static final long NEVER = -1;
+
+    Kind kind = Kind.SUBMIT;
+    long t;
+    /** The venue whose record it is in. */
+    String venue = "";
+
+    String key = "";
+    /** An order's id in the client's record, and a child's in a venue's. */
+    String id = "";
+
+    String contract = "";
+    String status = "";
+    String reason = "";
+    String shard = "";
+    String via = "";
+    boolean buy;
+    boolean ioc;
+    boolean timed;
+    boolean burst;
+    boolean lostToFill;
+    /** For a report, how much has filled. */
+    long size;
+    /** For a submit, its limit. */
+    long price;
+
+    long fee;
+    /** When a report's request began, or when a submit left. */
+    long began = NEVER;
+
+    long expireAt;
+    /** Filled in on a submit, from the other lines of its key. */
+    long ackedAt = NEVER;
+
+    long cancelAt = NEVER;
+
+    /** The order that a child belongs to, or the order itself. */
+    String orderId() {
+        int hyphen = venue.isEmpty() ? -1 : id.indexOf('-');
+        return hyphen < 0 ? id : id.substring(0, hyphen);
+    }
+
+    /** What a fill saved against this submit's limit, net of its fee. Below 0 breaks the limit. */
+    long surplus(Line fill) {
+        return (buy ? price - fill.price : fill.price - price) * fill.size - fill.fee;
+    }
+
+    boolean isFinal() {
+        return status.equals("filled") || status.equals("cancelled") || status.equals("expired");
+    }
+
+    @SuppressWarnings("EnumOrdinal") // The file never outlives this process.
+    void writeTo(DataOutput out) throws IOException {
+        out.writeByte(kind.ordinal());
+        for (String text : new String[] {venue, key, id, contract, status, reason, shard, via}) {
+            out.writeUTF(text);
+        }
+        for (boolean flag : new boolean[] {buy, ioc, timed, burst, lostToFill}) {
+            out.writeBoolean(flag);
+        }
+        for (long number : new long[] {t, size, price, fee, began, expireAt, ackedAt, cancelAt}) {
+            out.writeLong(number);
+        }
+    }
+
+    static Line readFrom(DataInput in) throws IOException {
+        Line line = new Line();
+        line.kind = Kind.ALL[in.readByte()];
+        line.venue = text(in);
+        line.key = text(in);
+        line.id = text(in);
+        line.contract = text(in);
+        line.status = text(in);
+        line.reason = text(in);
+        line.shard = text(in);
+        line.via = text(in);
+        line.buy = in.readBoolean();
+        line.ioc = in.readBoolean();
+        line.timed = in.readBoolean();
+        line.burst = in.readBoolean();
+        line.lostToFill = in.readBoolean();
+        line.t = in.readLong();
+        line.size = in.readLong();
+        line.price = in.readLong();
+        line.fee = in.readLong();
+        line.began = in.readLong();
+        line.expireAt = in.readLong();
+        line.ackedAt = in.readLong();
+        line.cancelAt = in.readLong();
+        return line;
+    }
+
+    private static String text(DataInput in) throws IOException {
+        String text = in.readUTF();
+        return text.isEmpty() ? "" : text;
+    }
+
+    enum Kind {
+        SUBMIT,
+        ACK,
+        REFUSED,
+        CANCEL_DUE,
+        REPORT,
+        CHILD,
+        FILL,
+        DONE,
+        CANCEL,
+        QUERY,
+        ANSWERED,
+        /** A fill's execution id, filed apart from its order so that any repeat meets it. */
+        EXECUTION;
+
+        private static final Kind[] ALL = values();
+    }
+}

@@ -1,0 +1,127 @@
+package io.crossvenue.lab.audit;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** All that the records say about one order id. */
+final class Parent {
+    private static final Pattern CHILD_ID = Pattern.compile("(?=.{1,32}$)[^-]+-[1-9][0-9]*");
+
+    final String id;
+    /** In the order in which venues read them. */
+    final List<Child> children = new ArrayList<>();
+    /** In the order heard. */
+    final List<Line> reports = new ArrayList<>();
+    /** Cancels and queries, including those about children that never arrived. */
+    final List<Line> requests = new ArrayList<>();
+    /** Null if it was never acknowledged. */
+    @Nullable
+    Line submit;
+
+    private final Violations violations;
+
+    Parent(List<Line> lines, Violations violations) {
+        this.violations = violations;
+        id = lines.get(0).orderId();
+        Map<String, Child> byId = new HashMap<>();
+        for (Line line : lines) {
+            switch (line.kind) {
+                case SUBMIT -> addSubmit(line);
+                case REPORT -> reports.add(line);
+                case CHILD -> addChild(line, byId);
+                case CANCEL, QUERY -> requests.add(line);
+                default -> addOutcome(line, byId.get(line.id));
+            }
+        }
+        children.sort(Comparator.comparingLong(child -> child.order.t));
+        reports.sort(Comparator.comparingLong(report -> report.t));
+        for (Line request : requests) {
+            Child child = byId.get(request.id);
+            if (child != null && request.kind == Line.Kind.QUERY) {
+                child.queries++;
+            }
+        }
+    }
+
+    long filled() {
+        return children.stream().mapToLong(child -> child.filled).sum();
+    }
+
+    List<Line> fills() {
+        return children.stream().flatMap(child -> child.fills.stream()).toList();
+    }
+
+    /** The first report of a final state. */
+    @Nullable
+    Line ending() {
+        return reports.stream().filter(Line::isFinal).findFirst().orElse(null);
+    }
+
+    private void addSubmit(Line line) {
+        if (submit == null) {
+            submit = line;
+        } else {
+            violations.add("order-has-two-keys", id + ": " + submit.key + " and " + line.key);
+        }
+    }
+
+    private void addChild(Line order, Map<String, Child> byId) {
+        Child child = new Child(order);
+        children.add(child);
+        Child earlier = byId.put(order.id, child);
+        if (earlier != null) {
+            violations.add("duplicate-child", earlier + ", and again at " + order.venue);
+            child.repeat = true;
+        }
+        if (!CHILD_ID.matcher(order.id).matches()) {
+            violations.add("bad-child-id", child.toString());
+        }
+    }
+
+    private void addOutcome(Line line, @Nullable Child child) {
+        if (child == null || !child.order.venue.equals(line.venue)) {
+            // A venue may answer a query about a child that it never saw.
+            if (line.kind != Line.Kind.ANSWERED) {
+                violations.add("bad-record", line.venue + " has no order line before the outcome of " + line.id);
+            }
+        } else if (line.kind == Line.Kind.FILL) {
+            child.fills.add(line);
+            child.filled += line.size;
+            if (child.filled > child.order.size && !child.repeat) {
+                violations.add("bad-record", child + " has filled " + child.filled + " of " + child.order.size);
+            }
+        } else if (line.kind == Line.Kind.DONE) {
+            child.done = line;
+        } else {
+            child.answeredAt = Math.min(child.answeredAt, line.t);
+        }
+    }
+
+    /** One new-order message that a venue read, and what became of it. */
+    static final class Child {
+        final Line order;
+        final List<Line> fills = new ArrayList<>(2);
+
+        @Nullable
+        Line done;
+
+        boolean repeat;
+        long filled;
+        long queries;
+        long answeredAt = Long.MAX_VALUE;
+
+        Child(Line order) {
+            this.order = order;
+        }
+
+        @Override
+        public String toString() {
+            return order.id + " at " + order.venue;
+        }
+    }
+}

@@ -1,0 +1,109 @@
+package io.crossvenue.lab.audit;
+
+import io.crossvenue.lab.audit.Line.Kind;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+
+/** What holds for the run as a whole, gathered in the first pass over its records. */
+final class RunFacts {
+    long retries;
+
+    private final Map<Kind, Long> lines = new EnumMap<>(Kind.class);
+    private final Set<String> burstContracts = new HashSet<>();
+    private final Map<String, Feed> feeds = new HashMap<>();
+    private boolean declared;
+    private boolean mayPause;
+    private long timedFrom = Long.MAX_VALUE;
+    private long timedUntil = Long.MIN_VALUE;
+    private long end;
+
+    void declare(Fields fields) {
+        declared = true;
+        timedFrom = fields.whole("timedFrom", 0);
+        timedUntil = fields.whole("timedUntil", timedFrom);
+        mayPause = fields.flag("mayPause", false);
+    }
+
+    void saw(Line line) {
+        lines.merge(line.kind, 1L, Long::sum);
+        if (line.kind != Kind.ANSWERED && line.kind != Kind.CANCEL_DUE) {
+            end = Math.max(end, line.t);
+        }
+    }
+
+    void submitted(Line submit) {
+        if (submit.burst) {
+            burstContracts.add(submit.contract);
+        }
+        if (submit.timed && !declared) {
+            timedFrom = Math.min(timedFrom, submit.t);
+            timedUntil = Math.max(timedUntil, submit.t);
+        }
+    }
+
+    /** A venue made this many updates since its last such line. Spans that lie wholly in the timed part count. */
+    void feedMade(String venue, long t, long updates) {
+        Feed feed = feeds.computeIfAbsent(venue, first -> new Feed());
+        if (feed.lastAt >= timedFrom && t <= timedUntil) {
+            feed.updates += updates;
+            feed.micros += t - feed.lastAt;
+        }
+        feed.lastAt = t;
+    }
+
+    long updatesPerSec() {
+        return feeds.values().stream()
+                .filter(feed -> feed.micros > 0)
+                .mapToLong(feed -> Math.round((double) feed.updates * 1e6 / (double) feed.micros))
+                .sum();
+    }
+
+    long lines(Kind kind) {
+        return lines.getOrDefault(kind, 0L);
+    }
+
+    boolean hasBursts() {
+        return !burstContracts.isEmpty();
+    }
+
+    boolean hadBurst(String contract) {
+        return burstContracts.contains(contract);
+    }
+
+    /** Whether the client said when new orders stopped, and so when every order must have ended. */
+    boolean declared() {
+        return declared;
+    }
+
+    boolean mayPause() {
+        return mayPause;
+    }
+
+    long timedFrom() {
+        return timedFrom;
+    }
+
+    long timedUntil() {
+        return timedUntil;
+    }
+
+    double perTimedSec(long count) {
+        return timedUntil > timedFrom
+                ? (double) Math.round((double) count * 1e7 / (double) (timedUntil - timedFrom)) / 10
+                : 0;
+    }
+
+    /** The time of the last thing that happened to any order. */
+    long end() {
+        return end;
+    }
+
+    private static final class Feed {
+        long lastAt = Line.NEVER;
+        long updates;
+        long micros;
+    }
+}
