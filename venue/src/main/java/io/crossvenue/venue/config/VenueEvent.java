@@ -32,6 +32,12 @@ public sealed interface VenueEvent {
         Checks.within("forSec", forSec, 0, 1e7);
     }
 
+    /** An event that is in force until it is undone. */
+    sealed interface Lasting extends VenueEvent {
+        @Nullable
+        Double forSec();
+    }
+
     /** Changes the feed's rate, given for all venues together. */
     record Rate(@Nullable Double updatesPerSec) implements VenueEvent {
         public Rate {
@@ -50,7 +56,7 @@ public sealed interface VenueEvent {
     }
 
     /** Changes fault shares. */
-    record SetFaults(Faults set, @Nullable Double forSec) implements VenueEvent {
+    record SetFaults(Faults set, @Nullable Double forSec) implements Lasting {
         public SetFaults {
             Checks.present("set", set);
             lasting(forSec);
@@ -58,7 +64,7 @@ public sealed interface VenueEvent {
     }
 
     /** Changes settings. */
-    record SetSettings(SettingsChange set, @Nullable Double forSec) implements VenueEvent {
+    record SetSettings(SettingsChange set, @Nullable Double forSec) implements Lasting {
         public SetSettings {
             Checks.present("set", set);
             lasting(forSec);
@@ -73,21 +79,21 @@ public sealed interface VenueEvent {
     }
 
     /** Drops order connections and refuses logons. */
-    record Cut(@Nullable Double forSec) implements VenueEvent {
+    record Cut(@Nullable Double forSec) implements Lasting {
         public Cut {
             lasting(forSec);
         }
     }
 
     /** Leaves order messages unread. */
-    record Stall(@Nullable Double forSec) implements VenueEvent {
+    record Stall(@Nullable Double forSec) implements Lasting {
         public Stall {
             lasting(forSec);
         }
     }
 
     /** Rejects orders and cancels, and stops all trading. */
-    record Halt(@Nullable Double forSec) implements VenueEvent {
+    record Halt(@Nullable Double forSec) implements Lasting {
         public Halt {
             lasting(forSec);
         }
@@ -100,7 +106,7 @@ public sealed interface VenueEvent {
     record FeedGap() implements VenueEvent {}
 
     /** Silences the feed. */
-    record FeedFreeze(@Nullable Double forSec) implements VenueEvent {
+    record FeedFreeze(@Nullable Double forSec) implements Lasting {
         public FeedFreeze {
             lasting(forSec);
         }

@@ -1,0 +1,217 @@
+package io.crossvenue.venue;
+
+import io.crossvenue.platform.Address;
+import io.crossvenue.platform.Disk;
+import io.crossvenue.platform.Host;
+import io.crossvenue.platform.Loop;
+import io.crossvenue.platform.Network;
+import io.crossvenue.venue.book.Matcher;
+import io.crossvenue.venue.child.FinishedChildren;
+import io.crossvenue.venue.config.Faults;
+import io.crossvenue.venue.config.OtherOrders;
+import io.crossvenue.venue.config.SettingsChange;
+import io.crossvenue.venue.config.VenueConfig;
+import io.crossvenue.venue.config.VenueEvent;
+import io.crossvenue.venue.engine.Engine;
+import io.crossvenue.venue.feed.Feed;
+import io.crossvenue.venue.gateway.Gateway;
+import io.crossvenue.venue.gateway.Replies;
+import io.crossvenue.venue.gateway.Sessions;
+import io.crossvenue.venue.market.FairPrices;
+import io.crossvenue.venue.market.GivenBooks;
+import io.crossvenue.venue.market.Makers;
+import io.crossvenue.venue.market.Market;
+import io.crossvenue.venue.record.Recorder;
+import io.crossvenue.venue.record.Recovery;
+import io.crossvenue.venue.runtime.Context;
+import io.crossvenue.venue.runtime.InForce;
+import io.crossvenue.wire.feed.FeedSession.Trading;
+import io.crossvenue.wire.orders.Reply;
+import java.nio.file.Path;
+import java.util.NoSuchElementException;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * One simulated venue, on real or virtual time. Construct it outside any loop. After that, call everything but the
+ * addresses on {@link #loop}. Bad input throws {@link IllegalArgumentException}, or {@link NoSuchElementException} for
+ * an unknown contract, and changes nothing.
+ */
+public final class Venue {
+    private static final long STATS_NS = TimeUnit.SECONDS.toNanos(1);
+
+    private final Context context;
+    private final FinishedChildren finished;
+    private final Recorder recorder;
+    private final Feed feed;
+    private final Makers makers;
+    private final Engine engine;
+    private final Gateway gateway;
+    private final Market market;
+    private final GivenBooks givenBooks;
+    private final Address fixAddress;
+    private final Address feedAddress;
+    private long undoCount;
+    private long recordedUpdates;
+
+    /** Reads any existing record, and binds both ports. */
+    public Venue(Host host, VenueConfig config) {
+        context = new Context(host, config);
+        Path record = config.record();
+        Disk.File file = host.disk().open(record);
+        finished = new FinishedChildren(host.disk(), record.resolveSibling(record.getFileName() + ".index"));
+        Recovery earlier = new Recovery(context, file, finished);
+        recorder = new Recorder(loop(), config.name(), file);
+
+        FairPrices fair = new FairPrices(config.seed(), config.contracts(), config.venueCount(), config.market());
+        feed = new Feed(context, contract -> fair.listed(contract, config.venueIndex()));
+        makers = new Makers(context, feed.books(), fair, this::matcher);
+        Sessions sessions = new Sessions(context);
+        Replies replies = new Replies(context, sessions);
+        engine = new Engine(context, feed.books(), makers, recorder, finished, replies::unasked);
+        gateway = new Gateway(context, sessions, engine, recorder, replies);
+        market = new Market(context, fair, makers, matcher(), feed);
+        givenBooks = new GivenBooks(context, feed.books(), makers, matcher());
+
+        loop().execute(() -> start(earlier));
+        Network network = host.network(config.tls());
+        fixAddress = network.listen(loop(), config.fix(), gateway::accept).address();
+        feedAddress = feed.listen(network).address();
+    }
+
+    public Loop loop() {
+        return context.loop();
+    }
+
+    public Address fixAddress() {
+        return fixAddress;
+    }
+
+    public Address feedAddress() {
+        return feedAddress;
+    }
+
+    public void setBook(String symbol, OtherOrders orders) {
+        givenBooks.set(contract(symbol), orders);
+    }
+
+    public void setFaults(Faults change) {
+        context.inForce().change(change);
+    }
+
+    public void setSettings(SettingsChange change) {
+        context.inForce().change(change);
+    }
+
+    public void play(VenueEvent event) {
+        if (event instanceof VenueEvent.Jump jump) {
+            market.jump(jump);
+        } else if (event instanceof VenueEvent.Close close) {
+            closeContract(contract(close.contract()));
+        } else if (event instanceof VenueEvent.Resend) {
+            gateway.requestResend();
+        } else if (event instanceof VenueEvent.FeedGap) {
+            feed.skipNextChanges();
+        } else if (event instanceof VenueEvent.Undo) {
+            undoCount++;
+            context.inForce().endAll();
+            obey();
+        } else {
+            begin(event);
+        }
+    }
+
+    public VenueStats stats() {
+        return new VenueStats(
+                feed.updates(),
+                recorder.count("order"),
+                recorder.count("fill"),
+                recorder.count("cancel"),
+                recorder.count("query"),
+                engine.openCount(),
+                gateway.connectionCount());
+    }
+
+    /** Brings the record up to date, for a reader that will not wait. */
+    public void flushRecord() {
+        recordStats();
+        recorder.flush();
+    }
+
+    /** Closes its files. Call it once the loop has stopped. */
+    public void closeFiles() {
+        recorder.close();
+        finished.close();
+    }
+
+    private void start(Recovery earlier) {
+        recorder.start();
+        earlier.closedContracts().stream()
+                .mapToInt(context::contract)
+                .filter(contract -> contract >= 0)
+                .forEach(feed.books()::markClosed);
+        engine.resume(earlier);
+        market.wake();
+        feed.start();
+        recordStatsEachSecond();
+    }
+
+    private void begin(VenueEvent event) {
+        context.inForce().begin(event);
+        if (event instanceof VenueEvent.Lasting lasting && lasting.forSec() != null) {
+            long undoCountThen = undoCount;
+            loop().schedule(Context.nanos(1000 * lasting.forSec()), () -> {
+                if (undoCount == undoCountThen) {
+                    context.inForce().end(event);
+                    obey();
+                }
+            });
+        }
+        obey();
+    }
+
+    /** Brings each part into line with the events in force. */
+    private void obey() {
+        InForce inForce = context.inForce();
+        if (inForce.has(VenueEvent.Cut.class)) {
+            gateway.dropConnections();
+        }
+        givenBooks.resumeUnlessHalted();
+        gateway.stall(inForce.has(VenueEvent.Stall.class));
+        feed.freeze(inForce.has(VenueEvent.FeedFreeze.class));
+        market.wake();
+    }
+
+    private void closeContract(int contract) {
+        if (feed.books().trading(contract) == Trading.OPEN) {
+            recorder.contractClosed(context.config().contractName(contract));
+            engine.cancelAll(child -> child.contract() == contract, Reply.Reason.CLOSED);
+            makers.leave(contract);
+            feed.books().markClosed(contract);
+            feed.closed(contract);
+        }
+    }
+
+    private void recordStatsEachSecond() {
+        recordStats();
+        loop().schedule(STATS_NS, this::recordStatsEachSecond);
+    }
+
+    private void recordStats() {
+        if (feed.updates() > recordedUpdates) {
+            recorder.stats(feed.updates() - recordedUpdates);
+            recordedUpdates = feed.updates();
+        }
+    }
+
+    private Matcher matcher() {
+        return engine.matcher();
+    }
+
+    private int contract(String symbol) {
+        int contract = context.contract(symbol);
+        if (contract < 0) {
+            throw new NoSuchElementException("there is no contract " + symbol);
+        }
+        return contract;
+    }
+}

@@ -1,0 +1,47 @@
+package io.crossvenue.venue.book;
+
+import io.crossvenue.venue.config.VenueConfig;
+import io.crossvenue.wire.feed.FeedSession.Trading;
+import java.util.Arrays;
+import java.util.function.IntPredicate;
+
+/** Every contract's book, and whether it trades here. */
+public final class Books {
+    /** What a contract pays, in the unit of prices. A price lies strictly between 0 and this. */
+    public static final int DOLLAR = 10_000;
+
+    public static final long SIZE_MAX = 1_000_000_000;
+
+    private final BookSide[] sides;
+    private final Trading[] trading;
+    private final int tick;
+
+    public Books(VenueConfig config, IntPredicate listed, BookSide.Watcher watcher) {
+        sides = new BookSide[2 * config.contracts()];
+        Arrays.setAll(sides, i -> new BookSide(i / 2, i % 2 == 0, watcher));
+        trading = new Trading[config.contracts()];
+        Arrays.setAll(trading, contract -> listed.test(contract) ? Trading.OPEN : Trading.UNLISTED);
+        tick = config.venue().tick().movePointRight(4).intValueExact();
+    }
+
+    public BookSide side(int contract, boolean bid) {
+        return sides[2 * contract + (bid ? 0 : 1)];
+    }
+
+    /** A contract of -1 is unlisted. */
+    public Trading trading(int contract) {
+        return contract < 0 ? Trading.UNLISTED : trading[contract];
+    }
+
+    public void markClosed(int contract) {
+        trading[contract] = Trading.CLOSED;
+    }
+
+    public int tick() {
+        return tick;
+    }
+
+    public boolean validPrice(int price) {
+        return price > 0 && price < DOLLAR && price % tick == 0;
+    }
+}

@@ -1,0 +1,81 @@
+package io.crossvenue.venue.book;
+
+import io.crossvenue.venue.child.Child;
+import io.crossvenue.wire.orders.Request;
+
+/** Price-time matching. Every trade is at the resting order's price, and only the desk's trades are reported. */
+public final class Matcher {
+    private final Books books;
+    private final Desk desk;
+    private final OtherFirms others;
+
+    public Matcher(Books books, Desk desk, OtherFirms others) {
+        this.books = books;
+        this.desk = desk;
+        this.others = others;
+    }
+
+    /**
+     * Trades a child as far as it goes.
+     *
+     * @param realShare how much of other firms' size, on each level that it gets to, is really there
+     * @return whether it stopped at one of the desk's own orders
+     */
+    public boolean take(Child taker, double realShare) {
+        Request.NewOrder order = taker.order();
+        int contract = taker.contract();
+        BookSide side = books.side(contract, !order.buy());
+        int lastThinned = 0;
+        while (taker.history().left() > 0 && side.reachedBy(order.price())) {
+            int price = side.price(0);
+            if (realShare < 1 && price != lastThinned) {
+                lastThinned = price;
+                long real = (long) ((double) side.others(0) * realShare);
+                others.lost(contract, !order.buy(), price, side.others(0) - real);
+                side.setOthers(price, real);
+            } else if (side.frontChild() != null) {
+                return true;
+            } else {
+                long size =
+                        Math.min(Math.min(taker.history().left(), side.frontSize()), others.nextOrderSize(contract));
+                side.takeFront(size);
+                others.lost(contract, !order.buy(), price, size);
+                desk.filled(taker, price, size, false);
+            }
+        }
+        return false;
+    }
+
+    /** Trades another firm's order, and returns what is left of it. */
+    public long take(int contract, boolean buy, int limit, long size) {
+        BookSide side = books.side(contract, !buy);
+        long left = size;
+        while (left > 0 && side.reachedBy(limit)) {
+            int price = side.price(0);
+            Child maker = side.frontChild();
+            long traded = Math.min(left, side.frontSize());
+            side.takeFront(traded);
+            left -= traded;
+            if (maker == null) {
+                others.lost(contract, !buy, price, traded);
+            } else {
+                desk.filled(maker, price, traded, true);
+            }
+        }
+        return left;
+    }
+
+    /** Hears of the desk's fills, and must add each to its child's history. */
+    public interface Desk {
+        void filled(Child child, int price, long size, boolean maker);
+    }
+
+    /** The firms behind the rest of the book. */
+    public interface OtherFirms {
+        /** A level's size is several orders. This is the size of the one in front. */
+        long nextOrderSize(int contract);
+
+        /** Some of their resting size has traded or vanished. */
+        void lost(int contract, boolean bid, int price, long size);
+    }
+}

@@ -1,0 +1,87 @@
+package io.crossvenue.venue.child;
+
+import io.crossvenue.wire.orders.Reply.State;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/** What has become of a child since it reached the engine, and when, on the venue's clock. */
+public final class History {
+    private static final List<State> STATES = List.of(State.values());
+    private static final int FILL_BYTES = 4 * Long.BYTES + Short.BYTES + 1;
+
+    private final long size;
+    private final List<Fill> fills = new ArrayList<>(2);
+    private long enteredMicros;
+    private long endedMicros;
+    private long filled;
+    private State state = State.WORKING;
+
+    History(long size) {
+        this.size = size;
+    }
+
+    public void enter(long atMicros) {
+        enteredMicros = atMicros;
+    }
+
+    public void add(Fill fill) {
+        fills.add(fill);
+        filled += fill.size();
+    }
+
+    public void end(State last, long atMicros) {
+        state = last;
+        endedMicros = atMicros;
+    }
+
+    public long size() {
+        return size;
+    }
+
+    public long filled() {
+        return filled;
+    }
+
+    public long left() {
+        return size - filled;
+    }
+
+    public State state() {
+        return state;
+    }
+
+    public State stateAsOf(long micros) {
+        if (micros < enteredMicros) {
+            return State.NOT_FOUND;
+        }
+        return micros < endedMicros ? State.WORKING : state;
+    }
+
+    public List<Fill> fillsAsOf(long micros) {
+        return fills.stream().filter(fill -> fill.atMicros() <= micros).toList();
+    }
+
+    int packedBytes() {
+        return 3 * Long.BYTES + 1 + fills.size() * FILL_BYTES;
+    }
+
+    void pack(ByteBuffer out) {
+        out.putLong(size).putLong(enteredMicros).putLong(endedMicros).put((byte) STATES.indexOf(state));
+        for (Fill fill : fills) {
+            out.putLong(fill.number()).putLong(fill.atMicros()).putShort((short) fill.price());
+            out.putLong(fill.size()).putLong(fill.feeMicros()).put((byte) (fill.maker() ? 1 : 0));
+        }
+    }
+
+    static History unpack(ByteBuffer in) {
+        History history = new History(in.getLong());
+        history.enter(in.getLong());
+        long endedMicros = in.getLong();
+        history.end(STATES.get(in.get()), endedMicros);
+        while (in.hasRemaining()) {
+            history.add(new Fill(in.getLong(), in.getLong(), in.getShort(), in.getLong(), in.getLong(), in.get() == 1));
+        }
+        return history;
+    }
+}

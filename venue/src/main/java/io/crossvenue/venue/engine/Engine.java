@@ -1,0 +1,238 @@
+package io.crossvenue.venue.engine;
+
+import io.crossvenue.venue.book.BookSide;
+import io.crossvenue.venue.book.Books;
+import io.crossvenue.venue.book.Matcher;
+import io.crossvenue.venue.child.Child;
+import io.crossvenue.venue.child.Fill;
+import io.crossvenue.venue.child.FinishedChildren;
+import io.crossvenue.venue.child.History;
+import io.crossvenue.venue.config.VenueSettings;
+import io.crossvenue.venue.record.Recorder;
+import io.crossvenue.venue.record.Recovery;
+import io.crossvenue.venue.runtime.Context;
+import io.crossvenue.venue.runtime.VenueBranch;
+import io.crossvenue.wire.feed.FeedSession.Trading;
+import io.crossvenue.wire.orders.Reply;
+import io.crossvenue.wire.orders.Reply.Reason;
+import io.crossvenue.wire.orders.Reply.State;
+import io.crossvenue.wire.orders.ReplyWriter.Terms;
+import io.crossvenue.wire.orders.Request;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The life of the desk's children: it decides, records, and returns the reports. Delivering them is not its job. */
+public final class Engine {
+    private final Context context;
+    private final Books books;
+    private final Matcher matcher;
+    private final Recorder recorder;
+    private final FinishedChildren finished;
+    private final BiConsumer<Child, Report> unasked;
+    private final Map<String, Child> open = new LinkedHashMap<>();
+    private List<Report> arrivalReports = new ArrayList<>();
+    private long lastArrival;
+    private long lastFill;
+
+    /** {@code unasked} gets the reports that answer no request, such as a resting child's fill. */
+    public Engine(
+            Context context,
+            Books books,
+            Matcher.OtherFirms others,
+            Recorder recorder,
+            FinishedChildren finished,
+            BiConsumer<Child, Report> unasked) {
+        this.context = context;
+        this.books = books;
+        this.matcher = new Matcher(books, this::filled, others);
+        this.recorder = recorder;
+        this.finished = finished;
+        this.unasked = unasked;
+    }
+
+    public Matcher matcher() {
+        return matcher;
+    }
+
+    public int openCount() {
+        return open.size();
+    }
+
+    /** Carries on from an earlier run. A child that had not reached the engine never will. */
+    public void resume(Recovery earlier) {
+        lastArrival = earlier.lastArrival();
+        lastFill = earlier.lastFill();
+        for (Child child : earlier.resting()) {
+            boolean trades = books.trading(child.contract()) == Trading.OPEN;
+            if (child.history().left() > 0 && trades && !context.settings().cancelOnDisconnect()) {
+                rest(child);
+            } else {
+                endInterrupted(child);
+            }
+        }
+        for (Child child : earlier.interrupted()) {
+            if (child.history().filled() > 0) {
+                endInterrupted(child);
+            } else {
+                recorder.lost(child);
+            }
+        }
+    }
+
+    /** Records a new-order message that has just been read. One of enter, reject and lose must follow. */
+    public Child see(String session, long connection, Request.NewOrder order) {
+        Child child = new Child(++lastArrival, session, connection, order, context.contract(order.symbol()));
+        recorder.order(child);
+        return child;
+    }
+
+    public void lose(Child child) {
+        recorder.lost(child);
+    }
+
+    public Report reject(Child child, Reason reason) {
+        child.history().enter(context.clock().now());
+        return end(child, State.REJECTED, reason);
+    }
+
+    /** Returns all the reports that the child's arrival causes. */
+    public List<Report> enter(Child child, double realShare) {
+        Reason objection = objection(child);
+        if (objection != Reason.NONE) {
+            return List.of(reject(child, objection));
+        }
+        child.history().enter(context.clock().now());
+        arrivalReports = new ArrayList<>();
+        arrivalReports.add(report(child, State.WORKING, null, Reason.NONE));
+        if (matcher.take(child, realShare)) {
+            context.host().count(VenueBranch.SELF_TRADE);
+            arrivalReports.add(end(child, State.CANCELLED, Reason.SELF_TRADE));
+        } else if (child.history().left() > 0 && child.order().immediate()) {
+            arrivalReports.add(end(child, State.CANCELLED, Reason.NONE));
+        } else if (child.history().left() > 0) {
+            recorder.rest(child);
+            rest(child);
+        }
+        return arrivalReports;
+    }
+
+    public Report cancel(Request.Cancel cancel) {
+        Child child = open.get(cancel.id());
+        if (context.inForce().halted() || child == null) {
+            return refuse(cancel, context.inForce().halted() ? Reason.HALTED : Reason.UNKNOWN_ORDER);
+        }
+        recorder.cancel(cancel.id(), Reason.NONE, false);
+        return withdraw(child, Reason.NONE);
+    }
+
+    public Report refuse(Request.Cancel cancel, Reason reason) {
+        History history = reason == Reason.UNKNOWN_ORDER ? history(cancel.id()) : null;
+        boolean lostToFill = history != null && history.state() == State.FILLED;
+        if (lostToFill) {
+            context.host().count(VenueBranch.CANCEL_LOST_TO_FILL);
+        }
+        recorder.cancel(cancel.id(), reason, lostToFill);
+        Reply refusal = new Reply.CancelRefused(cancel.id(), context.clock().now(), reason);
+        return new Report(refusal, new Terms(cancel.symbol(), cancel.buy(), 0));
+    }
+
+    /** Cancels resting children on the venue's own account. */
+    public void cancelAll(Predicate<Child> which, Reason reason) {
+        for (Child child : open.values().stream().filter(which).toList()) {
+            unasked.accept(child, withdraw(child, reason));
+        }
+    }
+
+    @Nullable
+    History history(String id) {
+        Child child = open.get(id);
+        return child == null ? finished.find(id) : child.history();
+    }
+
+    private Reason objection(Child child) {
+        Request.NewOrder order = child.order();
+        if (context.settings().finality() == VenueSettings.Finality.DEADLINE
+                && order.lastEntryMicros() != 0
+                && context.clock().now() > order.lastEntryMicros()) {
+            context.host().count(VenueBranch.PAST_LAST_ENTRY);
+            return Reason.TOO_LATE;
+        }
+        if (open.containsKey(order.id())) {
+            return Reason.DUPLICATE;
+        }
+        if (!books.validPrice(order.price()) || order.size() < 1 || order.size() > Books.SIZE_MAX) {
+            return Reason.INVALID;
+        }
+        return switch (books.trading(child.contract())) {
+            case UNLISTED -> Reason.INVALID;
+            case CLOSED -> Reason.CLOSED;
+            case OPEN -> context.inForce().halted() ? Reason.HALTED : Reason.NONE;
+        };
+    }
+
+    private void filled(Child child, int price, long size, boolean maker) {
+        long feeMicros = context.settings().fee().chargeMicros(price, size, maker);
+        Fill fill = new Fill(++lastFill, context.clock().now(), price, size, feeMicros, maker);
+        child.history().add(fill);
+        recorder.fill(child, fill);
+        if (child.history().left() == 0) {
+            finish(child, State.FILLED, Reason.NONE, fill.atMicros());
+        }
+        Report report = report(
+                child, child.history().state(), fill.asTrade(context.config().name()), Reason.NONE);
+        if (maker) {
+            unasked.accept(child, report);
+        } else {
+            arrivalReports.add(report);
+        }
+    }
+
+    private void rest(Child child) {
+        open.put(child.id(), child);
+        sideOf(child).add(child.order().price(), child, child.history().left());
+    }
+
+    private Report withdraw(Child child, Reason reason) {
+        sideOf(child).remove(child);
+        return end(child, State.CANCELLED, reason);
+    }
+
+    private void endInterrupted(Child child) {
+        end(child, child.history().left() == 0 ? State.FILLED : State.CANCELLED, Reason.NONE);
+    }
+
+    private Report end(Child child, State state, Reason reason) {
+        finish(child, state, reason, context.clock().now());
+        return report(child, state, null, reason);
+    }
+
+    private void finish(Child child, State state, Reason reason, long atMicros) {
+        child.history().end(state, atMicros);
+        recorder.done(child, reason);
+        open.remove(child.id(), child);
+        finished.add(child);
+    }
+
+    /** A report of the child as it stands now. */
+    public Report report(Child child, State state, Reply.@Nullable Trade trade, Reason reason) {
+        Request.NewOrder order = child.order();
+        return new Report(
+                new Reply.Execution(
+                        order.id(),
+                        context.clock().now(),
+                        state,
+                        child.history().filled(),
+                        trade,
+                        reason),
+                new Terms(order.symbol(), order.buy(), order.size()));
+    }
+
+    private BookSide sideOf(Child child) {
+        return books.side(child.contract(), child.order().buy());
+    }
+}

@@ -1,0 +1,165 @@
+package io.crossvenue.venue.feed;
+
+import io.crossvenue.platform.Loop;
+import io.crossvenue.platform.Network;
+import io.crossvenue.venue.book.BookSide;
+import io.crossvenue.venue.book.Books;
+import io.crossvenue.venue.config.VenueSettings;
+import io.crossvenue.venue.runtime.Context;
+import io.crossvenue.venue.runtime.Lane;
+import io.crossvenue.wire.feed.FeedSession.Trading;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntPredicate;
+
+/**
+ * The engine's side of the feed. It gathers the changes of one turn of the loop into a batch, so that a batch never
+ * splits an event, and hands it to the feed's own loop to be published after the lag.
+ */
+public final class Feed implements BookSide.Watcher {
+    private static final long HEARTBEAT_NS = TimeUnit.MILLISECONDS.toNanos(100);
+    /** Snapshots are spread out, so that a router's start does not hold up orders. */
+    private static final int SNAPSHOTS_PER_BATCH = 64;
+
+    private static final long SNAPSHOT_PAUSE_NS = TimeUnit.MICROSECONDS.toNanos(200);
+    private static final long UNPUBLISHED_MAX = 2_000_000;
+
+    private final Context context;
+    private final Books books;
+    private final Loop serverLoop;
+    private final FeedServer server;
+    private final Lane lag;
+    private final Deque<Wanted> wanted = new ArrayDeque<>();
+    private final AtomicLong unpublished = new AtomicLong();
+    private Changes changes = new Changes(0);
+    private long updates;
+    private boolean started;
+    private boolean sealing;
+    private boolean snapshotting;
+
+    public Feed(Context context, IntPredicate listed) {
+        this.context = context;
+        books = new Books(context.config(), listed, this);
+        serverLoop = context.host().newLoop(context.config().name() + "-feed");
+        server = new FeedServer(this, context.config().contracts());
+        lag = new Lane(serverLoop, true);
+    }
+
+    /** The books that it watches. */
+    public Books books() {
+        return books;
+    }
+
+    public Network.Listener listen(Network network) {
+        return network.listen(serverLoop, context.config().feed(), () -> new Subscriber(server));
+    }
+
+    /** What the books held before this is not counted as updates. */
+    public void start() {
+        started = true;
+        heartbeat();
+    }
+
+    /** How many book changes there have been. */
+    public long updates() {
+        return updates;
+    }
+
+    /** Whether so much waits to be published that the market should hold still. */
+    public boolean overloaded() {
+        return unpublished.get() > UNPUBLISHED_MAX;
+    }
+
+    @Override
+    public void level(int contract, boolean bid, int price, long size) {
+        if (started) {
+            updates++;
+            changes.addLevel(contract, bid, price, size);
+            sealAfterThisTurn();
+        }
+    }
+
+    public void closed(int contract) {
+        changes.addClose(contract);
+        sealAfterThisTurn();
+    }
+
+    public void freeze(boolean frozen) {
+        serverLoop.execute(() -> server.freeze(frozen));
+    }
+
+    public void skipNextChanges() {
+        serverLoop.execute(server::skipNextChanges);
+    }
+
+    /** Called on the feed's loop. */
+    void requestSnapshot(Subscriber subscriber, int key, String symbol) {
+        context.loop().execute(() -> {
+            wanted.add(new Wanted(subscriber, key, context.contract(symbol)));
+            if (!snapshotting) {
+                snapshotting = true;
+                context.loop().schedule(SNAPSHOT_PAUSE_NS, this::takeSnapshots);
+            }
+        });
+    }
+
+    private void takeSnapshots() {
+        List<Batch.Snapshot> snapshots = new ArrayList<>();
+        while (snapshots.size() < SNAPSHOTS_PER_BATCH && !wanted.isEmpty()) {
+            snapshots.add(snapshot(wanted.remove()));
+        }
+        seal(snapshots, false);
+        snapshotting = !wanted.isEmpty();
+        if (snapshotting) {
+            context.loop().schedule(SNAPSHOT_PAUSE_NS, this::takeSnapshots);
+        }
+    }
+
+    private Batch.Snapshot snapshot(Wanted want) {
+        Trading trading = books.trading(want.contract);
+        Changes levels = new Changes(2 * context.config().market().levels());
+        if (trading == Trading.OPEN) {
+            for (boolean bid : new boolean[] {true, false}) {
+                BookSide side = books.side(want.contract, bid);
+                for (int level = 0; level < side.depth(); level++) {
+                    levels.addLevel(want.contract, bid, side.price(level), side.size(level));
+                }
+            }
+        }
+        return new Batch.Snapshot(want.subscriber, want.key, want.contract, trading, levels);
+    }
+
+    private void heartbeat() {
+        seal(List.of(), true);
+        context.loop().schedule(HEARTBEAT_NS, this::heartbeat);
+    }
+
+    private void sealAfterThisTurn() {
+        if (!sealing) {
+            sealing = true;
+            context.loop().execute(() -> {
+                sealing = false;
+                seal(List.of(), false);
+            });
+        }
+    }
+
+    private void seal(List<Batch.Snapshot> snapshots, boolean heartbeat) {
+        Batch batch = new Batch(changes, snapshots, context.clock().seal(), heartbeat);
+        int count = changes.count();
+        changes = new Changes(count);
+        unpublished.addAndGet(count);
+        VenueSettings settings = context.settings();
+        long dueNs = context.loop().nowNs() + Context.nanos(settings.latencyMs().median() + settings.feedLagMs());
+        serverLoop.execute(() -> lag.after(dueNs - serverLoop.nowNs(), () -> {
+            server.publish(batch);
+            unpublished.addAndGet(-count);
+        }));
+    }
+
+    private record Wanted(Subscriber subscriber, int key, int contract) {}
+}

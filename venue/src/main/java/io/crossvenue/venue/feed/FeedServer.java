@@ -1,0 +1,100 @@
+package io.crossvenue.venue.feed;
+
+import io.crossvenue.wire.feed.FeedSession.Trading;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Copies the engine's batches to subscribers, on a loop of its own so that they never delay an order. */
+final class FeedServer {
+    private static final int SUBSCRIBERS_MAX = 1024;
+
+    private final Feed feed;
+    private final List<Subscriber> subscribers = new ArrayList<>();
+    private final @Nullable Route[] routes;
+    private boolean frozen;
+
+    FeedServer(Feed feed, int contracts) {
+        this.feed = feed;
+        routes = new Route[contracts];
+    }
+
+    void joined(Subscriber subscriber) {
+        subscribers.add(subscriber);
+        subscriber.mute(frozen);
+        if (subscribers.size() > SUBSCRIBERS_MAX) {
+            subscriber.close("too many subscribers");
+        }
+    }
+
+    void subscribed(Subscriber subscriber, int key, String symbol) {
+        feed.requestSnapshot(subscriber, key, symbol);
+    }
+
+    void left(Subscriber subscriber) {
+        subscribers.remove(subscriber);
+        subscriber.contracts.forEachInt(contract -> unroute(contract, route -> route.subscriber.equals(subscriber)));
+    }
+
+    void freeze(boolean now) {
+        frozen = now;
+        subscribers.forEach(subscriber -> subscriber.mute(now));
+    }
+
+    void skipNextChanges() {
+        subscribers.forEach(subscriber -> subscriber.skipsNextChanges = true);
+    }
+
+    void publish(Batch batch) {
+        Changes changes = batch.changes();
+        for (int change = 0; change < changes.count(); change++) {
+            for (Route route = routes[changes.contract(change)]; route != null; route = route.next) {
+                changes.write(change, route.subscriber, route.key);
+            }
+        }
+        batch.snapshots().forEach(this::publish);
+        for (Subscriber subscriber : subscribers) {
+            if (subscriber.skipsNextChanges && subscriber.hasEntries()) {
+                subscriber.skipsNextChanges = false;
+                subscriber.mute(true);
+                subscriber.endBatch(batch.venueMicros());
+                subscriber.mute(frozen);
+            } else if (subscriber.hasEntries() || batch.heartbeat()) {
+                subscriber.endBatch(batch.venueMicros());
+            }
+        }
+    }
+
+    private void publish(Batch.Snapshot snapshot) {
+        Subscriber subscriber = snapshot.subscriber();
+        if (!subscriber.isOpen()) {
+            return;
+        }
+        subscriber.reset(snapshot.key(), snapshot.trading());
+        for (int level = 0; level < snapshot.levels().count(); level++) {
+            snapshot.levels().write(level, subscriber, snapshot.key());
+        }
+        if (snapshot.trading() == Trading.OPEN) {
+            int contract = snapshot.contract();
+            if (!subscriber.contracts.add(contract)) {
+                unroute(contract, route -> route.subscriber.equals(subscriber) && route.key == snapshot.key());
+            }
+            routes[contract] = new Route(subscriber, snapshot.key(), routes[contract]);
+        }
+    }
+
+    private void unroute(int contract, Predicate<Route> unwanted) {
+        Route kept = null;
+        for (Route route = routes[contract]; route != null; route = route.next) {
+            if (!unwanted.test(route)) {
+                kept = new Route(route.subscriber, route.key, kept);
+            }
+        }
+        routes[contract] = kept;
+    }
+
+    /** A list of who hears about one contract, and under what key. */
+    private record Route(
+            Subscriber subscriber, int key, @Nullable Route next) {}
+}

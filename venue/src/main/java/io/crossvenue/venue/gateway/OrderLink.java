@@ -1,0 +1,109 @@
+package io.crossvenue.venue.gateway;
+
+import io.crossvenue.venue.engine.Report;
+import io.crossvenue.venue.runtime.Context;
+import io.crossvenue.venue.runtime.Lane;
+import io.crossvenue.wire.fix.FixConnection;
+import io.crossvenue.wire.fix.FixFields;
+import io.crossvenue.wire.fix.FixSettings;
+import io.crossvenue.wire.orders.Dialect;
+import io.crossvenue.wire.orders.ReplyWriter;
+import io.crossvenue.wire.orders.RequestCodec;
+import org.jspecify.annotations.Nullable;
+
+/** The venue's end of one FIX connection. */
+final class OrderLink implements FixConnection.Listener {
+    /** A paused router finds its old connection still usable, which is the harder case for it. */
+    private static final FixSettings SETTINGS = Dialect.settings(10_000, 60);
+
+    private static final int ON_THE_WAY_MAX = 200_000;
+
+    final long number;
+    final FixConnection fix;
+    private final Context context;
+    private final Gateway gateway;
+    private final Lane outbound;
+    private @Nullable Session session;
+    private boolean answered;
+    private int onTheWay;
+
+    OrderLink(Context context, Gateway gateway, long number) {
+        this.context = context;
+        this.gateway = gateway;
+        this.number = number;
+        fix = new FixConnection(context.loop(), SETTINGS, context.clock()::now, this);
+        outbound = new Lane(context.loop(), context.ordered());
+    }
+
+    @Override
+    public void opened() {
+        gateway.opened(this);
+    }
+
+    @Override
+    public void logon(FixFields logon) {
+        Session joined = gateway.sessions.logOn(this, logon);
+        if (joined != null) {
+            session = joined;
+            toEngine(
+                    joined,
+                    () -> travel(outbound, () -> {
+                        Dialect.sendLogon(fix, context.config().name(), joined.name);
+                        answered = true;
+                    }));
+        }
+    }
+
+    @Override
+    public void message(FixFields message) {
+        if (session != null) {
+            toEngine(session, gateway.requests.read(this, session.name, RequestCodec.read(message)));
+        }
+    }
+
+    /** A replayed order is an order like any other. */
+    @Override
+    public void outOfSequence(FixFields message) {
+        if (message.type() == 'D') {
+            message(message);
+        }
+    }
+
+    @Override
+    public void closed(String why) {
+        if (session != null) {
+            session.remove(this);
+        }
+        gateway.closed(this);
+    }
+
+    void send(Report report) {
+        travel(outbound, () -> {
+            if (answered && fix.isOpen()) {
+                gateway.recorder.flush();
+                ReplyWriter.send(fix, report.reply(), report.terms());
+            }
+        });
+    }
+
+    void requestResend(int messages) {
+        if (answered) {
+            fix.requestResend(messages);
+        }
+    }
+
+    /** What has been read goes on to the engine even if the connection closes meanwhile. */
+    private void toEngine(Session from, Runnable task) {
+        travel(from.inbound, () -> gateway.unlessStalled(task));
+    }
+
+    private void travel(Lane lane, Runnable arrival) {
+        if (++onTheWay > ON_THE_WAY_MAX) {
+            fix.close("over " + ON_THE_WAY_MAX + " messages are on the way");
+        }
+        lane.after(context.latencyNs(), () -> {
+            onTheWay--;
+            arrival.run();
+        });
+    }
+}

@@ -1,0 +1,61 @@
+package io.crossvenue.venue.market;
+
+import io.crossvenue.venue.book.Books;
+import io.crossvenue.venue.book.Matcher;
+import io.crossvenue.venue.config.OtherOrders;
+import io.crossvenue.venue.runtime.Context;
+import io.crossvenue.wire.feed.FeedSession.Trading;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** Books that are set from outside. The market leaves such a contract alone from then on. */
+public final class GivenBooks {
+    private final Context context;
+    private final Books books;
+    private final Makers makers;
+    private final Matcher matcher;
+    private final Map<Integer, OtherOrders> givenDuringHalt = new TreeMap<>();
+
+    public GivenBooks(Context context, Books books, Makers makers, Matcher matcher) {
+        this.context = context;
+        this.books = books;
+        this.makers = makers;
+        this.matcher = matcher;
+    }
+
+    /** Replaces other firms' orders. During a halt, those that would trade wait for its end. */
+    public void set(int contract, OtherOrders orders) {
+        if (books.trading(contract) != Trading.OPEN) {
+            throw new IllegalArgumentException(
+                    context.config().contractName(contract) + " does not trade on this venue");
+        }
+        Stream.concat(orders.bids().stream(), orders.asks().stream()).forEach(order -> {
+            if (!books.validPrice(order.tenThousandths())) {
+                throw new IllegalArgumentException("price " + order.price() + " is not a multiple of the tick, "
+                        + context.settings().tick());
+            }
+        });
+        makers.leave(contract);
+        orders.bids().forEach(order -> add(contract, true, order));
+        orders.asks().forEach(order -> add(contract, false, order));
+        if (context.inForce().halted()) {
+            givenDuringHalt.put(contract, orders);
+        }
+    }
+
+    public void resumeUnlessHalted() {
+        if (!context.inForce().halted()) {
+            givenDuringHalt.keySet().removeIf(contract -> books.trading(contract) != Trading.OPEN);
+            givenDuringHalt.forEach(this::set);
+            givenDuringHalt.clear();
+        }
+    }
+
+    private void add(int contract, boolean bid, OtherOrders.Order order) {
+        int price = order.tenThousandths();
+        if (!context.inForce().halted() || !books.side(contract, !bid).reachedBy(price)) {
+            books.side(contract, bid).add(price, null, matcher.take(contract, bid, price, order.size()));
+        }
+    }
+}

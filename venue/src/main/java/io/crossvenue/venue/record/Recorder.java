@@ -1,0 +1,182 @@
+package io.crossvenue.venue.record;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
+import io.crossvenue.platform.Disk;
+import io.crossvenue.platform.Loop;
+import io.crossvenue.venue.child.Child;
+import io.crossvenue.venue.child.Fill;
+import io.crossvenue.wire.orders.Reply.Reason;
+import io.crossvenue.wire.orders.Request;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+
+/** Writes the venue's record, in true time. Whoever sends a report calls {@link #flush} first; a timer does the rest. */
+public final class Recorder {
+    private static final long FLUSH_NS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final JsonFactory JSON = new JsonFactory().setRootValueSeparator("");
+
+    private final Loop loop;
+    private final String venue;
+    private final Disk.File file;
+    private final ByteArrayOutputStream unwritten = new ByteArrayOutputStream();
+    private final JsonGenerator json;
+    private final Map<String, Long> lines = new TreeMap<>();
+    private long fileBytes;
+    private boolean dirty;
+    private boolean timed;
+    private boolean closed;
+
+    /** Appends to the file, which must end with a whole line. */
+    public Recorder(Loop loop, String venue, Disk.File file) {
+        this.loop = loop;
+        this.venue = venue;
+        this.file = file;
+        fileBytes = file.size();
+        try {
+            json = JSON.createGenerator(unwritten);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    public void start() {
+        line("start", () -> json.writeNumberField("version", Words.VERSION));
+    }
+
+    public void order(Child child) {
+        Request.NewOrder order = child.order();
+        line("order", child, () -> {
+            json.writeStringField("contract", order.symbol());
+            json.writeStringField("side", order.buy() ? "buy" : "sell");
+            json.writeStringField("price", Words.dollars(order.price(), 4));
+            json.writeNumberField("size", order.size());
+            json.writeStringField("timeInForce", order.immediate() ? "ioc" : "gtc");
+            json.writeStringField("session", child.session());
+        });
+    }
+
+    public void rest(Child child) {
+        line("rest", child, () -> {});
+    }
+
+    public void fill(Child child, Fill fill) {
+        line("fill", child, () -> {
+            json.writeStringField("execId", fill.execId(venue));
+            json.writeStringField("price", Words.dollars(fill.price(), 4));
+            json.writeNumberField("size", fill.size());
+            json.writeStringField("fee", Words.dollars(fill.feeMicros(), 6));
+            json.writeStringField("liquidity", fill.maker() ? "maker" : "taker");
+        });
+    }
+
+    public void done(Child child, Reason reason) {
+        line("done", child, () -> {
+            json.writeStringField("status", Words.of(child.history().state()));
+            reason(reason);
+        });
+    }
+
+    public void lost(Child child) {
+        line("done", child, () -> json.writeStringField("status", "lost"));
+    }
+
+    /** The reason is why it was refused, if it was. */
+    public void cancel(String id, Reason reason, boolean lostToFill) {
+        line("cancel", () -> {
+            json.writeStringField("id", id);
+            reason(reason);
+            if (lostToFill) {
+                json.writeBooleanField("lostToFill", true);
+            }
+        });
+    }
+
+    public void query(String id, Reason reason) {
+        line("query", () -> {
+            json.writeStringField("id", id);
+            reason(reason);
+        });
+    }
+
+    public void contractClosed(String symbol) {
+        line("close", () -> json.writeStringField("contract", symbol));
+    }
+
+    /** The book updates made since the last such line. */
+    public void stats(long updates) {
+        line("stats", () -> json.writeNumberField("updates", updates));
+    }
+
+    /** How many lines of this event there have been since the start. */
+    public long count(String event) {
+        return lines.getOrDefault(event, 0L);
+    }
+
+    public void flush() {
+        if (dirty && !closed) {
+            dirty = false;
+            write(json::flush);
+            file.write(ByteBuffer.wrap(unwritten.toByteArray()), fileBytes);
+            fileBytes += unwritten.size();
+            unwritten.reset();
+        }
+    }
+
+    public void close() {
+        flush();
+        closed = true;
+        file.close();
+    }
+
+    private void reason(Reason reason) throws IOException {
+        if (reason != Reason.NONE) {
+            json.writeStringField("reason", Words.of(reason));
+        }
+    }
+
+    private void line(String event, Child child, Fields fields) {
+        line(event, () -> {
+            json.writeStringField("id", child.id());
+            fields.write();
+            json.writeNumberField("arrival", child.arrival());
+        });
+    }
+
+    private void line(String event, Fields fields) {
+        write(() -> {
+            json.writeStartObject();
+            json.writeNumberField("t", loop.wallMicros());
+            json.writeStringField("event", event);
+            fields.write();
+            json.writeEndObject();
+            json.writeRaw('\n');
+        });
+        lines.merge(event, 1L, Long::sum);
+        dirty = true;
+        if (!timed) {
+            timed = true;
+            loop.schedule(FLUSH_NS, () -> {
+                timed = false;
+                flush();
+            });
+        }
+    }
+
+    private static void write(Fields fields) {
+        try {
+            fields.write();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private interface Fields {
+        void write() throws IOException;
+    }
+}
