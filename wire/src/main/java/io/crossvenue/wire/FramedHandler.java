@@ -30,6 +30,11 @@ public abstract class FramedHandler implements Connection.Handler {
     /** Called once, and never during a call to {@link #close(String)}. */
     protected abstract void ended(String why);
 
+    /** Must close the connection, and may say something first. */
+    protected void unreadable(String why) {
+        close(why);
+    }
+
     public final boolean isOpen() {
         return connection != null && closing == null;
     }
@@ -90,7 +95,7 @@ public abstract class FramedHandler implements Connection.Handler {
                 deliverWholeFrames();
             }
         } catch (MalformedException e) {
-            close("malformed input: " + e.getMessage());
+            unreadable("malformed input: " + e.getMessage());
         }
     }
 

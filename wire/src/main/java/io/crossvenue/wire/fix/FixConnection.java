@@ -9,54 +9,26 @@ import java.util.function.LongSupplier;
  * start from 1, and nothing is ever sent twice: a resend request gets a gap fill. A gap in what arrives closes the
  * connection, so that the owner asks for what it missed instead of trusting a replay.
  */
-public final class FixConnection extends FixStream {
-    private final LongSupplier clockMicros;
+public final class FixConnection extends FixLink {
     private final Listener listener;
-    private final FixWriter writer;
-    private final Pulse pulse;
-    private String senderCompId = "?";
-    private String targetCompId = "?";
-    private long nextOut = 1;
     /** 0 until the other end's Logon. */
     private long nextIn;
 
     /** Hand the new connection to {@code Network.connect} or return it from a listener's supplier. */
     public FixConnection(Loop loop, FixSettings settings, LongSupplier clockMicros, Listener listener) {
-        super(settings);
-        this.clockMicros = clockMicros;
+        super(loop, settings, clockMicros);
         this.listener = listener;
-        this.pulse = new Pulse(loop, settings, this);
-        this.writer = new FixWriter(settings, frame -> {
-            pulse.sent();
-            write(frame, settings.backlogBytesMax());
-        });
     }
 
     /** Starts a Logon that resets sequence numbers. The caller adds its own fields, and sends it. */
     public FixWriter beginLogon(String sender, String target, int heartbeatSec) {
-        senderCompId = sender;
-        targetCompId = target;
+        identify(sender, target);
         return beginLogon(heartbeatSec);
     }
 
     /** The same for an acceptor, whose CompIDs mirror those of the Logon that it heard. */
     public FixWriter beginLogon(int heartbeatSec) {
-        pulse.beatEvery(heartbeatSec);
-        return begin('A')
-                .number(Tag.ENCRYPT_METHOD, 0)
-                .number(Tag.HEART_BT_INT, heartbeatSec)
-                .character(Tag.RESET_SEQ_NUM_FLAG, 'Y');
-    }
-
-    /** Starts a message, which must be sent before the next is begun. */
-    public FixWriter begin(char type) {
-        return begin(type, nextOut++);
-    }
-
-    /** Says why, and closes. It also serves to refuse a Logon. */
-    public void logout(String why) {
-        begin('5').text(Tag.TEXT, why).send();
-        close(why);
+        return beginLogon(heartbeatSec, true);
     }
 
     /** Asks for the other end's latest messages again. */
@@ -67,37 +39,23 @@ public final class FixConnection extends FixStream {
                 .send();
     }
 
-    /** For how long nothing has arrived. */
-    public long silentNs() {
-        return pulse.silentNs();
-    }
-
-    /** Heartbeats still leave while reading is paused, and the silence is not held against the other end. */
     @Override
-    public void pauseReading(boolean paused) {
-        pulse.deaf(paused);
-        super.pauseReading(paused);
-    }
-
-    @Override
-    protected void connected() {
-        pulse.start();
+    protected void started() {
         listener.opened();
     }
 
     @Override
-    protected void ended(String why) {
-        pulse.stop();
+    protected void stopped(String why) {
         listener.closed(why);
     }
 
-    boolean heardLogon() {
+    @Override
+    protected boolean heardLogon() {
         return nextIn > 0;
     }
 
     @Override
-    void message(FixFields message) {
-        pulse.heard();
+    protected void heard(FixFields message) {
         char type = message.type();
         long sequence = message.number(Tag.MSG_SEQ_NUM, 1, Long.MAX_VALUE / 2);
         if (type == '5') {
@@ -125,11 +83,10 @@ public final class FixConnection extends FixStream {
         if (type != 'A') {
             throw new MalformedException("the first message must be a Logon");
         }
-        if (nextOut == 1) {
-            senderCompId = message.text(Tag.TARGET_COMP_ID);
-            targetCompId = message.text(Tag.SENDER_COMP_ID);
-        } else if (!message.text(Tag.SENDER_COMP_ID).equals(targetCompId)) {
-            logout("expected " + targetCompId + ", not " + message.text(Tag.SENDER_COMP_ID));
+        if (nextOut() == 1) {
+            identify(message.text(Tag.TARGET_COMP_ID), message.text(Tag.SENDER_COMP_ID));
+        } else if (!message.text(Tag.SENDER_COMP_ID).equals(targetCompId())) {
+            logout("expected " + targetCompId() + ", not " + message.text(Tag.SENDER_COMP_ID));
             return;
         }
         nextIn = sequence + 1;
@@ -151,29 +108,10 @@ public final class FixConnection extends FixStream {
         }
     }
 
-    private void fillGap(long first, long last) {
-        if (first < nextOut) {
-            begin('4', first)
-                    .character(Tag.POSS_DUP_FLAG, 'Y')
-                    .micros(Tag.ORIG_SENDING_TIME, clockMicros.getAsLong())
-                    .character(Tag.GAP_FILL_FLAG, 'Y')
-                    .number(Tag.NEW_SEQ_NO, last >= first && last < nextOut ? last + 1 : nextOut)
-                    .send();
-        }
-    }
-
     private void refuseSkip(FixFields reset) {
         if (reset.number(Tag.NEW_SEQ_NO) > nextIn) {
             logout("a SequenceReset skips messages from " + nextIn);
         }
-    }
-
-    private FixWriter begin(char type, long sequence) {
-        return writer.begin(type)
-                .text(Tag.SENDER_COMP_ID, senderCompId)
-                .text(Tag.TARGET_COMP_ID, targetCompId)
-                .number(Tag.MSG_SEQ_NUM, sequence)
-                .micros(Tag.SENDING_TIME, clockMicros.getAsLong());
     }
 
     /** What the owner hears, on its loop. A {@link MalformedException} that it throws closes the connection. */

@@ -36,6 +36,15 @@ public final class FixFields {
         return message.indexOf(tag, from) >= 0;
     }
 
+    /** How many times the tag appears. */
+    public int count(int tag) {
+        int count = 0;
+        for (int at = message.indexOf(tag, from); at >= 0; at = message.indexOf(tag, at + 1)) {
+            count++;
+        }
+        return count;
+    }
+
     public boolean flag(int tag) {
         return has(tag) && character(tag) == 'Y';
     }

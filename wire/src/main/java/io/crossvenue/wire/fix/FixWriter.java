@@ -7,7 +7,7 @@ import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.util.function.Consumer;
 
-/** Builds one outgoing message at a time. {@link FixConnection#begin} starts each, and {@link #send} ends it. */
+/** Builds one outgoing message at a time. {@link FixLink#begin} starts each, and {@link #send} ends it. */
 public final class FixWriter {
     private static final int HEADER_BYTES_MAX = 32;
 
@@ -23,9 +23,9 @@ public final class FixWriter {
         this.message = new FIXMessage(settings.config());
     }
 
-    FixWriter begin(char type) {
+    FixWriter begin() {
         message.reset();
-        return character(Tag.MSG_TYPE, type);
+        return this;
     }
 
     public FixWriter character(int tag, char value) {

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 final class Pulse {
     private final Loop loop;
     private final FixSettings settings;
-    private final FixConnection connection;
+    private final FixLink connection;
     private Loop.@Nullable Timer timer;
     /** 0 until this end's Logon. */
     private long beatNs;
@@ -19,7 +19,7 @@ final class Pulse {
     private boolean testing;
     private boolean deaf;
 
-    Pulse(Loop loop, FixSettings settings, FixConnection connection) {
+    Pulse(Loop loop, FixSettings settings, FixLink connection) {
         this.loop = loop;
         this.settings = settings;
         this.connection = connection;

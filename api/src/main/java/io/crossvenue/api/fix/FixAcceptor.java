@@ -1,0 +1,102 @@
+package io.crossvenue.api.fix;
+
+import io.crossvenue.platform.Address;
+import io.crossvenue.platform.Connection;
+import io.crossvenue.platform.Host;
+import io.crossvenue.platform.Loop;
+import io.crossvenue.platform.Network;
+import io.crossvenue.platform.Tls;
+import io.crossvenue.router.front.Front;
+import java.nio.ByteBuffer;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The traders' FIX 4.4 port. It deals connections out to the API's loops, so that an order goes from its socket to the
+ * {@link Front} on one thread.
+ */
+public final class FixAcceptor implements AutoCloseable {
+    private final Host host;
+    private final List<Room> rooms;
+    private final Census census = new Census();
+    private final RandomGenerator random;
+    private final Network.Listener listener;
+    private int nextRoom;
+
+    /** An API loop and its front. */
+    public record Lane(Loop loop, Front front) {}
+
+    private FixAcceptor(Host host, List<Lane> lanes, Address address, @Nullable Tls tls) {
+        this.host = host;
+        random = host.newRandom();
+        rooms = lanes.stream()
+                .map(lane -> new Room(lane, new LinkedHashSet<>()))
+                .toList();
+        for (Room room : rooms) {
+            room.lane().loop().execute(() -> room.lane().front().onDeskChange(room::checkKeys));
+        }
+        listener = host.network(tls).listen(lanes.get(0).loop(), address, Door::new);
+    }
+
+    /** Binds before it returns. Call it from outside any loop. */
+    public static FixAcceptor start(Host host, List<Lane> lanes, Address address, @Nullable Tls tls) {
+        return new FixAcceptor(host, lanes, address, tls);
+    }
+
+    public Address address() {
+        return listener.address();
+    }
+
+    /** How many sessions are logged on. Any thread may ask. */
+    public int sessions() {
+        return census.sessions();
+    }
+
+    /** Stops listening, and has each loop log its traders out. */
+    @Override
+    public void close() {
+        listener.close();
+        rooms.forEach(room -> room.lane().loop().execute(room::empty));
+    }
+
+    /** One lane's connections, used only on its loop. */
+    private record Room(Lane lane, Set<Visitor> visitors) {
+        void checkKeys() {
+            visitors.forEach(Visitor::checkKey);
+        }
+
+        void empty() {
+            visitors.forEach(visitor -> visitor.session().logout("this router is stopping; connect to another"));
+        }
+    }
+
+    /** Passes a new connection on, before any of its bytes. */
+    private final class Door implements Connection.Handler {
+        @Override
+        public void opened(Connection connection) {
+            if (!census.addConnection()) {
+                host.count(FixEvent.CONNECTION_REFUSED);
+                connection.close();
+                return;
+            }
+            Room room = rooms.get(nextRoom);
+            nextRoom = (nextRoom + 1) % rooms.size();
+            String id = Long.toUnsignedString(random.nextLong(), Character.MAX_RADIX);
+            Visitor visitor = new Visitor(host, room.lane(), census, id, left -> {
+                room.visitors().remove(left);
+                census.removeConnection();
+            });
+            room.lane().loop().execute(() -> room.visitors().add(visitor));
+            connection.moveTo(room.lane().loop(), visitor.session());
+        }
+
+        @Override
+        public void received(ByteBuffer bytes) {}
+
+        @Override
+        public void closed(String why) {}
+    }
+}

@@ -1,0 +1,24 @@
+package io.crossvenue.api.fix;
+
+import io.crossvenue.api.fix.report.Answers;
+import io.crossvenue.api.fix.report.Reporter;
+import io.crossvenue.api.fix.report.Stories;
+import io.crossvenue.api.fix.session.Outbox;
+import io.crossvenue.core.desk.Trader;
+import io.crossvenue.platform.Host;
+import io.crossvenue.router.front.Front;
+
+/**
+ * What a request needs of the session that it came in on.
+ *
+ * @param trader never an operator: over FIX, everyone sees only their own orders
+ */
+record Seat(
+        Trader trader,
+        Host host,
+        Front front,
+        Calls calls,
+        Outbox outbox,
+        Answers answers,
+        Stories stories,
+        Reporter reporter) {}

@@ -1,0 +1,157 @@
+package io.crossvenue.api.fix.report;
+
+import io.crossvenue.api.fix.request.Origin;
+import io.crossvenue.api.fix.request.Request;
+import io.crossvenue.api.fix.request.Target;
+import io.crossvenue.api.fix.session.Outbox;
+import io.crossvenue.core.Refusal;
+import io.crossvenue.core.order.Terms;
+import io.crossvenue.wire.fix.FixWriter;
+import io.crossvenue.wire.fix.Tag;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Answers to requests, other than the events of an order's life. */
+public final class Answers {
+    // BusinessRejectReasons.
+    public static final int NOT_ACCEPTED = 0;
+    public static final int UNSUPPORTED_TYPE = 3;
+    public static final int NOT_AVAILABLE = 4;
+    // CxlRejReasons and OrdRejReasons.
+    static final int TOO_LATE = 0;
+    static final int ALREADY_PENDING = 3;
+    private static final int UNKNOWN_SYMBOL = 1;
+    private static final int UNKNOWN_ORDER_TO_CHANGE = 1;
+    private static final int UNKNOWN_ORDER = 5;
+    private static final int OTHER = 99;
+    private static final char UNDISCLOSED_SIDE = '7';
+
+    private final Outbox outbox;
+    private final String execIdPrefix;
+    private long execIds;
+
+    /** The prefix makes ExecIDs that belong to no order differ from those of every other session. */
+    public Answers(Outbox outbox, String execIdPrefix) {
+        this.outbox = outbox;
+        this.execIdPrefix = execIdPrefix;
+    }
+
+    /** Refuses a message, and says nothing about any order. */
+    public void rejectMessage(Origin origin, int reason, String text) {
+        outbox.send("j", out -> {
+            out.number(Tag.REF_SEQ_NUM, origin.sequence()).text(Tag.REF_MSG_TYPE, origin.type());
+            if (!origin.id().isEmpty()) {
+                out.text(Tag.BUSINESS_REJECT_REF_ID, origin.id());
+            }
+            out.number(Tag.BUSINESS_REJECT_REASON, reason).text(Tag.TEXT, text);
+        });
+    }
+
+    /** Only for a ClOrdID that is known to name no order. */
+    public void rejectOrder(Request.NewOrder request, boolean listed, Refusal refusal) {
+        String execId = nextExecId();
+        outbox.send(
+                "8",
+                out -> noOrder(out, execId, ExecType.REJECTED, OrdStatus.REJECTED, 0)
+                        .text(Tag.CL_ORD_ID, request.origin().id())
+                        .text(Tag.SYMBOL, request.ticket().symbol())
+                        .character(Tag.SIDE, request.ticket().side())
+                        .number(Tag.ORD_REJ_REASON, listed ? OTHER : UNKNOWN_SYMBOL)
+                        .text(Tag.TEXT, refusal.detail()));
+    }
+
+    public void pendingNew(Request.NewOrder request, Terms terms) {
+        String execId = nextExecId();
+        outbox.send("8", out -> {
+            noOrder(out, execId, ExecType.PENDING_NEW, OrdStatus.PENDING_NEW, terms.size())
+                    .text(Tag.CL_ORD_ID, request.origin().id())
+                    .text(Tag.TEXT, "the order may have been saved; its outcome will follow");
+            Report.writeTerms(out, request.ticket().symbol(), terms);
+        });
+    }
+
+    public void status(Story story, Consumer<FixWriter> reference) {
+        Report report = story.status();
+        outbox.send("8", reference.andThen(report::writeTo));
+    }
+
+    public void status(Story story) {
+        outbox.send("8", story.status()::writeTo);
+    }
+
+    public void unknownOrder(Request.Status request, Consumer<FixWriter> reference, String text) {
+        outbox.send(
+                "8",
+                reference.andThen(out -> noStatus(out, request.target().symbol(), request.side(), text)
+                        .text(Tag.CL_ORD_ID, request.origin().id())));
+    }
+
+    /** FIX has no other way to say that a mass status found nothing. */
+    public void noOrders(Consumer<FixWriter> reference) {
+        outbox.send(
+                "8",
+                reference.andThen(out -> noStatus(out, Request.Filter.NO_SYMBOL, UNDISCLOSED_SIDE, "no orders match")
+                        .number(Tag.TOT_NUM_REPORTS, 0)));
+    }
+
+    /**
+     * Refuses a cancel or a replacement. An OrderCancelReject must state the order's status, so without the order's
+     * story it is sent only if there is no such order.
+     */
+    public void rejectChange(Request.Change request, @Nullable Story story, Refusal refusal) {
+        if (story != null) {
+            rejectChange(request, story, story.order().isFinal() ? TOO_LATE : OTHER, refusal.detail());
+        } else if (refusal.kind() == Refusal.Kind.NOT_FOUND || refusal.kind() == Refusal.Kind.INVALID) {
+            outbox.send(
+                    "9",
+                    out -> cancelReject(out, request, request.target().clOrdId())
+                            .text(Tag.ORDER_ID, Target.NO_ORDER)
+                            .character(Tag.ORD_STATUS, OrdStatus.REJECTED.code)
+                            .number(Tag.CXL_REJ_REASON, UNKNOWN_ORDER_TO_CHANGE)
+                            .text(Tag.TEXT, refusal.detail()));
+        } else {
+            rejectMessage(request.origin(), NOT_AVAILABLE, refusal.detail());
+        }
+    }
+
+    void rejectChange(Request.Change request, Story story, int reason, String text) {
+        String orderId = story.order().id();
+        String origClOrdId = story.clOrdId();
+        OrdStatus status = story.ordStatus();
+        outbox.send(
+                "9",
+                out -> cancelReject(out, request, origClOrdId)
+                        .text(Tag.ORDER_ID, orderId)
+                        .character(Tag.ORD_STATUS, status.code)
+                        .number(Tag.CXL_REJ_REASON, reason)
+                        .text(Tag.TEXT, text));
+    }
+
+    private static FixWriter cancelReject(FixWriter out, Request.Change request, String origClOrdId) {
+        return out.text(Tag.CL_ORD_ID, request.origin().id())
+                .text(Tag.ORIG_CL_ORD_ID, origClOrdId)
+                .character(Tag.CXL_REJ_RESPONSE_TO, request instanceof Request.Cancel ? '1' : '2');
+    }
+
+    private static FixWriter noStatus(FixWriter out, String symbol, char side, String text) {
+        return noOrder(out, "0", ExecType.STATUS, OrdStatus.REJECTED, 0)
+                .text(Tag.SYMBOL, symbol)
+                .character(Tag.SIDE, side)
+                .number(Tag.ORD_REJ_REASON, UNKNOWN_ORDER)
+                .text(Tag.TEXT, text);
+    }
+
+    private static FixWriter noOrder(FixWriter out, String execId, ExecType type, OrdStatus status, long leaves) {
+        return out.text(Tag.ORDER_ID, Target.NO_ORDER)
+                .text(Tag.EXEC_ID, execId)
+                .character(Tag.EXEC_TYPE, type.code)
+                .character(Tag.ORD_STATUS, status.code)
+                .number(Tag.LEAVES_QTY, leaves)
+                .number(Tag.CUM_QTY, 0)
+                .number(Tag.AVG_PX, 0);
+    }
+
+    private String nextExecId() {
+        return execIdPrefix + ":" + ++execIds;
+    }
+}

@@ -1,0 +1,188 @@
+package io.crossvenue.api.fix.report;
+
+import io.crossvenue.api.fix.request.Request;
+import io.crossvenue.api.fix.session.Outbox;
+import io.crossvenue.api.fix.session.Session;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderKey;
+import io.crossvenue.core.order.OrderRef;
+import io.crossvenue.core.order.Status;
+import io.crossvenue.router.front.Cursor;
+import io.crossvenue.wire.fix.Tag;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells one session of its trader's orders. Every state, from the stream or from an answer, passes through here, so
+ * each event is reported once and no report goes backwards.
+ */
+public final class Reporter {
+    private static final int CURSOR_LENGTH_MAX = Session.SETTINGS.fieldBytesMax();
+
+    private final Outbox outbox;
+    private final Answers answers;
+    private final Stories stories;
+    private final ToIntFunction<String> shardOf;
+    private final Predicate<OrderKey> beingEntered;
+    private final boolean resumed;
+    /** Cancels whose orders have not ended yet. */
+    private final Map<OrderRef, Request.Cancel> cancels = new HashMap<>();
+    /** What the trader has been told, in this session or an earlier one. */
+    private Cursor told;
+
+    private boolean live;
+
+    /** {@code beingEntered} says whether this session is now submitting an order. */
+    public Reporter(
+            Outbox outbox,
+            Answers answers,
+            Stories stories,
+            Cursor from,
+            ToIntFunction<String> shardOf,
+            Predicate<OrderKey> beingEntered) {
+        this.outbox = outbox;
+        this.answers = answers;
+        this.stories = stories;
+        this.shardOf = shardOf;
+        this.beingEntered = beingEntered;
+        this.told = from;
+        this.resumed = !from.equals(Cursor.START);
+    }
+
+    public void streamed(Order order, Cursor after) {
+        tell(order, mayBeKnown(order), after.text());
+        if (live) {
+            told = after;
+            forget();
+        }
+    }
+
+    public void live(Cursor at) {
+        live = true;
+        told = at;
+        forget();
+    }
+
+    /** An order that a request of this session has just created. */
+    public Story created(Order order) {
+        return tell(order, false, "");
+    }
+
+    /** An order in any other answer. */
+    public Story answered(Order order) {
+        return tell(order, true, "");
+    }
+
+    /** Drops the stories that neither the stream nor an answer on its way can bring up again. */
+    public void forget() {
+        stories.forget(order -> told.covers(shardOf.applyAsInt(order.key().contract()), order.version()));
+    }
+
+    /**
+     * Notes a cancel before it is sent, because the stream may tell of the order's end before the answer does. Returns
+     * false, having answered it, if another is already pending.
+     */
+    public boolean expectCancel(OrderRef ref, Request.Cancel cancel) {
+        Story story = stories.get(ref);
+        Request.Cancel earlier = story == null ? null : firstCancelOf(story.order());
+        if (story == null || earlier == null) {
+            cancels.put(ref, cancel);
+            return true;
+        }
+        if (earlier.origin().id().equals(cancel.origin().id())) {
+            answers.status(story);
+        } else {
+            answers.rejectChange(cancel, story, Answers.ALREADY_PENDING, "the order is already being cancelled");
+        }
+        return false;
+    }
+
+    public void cancelSaved(OrderRef ref, Order order) {
+        Story story = answered(order);
+        Request.Cancel cancel = cancels.get(ref);
+        if (cancel != null && story.order().isFinal()) {
+            cancels.remove(ref);
+            tooLate(cancel, story);
+        } else if (cancel != null) {
+            send(story.pendingCancel(cancel.origin().id()), false, "");
+        }
+    }
+
+    /** Returns false if the order's end has answered the cancel already. */
+    public boolean dropCancel(OrderRef ref) {
+        return cancels.remove(ref) != null;
+    }
+
+    /** After the opening orders, only a resumed session can meet an order that an earlier session told of. */
+    private boolean mayBeKnown(Order order) {
+        return !live || (resumed && !beingEntered.test(order.key()));
+    }
+
+    private Story tell(Order order, boolean mayBeKnown, String cursor) {
+        Request.Cancel cancel = firstCancelOf(order);
+        String cancelId = cancel == null ? null : cancel.origin().id();
+        Story story = stories.get(new OrderRef.ById(order.id()));
+        boolean first = story == null;
+        if (story != null && order.version() <= story.order().version()) {
+            return story;
+        }
+        List<Report> reports;
+        if (story == null) {
+            int shard = shardOf.applyAsInt(order.key().contract());
+            story = new Story(order);
+            reports = story.begin(version -> told.covers(shard, version), cancelId);
+        } else {
+            reports = story.advance(order, cancelId);
+        }
+        stories.put(story);
+        for (int i = 0; i < reports.size(); i++) {
+            // The cursor stands for the whole state, so it may reach the trader only with the last of its reports.
+            send(reports.get(i), mayBeKnown && (first || !live), i == reports.size() - 1 ? cursor : "");
+        }
+        if (order.isFinal() && cancel != null) {
+            closeCancels(story, order.status() == Status.CANCELLED && !reports.isEmpty() ? cancel : null);
+        }
+        return story;
+    }
+
+    private void closeCancels(Story story, Request.@Nullable Cancel answered) {
+        for (OrderRef ref : Stories.refsOf(story.order())) {
+            Request.Cancel cancel = cancels.remove(ref);
+            if (cancel != null && !cancel.equals(answered)) {
+                tooLate(cancel, story);
+            }
+        }
+    }
+
+    private void tooLate(Request.Cancel cancel, Story story) {
+        answers.rejectChange(cancel, story, Answers.TOO_LATE, "the order has already ended");
+    }
+
+    private Request.@Nullable Cancel firstCancelOf(Order order) {
+        if (!cancels.isEmpty()) {
+            for (OrderRef ref : Stories.refsOf(order)) {
+                Request.Cancel cancel = cancels.get(ref);
+                if (cancel != null) {
+                    return cancel;
+                }
+            }
+        }
+        return null;
+    }
+
+    private void send(Report report, boolean possResend, String cursor) {
+        outbox.send("8", out -> {
+            if (possResend) {
+                out.character(Tag.POSS_RESEND, 'Y');
+            }
+            report.writeTo(out);
+            if (!cursor.isEmpty() && cursor.length() <= CURSOR_LENGTH_MAX) {
+                out.text(Tag.SECONDARY_EXEC_ID, cursor);
+            }
+        });
+    }
+}

@@ -1,0 +1,64 @@
+package io.crossvenue.api.fix.report;
+
+import io.crossvenue.api.fix.request.Codes;
+import io.crossvenue.api.fix.request.Request;
+import io.crossvenue.api.fix.session.Outbox;
+import io.crossvenue.core.order.Fill;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.wire.fix.FixWriter;
+import io.crossvenue.wire.fix.Tag;
+import java.time.LocalDate;
+import java.time.format.DateTimeFormatter;
+import java.util.concurrent.TimeUnit;
+
+/** The answers to one TradeCaptureReportRequest: a report for each fill, between two acknowledgements. */
+public record TradeCapture(Outbox outbox, Request.Trades request) {
+    private static final int ACCEPTED = 0;
+    private static final int COMPLETED = 1;
+    private static final int REJECTED = 2;
+    private static final int SUCCESSFUL = 0;
+    private static final int OTHER = 99;
+
+    public void accepted() {
+        outbox.send("AQ", out -> acknowledge(out, SUCCESSFUL, ACCEPTED));
+    }
+
+    public void completed(int reports) {
+        outbox.send("AQ", out -> acknowledge(out, SUCCESSFUL, COMPLETED).number(Tag.TOT_NUM_TRADE_REPORTS, reports));
+    }
+
+    public void rejected(String why) {
+        outbox.send("AQ", out -> acknowledge(out, OTHER, REJECTED).text(Tag.TEXT, why));
+    }
+
+    public void report(Order order, Fill fill, boolean last) {
+        outbox.send("AE", out -> {
+            LocalDate day = LocalDate.ofEpochDay(TimeUnit.MICROSECONDS.toDays(fill.atMicros()));
+            out.text(Tag.TRADE_REPORT_ID, Report.execId(fill))
+                    .text(Tag.TRADE_REQUEST_ID, request.origin().id())
+                    .character(Tag.EXEC_TYPE, ExecType.TRADE.code)
+                    .character(Tag.LAST_RPT_REQUESTED, last ? 'Y' : 'N')
+                    .text(Tag.EXEC_ID, Report.execId(fill))
+                    .character(Tag.PREVIOUSLY_REPORTED, 'Y')
+                    .text(Tag.SYMBOL, order.key().contract())
+                    .text(Tag.SECURITY_SUB_TYPE, order.terms().outcome().name())
+                    .text(Tag.TRADE_DATE, DateTimeFormatter.BASIC_ISO_DATE.format(day))
+                    .micros(Tag.TRANSACT_TIME, fill.atMicros());
+            Report.writeTrade(out, fill);
+            // Inside a group, fields must come in the dictionary's order.
+            out.number(Tag.NO_SIDES, 1)
+                    .character(Tag.SIDE, Codes.of(order.terms().side()))
+                    .text(Tag.ORDER_ID, order.id())
+                    .text(Tag.SECONDARY_ORDER_ID, fill.childId())
+                    .text(Tag.CL_ORD_ID, order.key().clientOrderId());
+            Report.writeFee(out, fill);
+        });
+    }
+
+    private FixWriter acknowledge(FixWriter out, int result, int status) {
+        return out.text(Tag.TRADE_REQUEST_ID, request.origin().id())
+                .number(Tag.TRADE_REQUEST_TYPE, request.type())
+                .number(Tag.TRADE_REQUEST_RESULT, result)
+                .number(Tag.TRADE_REQUEST_STATUS, status);
+    }
+}

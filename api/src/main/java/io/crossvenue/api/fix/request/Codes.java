@@ -1,0 +1,30 @@
+package io.crossvenue.api.fix.request;
+
+import io.crossvenue.core.order.Side;
+import io.crossvenue.core.order.TimeInForce;
+
+/** FIX 4.4's characters for an order's terms. */
+public final class Codes {
+    public static final char LIMIT = '2';
+
+    static final String SIDES = "123456789ABCDEFG";
+    static final String ORDER_TYPES = "123456789ABCDEFGHIJKLMP";
+    static final String TIMES_IN_FORCE = "01234567";
+
+    private Codes() {}
+
+    public static char of(Side side) {
+        return switch (side) {
+            case BUY -> '1';
+            case SELL -> '2';
+        };
+    }
+
+    public static char of(TimeInForce timeInForce) {
+        return switch (timeInForce) {
+            case GTC -> '1';
+            case IOC -> '3';
+            case GTD -> '6';
+        };
+    }
+}

@@ -1,0 +1,25 @@
+package io.crossvenue.api.fix.session;
+
+/** A field that breaks FIX's own rules. Its message earns a session-level Reject, and the session goes on. */
+public final class BadField extends RuntimeException {
+    static final int MISSING = 1;
+    static final int WRONG_VALUE = 5;
+    static final int WRONG_FORMAT = 6;
+    static final int REPEATED = 13;
+
+    private static final long serialVersionUID = 1;
+
+    final int tag;
+    /** A SessionRejectReason. */
+    final int reason;
+
+    BadField(int tag, int reason, String text) {
+        super(text, null, false, false);
+        this.tag = tag;
+        this.reason = reason;
+    }
+
+    public String text() {
+        return String.valueOf(getMessage());
+    }
+}

@@ -1,0 +1,111 @@
+package io.crossvenue.api.fix.session;
+
+import io.crossvenue.wire.MalformedException;
+import io.crossvenue.wire.fix.FixFields;
+import io.crossvenue.wire.fix.Tag;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** A trader's message, valid only during the call that delivers it. Each getter may throw {@link BadField}. */
+public record Inbound(FixFields fields) {
+    private static final Pattern DECIMAL = Pattern.compile("-?([0-9]+\\.?[0-9]*|\\.[0-9]+)");
+    private static final char NOT_UTF_8 = '\uFFFD';
+
+    public String type() {
+        return text(Tag.MSG_TYPE);
+    }
+
+    public long sequence() {
+        return number(Tag.MSG_SEQ_NUM);
+    }
+
+    /** Whether the trader says that it may have sent this before. */
+    public boolean resent() {
+        return flag(Tag.POSS_DUP_FLAG) || flag(Tag.POSS_RESEND);
+    }
+
+    public boolean has(int tag) {
+        return fields.has(tag);
+    }
+
+    public boolean flag(int tag) {
+        return has(tag) && oneOf(tag, "YN") == 'Y';
+    }
+
+    /** Text that can be sent back byte for byte. */
+    public String text(int tag) {
+        String text = read(tag, () -> fields.text(tag));
+        if (text.indexOf(NOT_UTF_8) >= 0) {
+            throw new BadField(tag, BadField.WRONG_FORMAT, "tag " + tag + " must be UTF-8");
+        }
+        return text;
+    }
+
+    public @Nullable String optionalText(int tag) {
+        return has(tag) ? text(tag) : null;
+    }
+
+    /** A character, of those that FIX 4.4 defines for the tag. */
+    public char oneOf(int tag, String defined) {
+        char value = read(tag, () -> fields.character(tag));
+        if (defined.indexOf(value) < 0) {
+            throw new BadField(tag, BadField.WRONG_VALUE, "tag " + tag + " has a value that FIX 4.4 does not define");
+        }
+        return value;
+    }
+
+    public long number(int tag) {
+        return read(tag, () -> fields.number(tag));
+    }
+
+    public long number(int tag, long least, long most) {
+        long number = number(tag);
+        if (number < least || number > most) {
+            throw new BadField(tag, BadField.WRONG_VALUE, "tag " + tag + " must be from " + least + " to " + most);
+        }
+        return number;
+    }
+
+    public BigDecimal decimal(int tag) {
+        String text = text(tag);
+        if (!DECIMAL.matcher(text).matches()) {
+            throw new BadField(tag, BadField.WRONG_FORMAT, "tag " + tag + " must be a decimal number");
+        }
+        return new BigDecimal(text);
+    }
+
+    public long micros(int tag) {
+        return read(tag, () -> fields.micros(tag));
+    }
+
+    /** The times in a repeating group whose entries each hold one. */
+    public List<Long> times(int countTag, int timeTag) {
+        return checked(
+                timeTag,
+                () -> fields.group(countTag, timeTag).stream()
+                        .map(entry -> entry.micros(timeTag))
+                        .toList());
+    }
+
+    private <T> T read(int tag, Supplier<T> getter) {
+        int count = fields.count(tag);
+        if (count == 0) {
+            throw new BadField(tag, BadField.MISSING, "tag " + tag + " is missing");
+        }
+        if (count > 1) {
+            throw new BadField(tag, BadField.REPEATED, "tag " + tag + " appears more than once");
+        }
+        return checked(tag, getter);
+    }
+
+    private static <T> T checked(int tag, Supplier<T> getter) {
+        try {
+            return getter.get();
+        } catch (MalformedException e) {
+            throw new BadField(tag, BadField.WRONG_FORMAT, String.valueOf(e.getMessage()));
+        }
+    }
+}

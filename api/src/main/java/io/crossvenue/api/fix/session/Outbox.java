@@ -1,0 +1,13 @@
+package io.crossvenue.api.fix.session;
+
+import io.crossvenue.wire.fix.FixWriter;
+import java.util.function.Consumer;
+
+/** Where a session's messages to its trader go. */
+public interface Outbox {
+    /** Never blocks. The body may be written later, so it must read nothing that changes. */
+    void send(String type, Consumer<FixWriter> body);
+
+    /** Whether bulk answers should wait for the trader to read. */
+    boolean crowded();
+}
