@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * each event is reported once and no report goes backwards.
  */
 public final class Reporter {
+    /** Begins the TestReqID that ends the opening reports. A cursor follows it. */
+    public static final String LIVE = "live:";
+
     private static final int CURSOR_LENGTH_MAX = Session.SETTINGS.fieldBytesMax();
 
     private final Outbox outbox;
@@ -61,7 +64,10 @@ public final class Reporter {
         }
     }
 
+    /** Marks the end of the opening reports with a TestRequest, which every engine takes without being taught. */
     public void live(Cursor at) {
+        String mark = LIVE + at.text();
+        outbox.send("1", out -> out.text(Tag.TEST_REQ_ID, mark.length() <= CURSOR_LENGTH_MAX ? mark : LIVE));
         live = true;
         told = at;
         forget();

@@ -57,7 +57,9 @@ public final class Session extends FixLink implements Outbox {
         if (numbering.needsTestRequest(nextOut())) {
             begin('1').text(Tag.TEST_REQ_ID, "numbering").send();
         }
-        firstReportOut = Math.min(firstReportOut, nextOut());
+        if (!type.equals("1")) {
+            firstReportOut = Math.min(firstReportOut, nextOut());
+        }
         FixWriter message = begin(type);
         body.accept(message);
         message.send();
