@@ -40,6 +40,9 @@ public interface Disk {
         /** Returns once everything written before the call would survive a power cut. */
         void sync();
 
+        /** Claims the file until it is closed or the process ends. False if it is already claimed. */
+        boolean tryLock();
+
         @Override
         void close();
     }

@@ -40,6 +40,18 @@ public record Membership(int self, List<Address> routers, int shards, int replic
         return replicasOf(shard).contains(self);
     }
 
+    public List<Integer> others() {
+        return IntStream.range(0, routers.size())
+                .filter(router -> router != self)
+                .boxed()
+                .toList();
+    }
+
+    /** What all routers of a cluster must agree on, in words. Stored and sent as it is, so the wording is fixed. */
+    public String shape() {
+        return "routers=" + routers.size() + " shards=" + shards + " replicas=" + replicas;
+    }
+
     private static void require(boolean condition, String complaint) {
         if (!condition) {
             throw new IllegalArgumentException(complaint);

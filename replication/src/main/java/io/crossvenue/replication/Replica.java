@@ -4,8 +4,8 @@ package io.crossvenue.replication;
 public interface Replica {
     /**
      * Appends an entry, if this replica still leads in that term. A term's proposals commit in order with no holes: if
-     * one cannot be appended, none after it is, and {@link StateMachine#stopLeading} follows. Entries may be up to 16
-     * MiB. The state machine is never called from inside this call.
+     * one cannot be appended, none after it is, and {@link StateMachine#stopLeading} follows. Entries are 1 byte to 16
+     * MiB long. The state machine is never called from inside this call.
      */
     void propose(long term, byte[] entry);
 
@@ -18,7 +18,10 @@ public interface Replica {
     /** Asks a caught-up follower to take over, if this replica leads. */
     void handOver();
 
-    /** The operator's word that a router is gone for good, so that a recovery stops waiting for its answer. */
+    /**
+     * The operator's word that a router, or what was on its disk, is gone for good, so that a recovery stops waiting for
+     * it. Naming this router itself accepts the loss of what only its own disk held.
+     */
     void vouchWithout(int router);
 
     ReplicaStatus status();

@@ -4,19 +4,81 @@ import io.crossvenue.platform.Disk;
 import io.crossvenue.platform.Host;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.platform.Network;
+import io.crossvenue.replication.log.Chores;
+import io.crossvenue.replication.log.Copy;
+import io.crossvenue.replication.log.LogFolder;
+import io.crossvenue.replication.log.LogFormat;
+import io.crossvenue.replication.log.Snapshot;
+import io.crossvenue.replication.log.Witness;
+import io.crossvenue.replication.peer.Identity;
+import io.crossvenue.replication.peer.PeerPort;
 import io.crossvenue.replication.peer.Peers;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** One router's part in the cluster's replication. */
-@SuppressWarnings("DoNotCallSuggester")
-public final class Replication {
-    /** Binds the peer port. Call it from outside any loop. */
+/** One router's part in the cluster's replication: its data folder, its peer port and its replicas. */
+public final class Replication implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Replication.class);
+
+    private final Host host;
+    private final Membership membership;
+    private final Path dataDir;
+    private final Path witnessDir;
+    private final Options options;
+    private final DataFolder folder;
+    private final Loop portLoop;
+    private final PeerPort port;
+    private final List<ShardReplica> replicas = new CopyOnWriteArrayList<>();
+    private final List<Consumer<String>> awaitingIdentity = new ArrayList<>();
+    private volatile @Nullable String cluster;
+
+    /**
+     * Takes the data folder and binds the peer port. Call it from outside any loop.
+     *
+     * @param witnessDir a folder that a reboot empties, such as {@code /dev/shm}
+     * @throws IllegalStateException if the folder is in use, or is another router's
+     */
     public Replication(
-            Host host, Network network, Membership membership, Path dataDir, Path witnessDir, Options options) {}
+            Host host, Network network, Membership membership, Path dataDir, Path witnessDir, Options options) {
+        if (witnessDir
+                .toAbsolutePath()
+                .normalize()
+                .startsWith(dataDir.toAbsolutePath().normalize())) {
+            throw new IllegalArgumentException("the witness folder " + witnessDir + " must be outside the data folder");
+        }
+        if (!options.sync()) {
+            LOG.warn("SYNCING IS OFF. A POWER CUT WILL LOSE ACKNOWLEDGED ORDERS. THIS IS ONLY FOR TESTS.");
+        }
+        this.host = host;
+        this.membership = membership;
+        this.dataDir = dataDir;
+        this.witnessDir = witnessDir;
+        this.options = options;
+        folder = new DataFolder(host.disk(), dataDir, membership);
+        portLoop = host.newLoop("peers");
+        port = new PeerPort(host, portLoop, network, membership, this::learned);
+        try {
+            folder.readIdentity()
+                    .ifPresentOrElse(
+                            this::identify,
+                            () -> LOG.warn(
+                                    "{} is empty. Asking the other routers for the cluster's identity", dataDir));
+            port.open();
+        } catch (RuntimeException e) {
+            folder.close();
+            throw e;
+        }
+    }
 
     /** Eight characters of 0-9 and A-Z. */
     public static String newIdentity(RandomGenerator random) {
@@ -26,27 +88,100 @@ public final class Replication {
                 .toUpperCase(Locale.ROOT);
     }
 
-    /** Makes one router's folder for a new cluster. Refuses a folder that is in use. */
+    /**
+     * Makes one router's folder for a new cluster.
+     *
+     * @throws IllegalStateException if the folder already holds a router's data
+     */
     public static void create(Disk disk, Path dataDir, String identity, Membership membership) {
-        throw new UnsupportedOperationException();
+        Identity first = new Identity(identity, 0);
+        try (DataFolder folder = new DataFolder(disk, dataDir, membership)) {
+            if (folder.holdsData()) {
+                throw new IllegalStateException(dataDir + " already holds a router's data");
+            }
+            IntStream.range(0, membership.shards()).filter(membership::holds).forEach(shard -> {
+                LogFormat format = new LogFormat(identity, shard, membership.replicas());
+                new LogFolder(disk, dataDir, shard, format).install(new Copy(Snapshot.NONE, format.emptyLog()), 0);
+            });
+            folder.write(first);
+        }
     }
 
     /** Deletes the witnesses of a cluster that will not run again. */
     public static void deleteWitnesses(Disk memory, Path witnessDir, String identity) {
-        throw new UnsupportedOperationException();
+        Witness.deleteAll(memory, witnessDir, identity);
     }
 
     public Peers peers() {
-        throw new UnsupportedOperationException();
+        return port;
     }
 
     /** Tells the cluster's identity once, on any thread: at once if the disk has it, else when peers have told it. */
     public void whenIdentified(Consumer<String> listener) {
-        throw new UnsupportedOperationException();
+        String known;
+        synchronized (awaitingIdentity) {
+            known = cluster;
+            if (known == null) {
+                awaitingIdentity.add(listener);
+                return;
+            }
+        }
+        listener.accept(known);
     }
 
-    /** Starts this router's replica of a shard. Call it on that loop, once the identity is known. */
+    /** What to show for each of this router's replicas until the identity is known. Any thread may call it. */
+    public ReplicaStatus unidentifiedStatus() {
+        String from = membership.others().isEmpty() ? "a restored data folder" : port.describe(membership.others());
+        return new ReplicaStatus(
+                "recovering",
+                0,
+                -1,
+                0,
+                false,
+                "the cluster's identity, from " + from + ". This disk is empty, and only init creates a cluster");
+    }
+
+    /**
+     * Starts this router's replica of a shard. Call it on that loop, once the identity is known. The state machine is
+     * not called before this returns.
+     */
     public Replica join(int shard, Loop loop, StateMachine machine) {
-        throw new UnsupportedOperationException();
+        String identity = cluster;
+        if (identity == null || !membership.holds(shard)) {
+            throw new IllegalStateException("router " + membership.self() + " cannot join shard " + shard + ": "
+                    + (identity == null ? "it has no identity yet" : "it is not one of its replicas"));
+        }
+        ShardReplica replica = new ShardReplica(
+                new Group(host, loop, membership, shard, membership.replicasOf(shard), options),
+                port,
+                new LogFolder(host.disk(), dataDir, shard, new LogFormat(identity, shard, membership.replicas())),
+                new Witness(host.memory(), witnessDir, identity, membership.self(), shard),
+                machine);
+        replicas.add(replica);
+        replica.start();
+        return replica;
+    }
+
+    /** Frees the data folder, for a process that goes on without this router. Stop the host's threads first. */
+    @Override
+    public void close() {
+        replicas.forEach(ShardReplica::close);
+        folder.close();
+    }
+
+    private void learned(Identity identity) {
+        new Chores(host, portLoop, "identity").run(() -> folder.write(identity), () -> {
+            LOG.info("Joining cluster {} with an empty disk", identity.cluster());
+            host.count(ReplicationEvent.IDENTITY_LEARNED);
+            identify(identity);
+        });
+    }
+
+    private void identify(Identity identity) {
+        port.identify(identity);
+        synchronized (awaitingIdentity) {
+            cluster = identity.cluster();
+        }
+        awaitingIdentity.forEach(listener -> listener.accept(identity.cluster()));
     }
 }

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 
 /** A file's bytes, in pages that take no memory while all zero, with the synced version of each page written since. */
@@ -13,6 +14,8 @@ final class Content {
     private static final int PAGE_BYTES = 4096;
     private static final int SECTOR_BYTES = 512;
     private static final byte[] ZEROS = new byte[PAGE_BYTES];
+
+    BooleanSupplier locked = () -> false;
 
     private final List<byte[]> pages = new ArrayList<>();
     private final Map<Integer, byte[]> syncedPages = new TreeMap<>();

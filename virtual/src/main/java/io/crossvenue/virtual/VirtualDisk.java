@@ -163,6 +163,16 @@ final class VirtualDisk implements Disk {
         }
 
         @Override
+        public boolean tryLock() {
+            checkOpen();
+            if (content.locked.getAsBoolean()) {
+                return false;
+            }
+            content.locked = () -> !closed && process.alive();
+            return true;
+        }
+
+        @Override
         public void close() {
             closed = true;
         }

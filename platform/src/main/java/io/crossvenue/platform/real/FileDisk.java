@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
@@ -148,6 +149,17 @@ final class FileDisk implements Disk {
                 channel.force(false); // fdatasync, which covers a change of size too.
             } catch (IOException e) {
                 throw failure("sync", path, e);
+            }
+        }
+
+        @Override
+        public boolean tryLock() {
+            try {
+                return channel.tryLock() != null;
+            } catch (OverlappingFileLockException e) {
+                return false;
+            } catch (IOException e) {
+                throw failure("lock", path, e);
             }
         }
 

@@ -8,8 +8,11 @@ public interface Link {
     /** The router at the other end. */
     int router();
 
-    /** Never blocks. A frame may be up to 32 MiB. Does nothing on a closed link. */
+    /** Never blocks. A frame is 1 byte to 32 MiB long. Does nothing on a closed link. */
     void send(byte[] frame);
+
+    /** Makes what was sent leave now, and not at the end of this turn of the loop. */
+    void flush();
 
     long backlogBytes();
 

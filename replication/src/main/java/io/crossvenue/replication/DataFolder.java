@@ -1,0 +1,67 @@
+package io.crossvenue.replication;
+
+import io.crossvenue.platform.Disk;
+import io.crossvenue.replication.log.WholeFiles;
+import io.crossvenue.replication.peer.Identity;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** A router's data folder, held against other processes, and the file that says whose it is. */
+final class DataFolder implements AutoCloseable {
+    private static final String IDENTITY = "identity";
+    private static final String VERSION_LINE = "crossvenue data folder, version 1\n";
+    private static final Pattern CONTENTS =
+            Pattern.compile(VERSION_LINE + "cluster (" + Identity.PATTERN + ")\n(.*)\nseat ([0-9]{1,9})\n");
+
+    private final Disk disk;
+    private final Path path;
+    private final String place;
+    private final Disk.File lock;
+
+    DataFolder(Disk disk, Path path, Membership membership) {
+        this.disk = disk;
+        this.path = path;
+        this.place = "router " + membership.self() + " of " + membership.shape();
+        this.lock = disk.open(path.resolve("lock"));
+        if (!lock.tryLock()) {
+            lock.close();
+            throw new IllegalStateException(path + " is in use by another router process");
+        }
+    }
+
+    boolean holdsData() {
+        return disk.list(path).stream().anyMatch(name -> name.equals(IDENTITY) || name.startsWith("shard-"));
+    }
+
+    /** Empty if the folder is. */
+    Optional<Identity> readIdentity() {
+        Path file = path.resolve(IDENTITY);
+        if (!disk.exists(file)) {
+            return Optional.empty();
+        }
+        Matcher contents = CONTENTS.matcher(StandardCharsets.UTF_8.decode(WholeFiles.read(disk, file)));
+        if (!contents.matches()) {
+            throw new IllegalStateException(file + " is damaged, or was written by a later release."
+                    + " If it is damaged, delete it, and this router will ask its peers.");
+        }
+        if (!contents.group(2).equals(place)) {
+            throw new IllegalStateException(
+                    path + " belongs to " + contents.group(2) + ", but the configuration says " + place);
+        }
+        return Optional.of(new Identity(contents.group(1), Integer.parseInt(contents.group(3))));
+    }
+
+    void write(Identity identity) {
+        String contents =
+                VERSION_LINE + "cluster " + identity.cluster() + "\n" + place + "\nseat " + identity.seat() + "\n";
+        WholeFiles.replace(disk, path, IDENTITY, contents.getBytes(StandardCharsets.UTF_8));
+    }
+
+    @Override
+    public void close() {
+        lock.close();
+    }
+}

@@ -1,0 +1,190 @@
+package io.crossvenue.replication;
+
+import io.crossvenue.replication.copy.CopyClient;
+import io.crossvenue.replication.copy.CopyServer;
+import io.crossvenue.replication.log.Batch;
+import io.crossvenue.replication.log.Chores;
+import io.crossvenue.replication.log.Copy;
+import io.crossvenue.replication.log.DurableLog;
+import io.crossvenue.replication.log.LogFolder;
+import io.crossvenue.replication.log.Promises;
+import io.crossvenue.replication.log.Stored;
+import io.crossvenue.replication.log.Witness;
+import io.crossvenue.replication.peer.PeerPort;
+import io.crossvenue.replication.raft.RaftReplica;
+import io.crossvenue.replication.recovery.Informant;
+import io.crossvenue.replication.recovery.Recovery;
+import io.crossvenue.replication.recovery.Standing;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A replica from its start: reads the disk, recovers unless a witness vouches for it, and then joins Raft. */
+final class ShardReplica implements Replica, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(ShardReplica.class);
+    private static final int ENTRY_BYTES_MAX = 16 << 20;
+
+    private final Group group;
+    private final PeerPort port;
+    private final LogFolder folder;
+    private final Witness witness;
+    private final StateMachine machine;
+    private final Chores chores;
+    private String waitingFor = "its log to be read";
+    private @Nullable Recovery recovery;
+    private @Nullable DurableLog log;
+    private @Nullable RaftReplica raft;
+
+    private record Found(Stored stored, Witness.@Nullable Testimony testimony) {}
+
+    ShardReplica(Group group, PeerPort port, LogFolder folder, Witness witness, StateMachine machine) {
+        this.group = group;
+        this.port = port;
+        this.folder = folder;
+        this.witness = witness;
+        this.machine = machine;
+        this.chores = new Chores(group.host(), group.loop(), "files-" + group.shard());
+    }
+
+    void start() {
+        chores.get(
+                () -> new Found(folder.load(() -> group.count(ReplicationEvent.TORN_TAIL_CUT)), witness.read()),
+                this::judge);
+    }
+
+    @Override
+    public void propose(long term, byte[] entry) {
+        if (entry.length == 0 || entry.length > ENTRY_BYTES_MAX) {
+            throw new IllegalArgumentException("an entry is 1 byte to 16 MiB long, not " + entry.length + " bytes");
+        }
+        if (raft != null) {
+            raft.propose(term, entry);
+        }
+    }
+
+    @Override
+    public void confirmLeader(long term, Runnable task) {
+        if (raft != null) {
+            raft.confirmLeader(term, task);
+        }
+    }
+
+    @Override
+    public void handOver() {
+        if (raft != null) {
+            raft.handOver();
+        }
+    }
+
+    @Override
+    public void vouchWithout(int router) {
+        if (recovery != null && group.routers().contains(router)) {
+            recovery.vouchWithout(router);
+        }
+    }
+
+    @Override
+    public ReplicaStatus status() {
+        if (raft != null) {
+            return raft.status();
+        }
+        String step = waitingFor.isEmpty() && recovery != null ? recovery.waitingFor() : waitingFor;
+        return new ReplicaStatus("recovering", 0, -1, 0, false, chores.trouble().isEmpty() ? step : chores.trouble());
+    }
+
+    @Override
+    public void close() {
+        witness.close();
+        if (log != null) {
+            log.close();
+        }
+    }
+
+    private void judge(Found found) {
+        Stored stored = found.stored;
+        if (found.testimony != null && found.testimony.vouchesFor(stored, group.rank())) {
+            group.count(ReplicationEvent.REJOINED_ON_WITNESS);
+            Copy copy = withSnapshotTerm(stored.copy());
+            install(copy, stored, serial -> {
+                join(copy.log(), serial);
+                servePeers();
+            });
+            return;
+        }
+        LOG.info("Shard {}: asking its other replicas before it joins, because {}", group.shard(), suspicion(found));
+        waitingFor = "";
+        recovery = new Recovery(
+                group,
+                port,
+                new CopyClient(group, port, folder.format(), chores),
+                stored,
+                found.testimony,
+                copy -> recovered(copy, stored));
+        servePeers();
+        recovery.start();
+    }
+
+    private String suspicion(Found found) {
+        if (found.stored.condition() == Stored.Condition.EMPTY) {
+            return "its folder is empty";
+        } else if (found.stored.condition() == Stored.Condition.DAMAGED) {
+            group.count(ReplicationEvent.LOG_DAMAGED);
+            return "its files are damaged";
+        } else if (found.testimony == null) {
+            return "this is its first start since the machine's";
+        }
+        group.count(ReplicationEvent.DISK_BEHIND_WITNESS);
+        return "its disk is not as it last left it";
+    }
+
+    /** A snapshot can reach the disk before its term does. No vote left in that term, and none needs to. */
+    private Copy withSnapshotTerm(Copy copy) {
+        Promises promises = copy.log().promises();
+        int term = copy.log().last().term();
+        return term > promises.term() ? copy.with(promises.withVote(term, group.self())) : copy;
+    }
+
+    private void recovered(Copy copy, Stored before) {
+        install(copy, before, serial -> {
+            waitingFor = "the finished orders to be copied";
+            machine.completeRecovery(() -> group.loop()
+                    .execute(() -> join(
+                            copy.log().with(Objects.requireNonNull(recovery).promises()), serial)));
+        });
+    }
+
+    private void install(Copy copy, Stored before, Consumer<Long> then) {
+        waitingFor = "its log to be written";
+        chores.get(() -> folder.install(copy, before.serial()), serial -> {
+            if (copy.snapshot().exists()) {
+                machine.restore(copy.snapshot().state());
+            }
+            then.accept(serial);
+        });
+    }
+
+    /** The log's first write is what makes the witness. */
+    private void join(Batch installed, long serial) {
+        recovery = null;
+        log = new DurableLog(group, folder, chores, witness, installed, serial);
+        raft = new RaftReplica(group, port, folder, chores, log, installed, machine);
+        raft.start(installed.commitIndex());
+    }
+
+    private void servePeers() {
+        CopyServer.serve(group, port, folder, chores);
+        Informant.serve(group, port, this::answer);
+    }
+
+    private void answer(int router, long claim, Consumer<Standing> reply) {
+        if (recovery != null) {
+            recovery.answer(router, claim, reply);
+        } else if (raft != null && log != null) {
+            raft.fence(router, claim);
+            Standing standing = Standing.of(log);
+            log.whenDurable(() -> reply.accept(standing));
+        }
+    }
+}

@@ -1,0 +1,89 @@
+package io.crossvenue.replication.copy;
+
+import io.crossvenue.replication.Group;
+import io.crossvenue.replication.format.Fields;
+import io.crossvenue.replication.format.MalformedException;
+import io.crossvenue.replication.log.Chores;
+import io.crossvenue.replication.log.Copy;
+import io.crossvenue.replication.log.LogFormat;
+import io.crossvenue.replication.peer.Link;
+import io.crossvenue.replication.peer.PeerPort;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Fetches a peer's snapshot, and its log if need be, from its {@link CopyServer}. */
+public final class CopyClient {
+    private static final long BYTES_MAX = 1 << 30;
+
+    private final Group group;
+    private final PeerPort port;
+    private final LogFormat format;
+    private final Chores chores;
+
+    public CopyClient(Group group, PeerPort port, LogFormat format, Chores chores) {
+        this.group = group;
+        this.port = port;
+        this.format = format;
+        this.chores = chores;
+    }
+
+    /** Tries once. The result comes on the loop, and is empty if the link broke or the bytes were damaged. */
+    public void fetch(int router, boolean withLog, Consumer<Optional<Copy>> then) {
+        port.dial(router, group.service(CopyServer.SERVICE), group.loop(), new Download(withLog, then));
+    }
+
+    private final class Download implements Link.Handler {
+        private final boolean withLog;
+        private final Consumer<Optional<Copy>> then;
+        private final List<byte[]> pieces = new ArrayList<>();
+        private @Nullable Link link;
+        private int bytes;
+
+        Download(boolean withLog, Consumer<Optional<Copy>> then) {
+            this.withLog = withLog;
+            this.then = then;
+        }
+
+        @Override
+        public void opened(Link opened) {
+            link = opened;
+            askForMore();
+        }
+
+        @Override
+        public void received(byte[] piece) {
+            bytes += piece.length - 1;
+            pieces.add(piece);
+            if (Fields.flag(ByteBuffer.wrap(piece)) || bytes > BYTES_MAX) {
+                Objects.requireNonNull(link).close();
+            } else {
+                askForMore();
+            }
+        }
+
+        @Override
+        public void closed() {
+            chores.get(this::assemble, then);
+        }
+
+        private void askForMore() {
+            Objects.requireNonNull(link).send(new byte[] {Fields.flag(withLog)});
+        }
+
+        /** The checksums tell whether all of it came. */
+        private Optional<Copy> assemble() {
+            ByteBuffer whole = ByteBuffer.allocate(bytes);
+            pieces.forEach(piece -> whole.put(piece, 1, piece.length - 1));
+            try {
+                return Optional.of(format.decodeCopy(whole.flip()));
+            } catch (MalformedException e) {
+                return Optional.empty();
+            }
+        }
+    }
+}

@@ -1,0 +1,68 @@
+package io.crossvenue.replication.copy;
+
+import io.crossvenue.replication.Group;
+import io.crossvenue.replication.format.Fields;
+import io.crossvenue.replication.log.Chores;
+import io.crossvenue.replication.log.LogFolder;
+import io.crossvenue.replication.peer.Link;
+import io.crossvenue.replication.peer.Peers;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends a replica's files to a peer, on a link of its own so that heartbeats never wait behind them. The peer asks for
+ * each piece, so a slow one holds up nothing.
+ */
+public final class CopyServer implements Link.Handler {
+    static final String SERVICE = "copy";
+    private static final int PIECE_BYTES = 512 << 10;
+
+    private final LogFolder folder;
+    private final Chores chores;
+    private @Nullable Link link;
+    private @Nullable ByteBuffer rest;
+    private boolean asked;
+
+    private CopyServer(LogFolder folder, Chores chores) {
+        this.folder = folder;
+        this.chores = chores;
+    }
+
+    public static void serve(Group group, Peers peers, LogFolder folder, Chores chores) {
+        peers.serve(group.service(SERVICE), group.loop(), () -> new CopyServer(folder, chores));
+    }
+
+    @Override
+    public void opened(Link opened) {
+        link = opened;
+    }
+
+    @Override
+    public void received(byte[] frame) {
+        boolean withLog = Fields.parse(ByteBuffer.wrap(frame), Fields::flag);
+        if (asked) {
+            sendPiece();
+        } else {
+            asked = true;
+            chores.get(() -> folder.format().encode(folder.copy(withLog)), bytes -> {
+                rest = ByteBuffer.wrap(bytes);
+                sendPiece();
+            });
+        }
+    }
+
+    @Override
+    public void closed() {
+        link = null;
+    }
+
+    /** A piece begins with a flag that says whether it is the last. */
+    private void sendPiece() {
+        if (link != null && rest != null) {
+            byte[] piece = new byte[1 + Math.min(PIECE_BYTES, rest.remaining())];
+            rest.get(piece, 1, piece.length - 1);
+            piece[0] = Fields.flag(!rest.hasRemaining());
+            link.send(piece);
+        }
+    }
+}

@@ -1,0 +1,150 @@
+package io.crossvenue.replication.log;
+
+import io.crossvenue.platform.Loop;
+import io.crossvenue.replication.Group;
+import io.crossvenue.replication.Options;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The loop's end of the log. Writes return at once; whatever depends on them waits in {@link #whenDurable}. */
+public final class DurableLog implements AutoCloseable {
+    private final Loop loop;
+    private final Chores syncs;
+    private final LogWriter writer;
+    private final long generation;
+    private final Deque<Waiter> waiters = new ArrayDeque<>();
+
+    private Promises promises;
+    private Position last;
+    private long commitIndex;
+    private @Nullable Splice unsent;
+    private long batchesSent;
+    private long batchesSynced;
+    private long unsyncedBytes;
+    private long unsentBytes;
+    private Consumer<Position> onSynced = position -> {};
+
+    private record Waiter(long batches, Runnable task) {}
+
+    /** Carries on from a log that {@link LogFolder#install} has just written, and writes the first witness. */
+    public DurableLog(Group group, LogFolder folder, Chores chores, Witness witness, Batch installed, long serial) {
+        this.loop = group.loop();
+        this.syncs = new Chores(group.host(), loop, "log-" + group.shard());
+        this.promises = installed.promises();
+        this.last = installed.last();
+        this.commitIndex = installed.commitIndex();
+        this.generation = promises.generation(group.rank());
+        Options options = group.options();
+        Runnable prepareSpare = () -> chores.run(() -> folder.prepareSpare(options.segmentBytes()), () -> {});
+        this.writer = new LogWriter(folder, serial, witness, generation, options.sync(), prepareSpare);
+        prepareSpare.run();
+        unsent();
+    }
+
+    /** The listener hears the end of the log each time that more of it is synced. */
+    public void onSynced(Consumer<Position> listener) {
+        onSynced = listener;
+    }
+
+    /** The generation in which this replica began to take part. */
+    public long generation() {
+        return generation;
+    }
+
+    public Promises promises() {
+        return promises;
+    }
+
+    public Position last() {
+        return last;
+    }
+
+    public void promise(Promises newer) {
+        if (!newer.equals(promises)) {
+            promises = newer;
+            unsent();
+        }
+    }
+
+    /** Replaces whatever follows the base. A base that the log does not hold is that of a snapshot already synced. */
+    public void append(Position base, List<Entry> entries) {
+        unsent().add(base, entries);
+        last = Batch.end(base, entries);
+        unsentBytes += Entry.encodedBytes(entries);
+    }
+
+    /** Goes to the disk with the next write, if there is one. */
+    public void committed(long index) {
+        commitIndex = index;
+    }
+
+    /** Runs the task once all that was written before is synced and witnessed: at once, if it already is. */
+    public void whenDurable(Runnable task) {
+        if (isDurable()) {
+            task.run();
+        } else {
+            waiters.add(new Waiter(unsent == null ? batchesSent : batchesSent + 1, task));
+        }
+    }
+
+    public boolean isDurable() {
+        return unsent == null && batchesSynced == batchesSent;
+    }
+
+    public int waiterCount() {
+        return waiters.size();
+    }
+
+    public long unsyncedBytes() {
+        return unsyncedBytes + unsentBytes;
+    }
+
+    /** Why the log cannot be written, or empty. */
+    public String trouble() {
+        return syncs.trouble();
+    }
+
+    /** Starts the sync now. It would otherwise start at the end of this turn of the loop. */
+    public void flush() {
+        if (unsent == null || !trouble().isEmpty()) {
+            return;
+        }
+        writer.submit(unsent.toBatch(promises, commitIndex));
+        Position end = last;
+        long bytes = unsentBytes;
+        unsent = null;
+        unsentBytes = 0;
+        unsyncedBytes += bytes;
+        batchesSent++;
+        syncs.get(writer::drain, batches -> {
+            unsyncedBytes -= bytes;
+            synced(batches);
+            onSynced.accept(end);
+            flush(); // What waited while the disk was failing.
+        });
+    }
+
+    private void synced(long batches) {
+        batchesSynced = Math.max(batchesSynced, batches);
+        while (!waiters.isEmpty() && waiters.element().batches <= batchesSynced) {
+            waiters.remove().task.run();
+        }
+    }
+
+    private Splice unsent() {
+        if (unsent == null) {
+            unsent = new Splice(last);
+            loop.execute(this::flush);
+        }
+        return unsent;
+    }
+
+    /** Call it only when the worker has stopped. */
+    @Override
+    public void close() {
+        writer.close();
+    }
+}

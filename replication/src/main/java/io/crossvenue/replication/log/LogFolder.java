@@ -1,0 +1,159 @@
+package io.crossvenue.replication.log;
+
+import io.crossvenue.platform.Disk;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+
+/**
+ * One replica's files: log segments, a spare segment and a snapshot. Every call blocks. The log's writer makes and opens
+ * segments, and one other worker does all the rest.
+ */
+public final class LogFolder {
+    private static final String SNAPSHOT = "snapshot";
+    private static final String SPARE = "spare";
+    private static final Pattern SEGMENT = Pattern.compile("0[0-9]{17}\\.log");
+
+    private final Disk disk;
+    private final Path path;
+    private final LogFormat format;
+    /** By segment, the index after which its first batch writes. A segment is listed once that batch is synced. */
+    private final NavigableMap<Long, Long> bases = new ConcurrentSkipListMap<>();
+
+    private volatile Position snapshot = Position.START;
+    private volatile boolean spareReady;
+
+    public LogFolder(Disk disk, Path dataDir, int shard, LogFormat format) {
+        this.disk = disk;
+        this.path = dataDir.resolve("shard-" + shard).resolve("raft");
+        this.format = format;
+    }
+
+    public LogFormat format() {
+        return format;
+    }
+
+    /** Where the synced snapshot stands. Any thread may ask. */
+    public Position snapshotPosition() {
+        return snapshot;
+    }
+
+    /** Reads the folder at a start, and syncs what a killed process left in the page cache. */
+    public Stored load(Runnable onTornTail) {
+        List<Long> segments = segments();
+        if (!segments.isEmpty()) {
+            try (Disk.File last = openSegment(segments.get(segments.size() - 1))) {
+                last.sync();
+            }
+            syncNames();
+        }
+        Stored stored = read(onTornTail);
+        snapshot = stored.copy().snapshot().position();
+        return stored;
+    }
+
+    /** What the folder holds now, for a peer. The log may be in use. */
+    public Copy copy(boolean withLog) {
+        return withLog ? read(() -> {}).copy() : Copy.of(readSnapshot(), format.emptyLog());
+    }
+
+    /**
+     * Makes this the folder's content, with the whole log as the one batch of a new segment. Every start does so, which
+     * drops a torn tail and writes again any page that a failed sync left only in the cache.
+     *
+     * @return the serial of that batch
+     */
+    public long install(Copy copy, long serialBefore) {
+        disk.delete(path.resolve(SPARE));
+        save(copy.snapshot());
+        long serial = 1 + segments().stream().reduce(serialBefore, Math::max);
+        WholeFiles.replace(disk, path, nameOf(serial), format.encode(serial, copy.log()));
+        began(serial, copy.log());
+        deleteCoveredSegments();
+        return serial;
+    }
+
+    /** Keeps the snapshot, unless a later one is here, and deletes the segments that it makes needless. */
+    public void save(Snapshot newer) {
+        if (newer.position().index() > snapshot.index()) {
+            WholeFiles.replace(disk, path, SNAPSHOT, format.encode(newer));
+            snapshot = newer.position();
+        }
+        deleteCoveredSegments();
+    }
+
+    void prepareSpare(int bytes) {
+        WholeFiles.preallocate(disk, path.resolve(SPARE), bytes);
+        spareReady = true;
+    }
+
+    /** Turns the spare into the next segment, if it is ready. The new name is not yet synced. */
+    boolean promoteSpare(long firstSerial) {
+        if (!spareReady) {
+            return false;
+        }
+        disk.rename(path.resolve(SPARE), path.resolve(nameOf(firstSerial)));
+        spareReady = false;
+        return true;
+    }
+
+    Disk.File openSegment(long firstSerial) {
+        return disk.open(path.resolve(nameOf(firstSerial)));
+    }
+
+    void syncNames() {
+        disk.syncFolder(path);
+    }
+
+    void began(long firstSerial, Batch first) {
+        bases.put(firstSerial, first.base().index());
+    }
+
+    private Stored read(Runnable onTornTail) {
+        Snapshot found = readSnapshot();
+        NavigableMap<Long, Supplier<ByteBuffer>> segments = new TreeMap<>();
+        segments().forEach(serial -> segments.put(serial, () -> WholeFiles.read(disk, path.resolve(nameOf(serial)))));
+        LogReader reader = new LogReader(format, segments, found.position());
+        if (reader.torn()) {
+            onTornTail.run();
+        }
+        return reader.stored(found);
+    }
+
+    /** A damaged snapshot counts as none. The log then shows whether one was needed. */
+    private Snapshot readSnapshot() {
+        return Objects.requireNonNullElse(
+                format.nextSnapshot(WholeFiles.read(disk, path.resolve(SNAPSHOT))), Snapshot.NONE);
+    }
+
+    private void deleteCoveredSegments() {
+        long firstNeeded = bases.entrySet().stream()
+                .filter(segment -> segment.getValue() <= snapshot.index())
+                .mapToLong(Map.Entry::getKey)
+                .max()
+                .orElse(0);
+        segments().stream()
+                .filter(serial -> serial < firstNeeded)
+                .forEach(serial -> disk.delete(path.resolve(nameOf(serial))));
+        bases.headMap(firstNeeded).clear();
+    }
+
+    private List<Long> segments() {
+        return disk.list(path).stream()
+                .filter(SEGMENT.asMatchPredicate())
+                .map(name -> Long.valueOf(name.substring(0, name.indexOf('.'))))
+                .toList();
+    }
+
+    private static String nameOf(long firstSerial) {
+        return String.format(Locale.ROOT, "%018d.log", firstSerial);
+    }
+}

@@ -1,0 +1,57 @@
+package io.crossvenue.replication.log;
+
+import io.crossvenue.replication.format.Fields;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * What a replica must remember besides its entries.
+ *
+ * @param vote the router that has its vote in this term, or {@link #NO_VOTE}
+ * @param generations for each replica of the shard, itself included, the only one of its lives that counts. A replica
+ *     begins a new generation each time that it recovers.
+ */
+public record Promises(int term, int vote, List<Long> generations) {
+    public static final int NO_VOTE = -1;
+
+    public static Promises none(int replicas) {
+        return new Promises(0, NO_VOTE, Collections.nCopies(replicas, 0L));
+    }
+
+    public static Promises read(ByteBuffer from, int replicas) {
+        int term = Fields.natural(from);
+        int vote = from.getInt();
+        Fields.require(vote >= NO_VOTE && from.getInt() == replicas, "the vote or the number of replicas is wrong");
+        return new Promises(
+                term,
+                vote,
+                Stream.generate(() -> Fields.naturalLong(from)).limit(replicas).toList());
+    }
+
+    public void write(ByteBuffer to) {
+        to.putInt(term).putInt(vote).putInt(generations.size());
+        generations.forEach(to::putLong);
+    }
+
+    public int encodedBytes() {
+        return 3 * Integer.BYTES + generations.size() * Long.BYTES;
+    }
+
+    public long generation(int rank) {
+        return generations.get(rank);
+    }
+
+    public Promises withVote(int newTerm, int newVote) {
+        return new Promises(newTerm, newVote, generations);
+    }
+
+    /** Generations only rise. */
+    public Promises withGeneration(int rank, long generation) {
+        List<Long> raised = new ArrayList<>(generations);
+        raised.set(rank, Math.max(generation(rank), generation));
+        return new Promises(term, vote, List.copyOf(raised));
+    }
+}

@@ -1,0 +1,77 @@
+package io.crossvenue.replication.log;
+
+import io.crossvenue.platform.Disk;
+import io.crossvenue.replication.format.Seal;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A note of the last batch that a replica synced, kept in memory and away from its data folder. A disk cannot tell that
+ * it has been put back to an older state, but this can. A reboot clears it, and then nothing vouches for the disk.
+ */
+public final class Witness implements AutoCloseable {
+    private static final int MAGIC = 0x43565754; // CVWT
+    private static final int CONTENT_BYTES = 2 * Long.BYTES + 2 * Integer.BYTES + Position.BYTES;
+
+    private final Disk memory;
+    private final Path path;
+    private final Seal seal;
+    private Disk.@Nullable File file;
+
+    /** What a witness says. */
+    public record Testimony(long generation, long serial, int term, int vote, Position last) {
+        /** Whether the folder holds everything that this replica has ever acknowledged. */
+        public boolean vouchesFor(Stored stored, int rank) {
+            return stored.condition() == Stored.Condition.INTACT
+                    && stored.copy().log().promises().generation(rank) == generation
+                    && stored.serial() >= serial;
+        }
+    }
+
+    public Witness(Disk memory, Path folder, String identity, int router, int shard) {
+        String name = prefix(identity) + "router-" + router + "-shard-" + shard;
+        this.memory = memory;
+        this.path = folder.resolve(name);
+        this.seal = new Seal(MAGIC, name);
+    }
+
+    public static void deleteAll(Disk memory, Path folder, String identity) {
+        memory.list(folder).stream()
+                .filter(name -> name.startsWith(prefix(identity)))
+                .forEach(name -> memory.delete(folder.resolve(name)));
+    }
+
+    public @Nullable Testimony read() {
+        return seal.open(
+                WholeFiles.read(memory, path),
+                from -> new Testimony(
+                        from.getLong(), from.getLong(), from.getInt(), from.getInt(), Position.read(from)));
+    }
+
+    void write(long generation, long serial, Batch synced) {
+        if (file == null) {
+            file = memory.open(path);
+        }
+        Promises promises = synced.promises();
+        byte[] bytes = seal.wrap(
+                CONTENT_BYTES,
+                to -> synced.last()
+                        .write(to.putLong(generation)
+                                .putLong(serial)
+                                .putInt(promises.term())
+                                .putInt(promises.vote())));
+        file.write(ByteBuffer.wrap(bytes), 0);
+    }
+
+    @Override
+    public void close() {
+        if (file != null) {
+            file.close();
+        }
+    }
+
+    private static String prefix(String identity) {
+        return "crossvenue-" + identity + "-";
+    }
+}

@@ -1,0 +1,176 @@
+package io.crossvenue.replication.peer;
+
+import io.crossvenue.platform.Address;
+import io.crossvenue.platform.Connection;
+import io.crossvenue.platform.Frames;
+import io.crossvenue.platform.Host;
+import io.crossvenue.platform.Loop;
+import io.crossvenue.replication.ReplicationEvent;
+import io.crossvenue.replication.format.MalformedException;
+import java.nio.ByteBuffer;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A link over a connection: frames, keep-alives, and the limits at which it closes. An empty frame is a keep-alive. */
+final class FramedLink implements Link, Connection.Handler {
+    static final int FRAME_BYTES_MAX = 32 << 20;
+    static final long BACKLOG_BYTES_MAX = 64 << 20;
+    private static final Logger LOG = LoggerFactory.getLogger(FramedLink.class);
+    private static final long TICK_NS = TimeUnit.MILLISECONDS.toNanos(500);
+    /** Silence is counted in ticks, so that a pause of this process is not held against the other. */
+    private static final int SILENT_TICKS_MAX = 4;
+
+    private final Host host;
+    private final Loop loop;
+    private final Directory directory;
+    private final Frames frames;
+    private final Link.Handler handler;
+    private @Nullable Connection connection;
+    private @Nullable Address address;
+    private Loop.Timer timer = () -> {};
+    private int router = -1;
+    private int silentTicks;
+    private boolean sentThisTick;
+    private boolean lostBytes;
+    private String closeReason = "";
+
+    FramedLink(Host host, Loop loop, Directory directory, int frameBytesMax, Link.Handler handler) {
+        this.host = host;
+        this.loop = loop;
+        this.directory = directory;
+        this.handler = handler;
+        this.frames = new Frames(frameBytesMax, this::deliver);
+    }
+
+    static void checkSize(byte[] frame) {
+        if (frame.length == 0 || frame.length > FRAME_BYTES_MAX) {
+            throw new IllegalArgumentException("a frame is 1 byte to 32 MiB long, not " + frame.length + " bytes");
+        }
+    }
+
+    /** Ends the handshake. Until then nothing keeps the link alive. */
+    void establish(int withRouter, Address at) {
+        router = withRouter;
+        address = at;
+    }
+
+    void moveTo(Loop target, Connection.Handler next) {
+        Connection moving = Objects.requireNonNull(connection);
+        connection = null;
+        timer.cancel();
+        moving.moveTo(target, next);
+    }
+
+    String closeReason() {
+        return closeReason;
+    }
+
+    @Override
+    public int router() {
+        return router;
+    }
+
+    @Override
+    public void send(byte[] frame) {
+        checkSize(frame);
+        write(frame);
+    }
+
+    @Override
+    public void flush() {
+        if (connection != null) {
+            connection.flush();
+        }
+    }
+
+    @Override
+    public long backlogBytes() {
+        return connection == null ? 0 : connection.backlogBytes();
+    }
+
+    @Override
+    public void close() {
+        Connection open = connection;
+        connection = null;
+        if (open != null) {
+            open.close();
+        }
+    }
+
+    @Override
+    public void opened(Connection opened) {
+        connection = opened;
+        timer = loop.schedule(TICK_NS, this::tick);
+        handler.opened(this);
+    }
+
+    @Override
+    public void received(ByteBuffer bytes) {
+        if (passes()) {
+            silentTicks = address == null ? silentTicks : 0;
+            if (!frames.receive(bytes)) {
+                close();
+            }
+        }
+        bytes.position(bytes.limit());
+    }
+
+    @Override
+    public void closed(String why) {
+        connection = null;
+        closeReason = closeReason.isEmpty() ? why : closeReason;
+        timer.cancel();
+        handler.closed();
+    }
+
+    private void deliver(ByteBuffer frame) {
+        if (connection == null || !frame.hasRemaining()) {
+            return;
+        }
+        byte[] bytes = new byte[frame.remaining()];
+        frame.get(bytes);
+        try {
+            handler.received(bytes);
+        } catch (MalformedException e) {
+            LOG.warn("Closing a link to router {} after a malformed message: {}", router, e.getMessage());
+            host.count(ReplicationEvent.MALFORMED_MESSAGE);
+            close();
+        }
+    }
+
+    private void write(byte[] frame) {
+        if (connection != null && passes()) {
+            sentThisTick = true;
+            Frames.send(connection, ByteBuffer.wrap(frame));
+            if (connection.backlogBytes() > BACKLOG_BYTES_MAX) {
+                close();
+            }
+        }
+    }
+
+    /** A link may have no gaps, so once isolation has dropped something, nothing more passes. */
+    private boolean passes() {
+        lostBytes |= directory.isolated();
+        return !lostBytes;
+    }
+
+    private void tick() {
+        if (++silentTicks > SILENT_TICKS_MAX) {
+            host.count(ReplicationEvent.LINK_SILENT);
+            closeReason = "no answer";
+            close();
+        } else if ((lostBytes && !directory.isolated())
+                || (address != null && !address.equals(directory.addressOf(router)))) {
+            close();
+        } else {
+            if (address != null && !sentThisTick) {
+                write(new byte[0]);
+            }
+            sentThisTick = false;
+            timer = loop.schedule(TICK_NS, this::tick);
+        }
+    }
+}

@@ -1,0 +1,48 @@
+package io.crossvenue.replication.peer;
+
+import io.crossvenue.platform.Address;
+import io.crossvenue.replication.format.Fields;
+import java.nio.ByteBuffer;
+
+/**
+ * The first frame of a link, from the router that dialled.
+ *
+ * @param identity of its cluster; empty if it has an empty disk and wants to be told
+ * @param shape the cluster's numbers of routers, shards and replicas, in words
+ * @param seat 0 for a folder that was made with the cluster, and higher for each replacement
+ * @param address where it listens
+ */
+record Hello(String identity, String shape, int from, int to, int seat, Address address, String service) {
+    static final int BYTES_MAX = 2048;
+    private static final int MAGIC = 0x43565052; // CVPR
+    /** Of every message between routers' replicas. Routers of different versions do not link. */
+    private static final int VERSION = 1;
+
+    byte[] encode() {
+        return Fields.write(BYTES_MAX, bytes -> {
+            bytes.putInt(MAGIC).putInt(VERSION);
+            Fields.putText(bytes, identity);
+            Fields.putText(bytes, shape);
+            bytes.putInt(from).putInt(to).putInt(seat);
+            Fields.putText(bytes, address.host());
+            bytes.putChar((char) address.port());
+            Fields.putText(bytes, service);
+        });
+    }
+
+    static Hello decode(byte[] frame) {
+        return Fields.parse(ByteBuffer.wrap(frame), bytes -> {
+            Fields.require(bytes.getInt() == MAGIC, "this port is only for the routers of a cluster");
+            int version = bytes.getInt();
+            Fields.require(version == VERSION, "it speaks peer protocol " + VERSION + ", not " + version);
+            return new Hello(
+                    Fields.text(bytes),
+                    Fields.text(bytes),
+                    Fields.natural(bytes),
+                    Fields.natural(bytes),
+                    Fields.natural(bytes),
+                    new Address(Fields.text(bytes), bytes.getChar()),
+                    Fields.text(bytes));
+        });
+    }
+}

@@ -1,0 +1,18 @@
+package io.crossvenue.replication.peer;
+
+/**
+ * Whose a data folder is.
+ *
+ * @param cluster eight characters of 0-9 and A-Z
+ * @param seat 0 if the folder was made with the cluster. One that began empty takes the next seat for its router's
+ *     number, and its peers then turn away earlier seats at other addresses.
+ */
+public record Identity(String cluster, int seat) {
+    public static final String PATTERN = "[0-9A-Z]{8}";
+
+    public Identity {
+        if (!cluster.matches(PATTERN)) {
+            throw new IllegalArgumentException("'" + cluster + "' is not eight characters of 0-9 and A-Z");
+        }
+    }
+}

@@ -1,0 +1,99 @@
+package io.crossvenue.replication.peer;
+
+import io.crossvenue.platform.Host;
+import io.crossvenue.platform.Loop;
+import io.crossvenue.platform.Network;
+import io.crossvenue.replication.Membership;
+import java.util.Collection;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+
+/** A router's one port for all links with other routers. */
+public final class PeerPort implements Peers {
+    /** A link that carries nothing. Its handshake tells a new router the identity, and the others its address. */
+    private static final String PRESENCE = "replication/presence";
+
+    private static final Link.Handler SILENT = new Link.Handler() {
+        @Override
+        public void opened(Link link) {}
+
+        @Override
+        public void received(byte[] frame) {}
+
+        @Override
+        public void closed() {}
+    };
+
+    private final Host host;
+    private final Network network;
+    private final Membership membership;
+    private final Loop portLoop;
+    private final Directory directory;
+    private final Map<String, Service> services = new ConcurrentHashMap<>();
+
+    /** @param onLearned told once, on any thread, if peers tell the identity before {@link #identify} does */
+    public PeerPort(Host host, Loop portLoop, Network network, Membership membership, Consumer<Identity> onLearned) {
+        this.host = host;
+        this.network = network;
+        this.membership = membership;
+        this.portLoop = portLoop;
+        this.directory = new Directory(host, membership, onLearned);
+    }
+
+    /** Binds the port. Call it from outside any loop. */
+    public void open() {
+        serve(PRESENCE, portLoop, () -> SILENT);
+        Reception reception = new Reception(host, portLoop, directory, services);
+        network.listen(portLoop, directory.addressOf(membership.self()), reception::accept);
+        portLoop.execute(() -> membership.others().forEach(router -> keepLinked(router, PRESENCE, portLoop, SILENT)));
+    }
+
+    /** Until this is called, no link to another router opens. */
+    public void identify(Identity identity) {
+        directory.identify(identity);
+    }
+
+    @Override
+    public void serve(String service, Loop loop, Supplier<Link.Handler> handlers) {
+        if (services.putIfAbsent(service, new Service(loop, handlers)) != null) {
+            throw new IllegalStateException(service + " is already served");
+        }
+    }
+
+    @Override
+    public void keepLinked(int router, String service, Loop loop, Link.Handler handler) {
+        redial(router, service, loop, handler);
+    }
+
+    /** As {@link #keepLinked}, with a way to stop. */
+    public Redial redial(int router, String service, Loop loop, Link.Handler handler) {
+        Redial redial = new Redial(loop, attempt -> dial(router, service, loop, attempt), handler);
+        redial.dial();
+        return redial;
+    }
+
+    /** Tries once. If that fails, the handler hears only {@code closed}. */
+    public void dial(int router, String service, Loop loop, Link.Handler handler) {
+        Service local = services.get(service);
+        if (router != membership.self()) {
+            new Dial(host, loop, directory, router, service, handler).start(network, loop);
+        } else if (local == null) {
+            loop.execute(handler::closed);
+        } else {
+            LocalLink.open(router, loop, handler, local);
+        }
+    }
+
+    @Override
+    public void isolate(boolean isolated) {
+        directory.isolate(isolated);
+    }
+
+    /** Names the routers, each with its address and the last reason why it could not be reached. */
+    public String describe(Collection<Integer> routers) {
+        return routers.stream().map(directory::problemWith).collect(Collectors.joining(", "));
+    }
+}

@@ -1,0 +1,109 @@
+package io.crossvenue.replication.peer;
+
+import io.crossvenue.platform.Connection;
+import io.crossvenue.platform.Host;
+import io.crossvenue.platform.Loop;
+import io.crossvenue.replication.ReplicationEvent;
+import io.crossvenue.replication.format.MalformedException;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Takes the handshake of each accepted connection, on the peer port's loop, and moves it to its service's loop. */
+final class Reception {
+    static final String NOT_SERVING = "it is starting";
+    private static final int HANDSHAKES_MAX = 1024;
+
+    private final Host host;
+    private final Loop loop;
+    private final Directory directory;
+    private final Map<String, Service> services;
+    private int handshakes;
+
+    Reception(Host host, Loop loop, Directory directory, Map<String, Service> services) {
+        this.host = host;
+        this.loop = loop;
+        this.directory = directory;
+        this.services = services;
+    }
+
+    Connection.Handler accept() {
+        return new Handshake().link;
+    }
+
+    private final class Handshake implements Link.Handler {
+        final FramedLink link = new FramedLink(host, loop, directory, Hello.BYTES_MAX, this);
+
+        @Override
+        public void opened(Link opened) {
+            if (++handshakes > HANDSHAKES_MAX) {
+                link.close();
+            }
+        }
+
+        @Override
+        public void received(byte[] frame) {
+            try {
+                answer(Hello.decode(frame));
+            } catch (MalformedException e) {
+                host.count(ReplicationEvent.PEER_REFUSED);
+                refuse(Welcome.refused(String.valueOf(e.getMessage())));
+            }
+        }
+
+        @Override
+        public void closed() {
+            handshakes--;
+        }
+
+        private void answer(Hello hello) {
+            Welcome welcome = directory.admit(hello);
+            Service service = services.get(hello.service());
+            if (!welcome.equals(Welcome.ACCEPTED)) {
+                refuse(welcome);
+            } else if (service == null) {
+                refuse(Welcome.refused(NOT_SERVING));
+            } else {
+                handshakes--;
+                FramedLink moved = new FramedLink(
+                        host, service.loop(), directory, FramedLink.FRAME_BYTES_MAX, new Arrival(service));
+                moved.establish(hello.from(), directory.addressOf(hello.from()));
+                link.moveTo(service.loop(), moved);
+            }
+        }
+
+        private void refuse(Welcome welcome) {
+            link.send(welcome.encode());
+            link.close();
+        }
+    }
+
+    /** Sends the welcome from the service's loop, so that no frame can arrive while the connection moves. */
+    private static final class Arrival implements Link.Handler {
+        private final Service service;
+        private Link.@Nullable Handler handler;
+
+        Arrival(Service service) {
+            this.service = service;
+        }
+
+        @Override
+        public void opened(Link link) {
+            link.send(Welcome.ACCEPTED.encode());
+            handler = service.handlers().get();
+            handler.opened(link);
+        }
+
+        @Override
+        public void received(byte[] frame) {
+            Objects.requireNonNull(handler).received(frame);
+        }
+
+        @Override
+        public void closed() {
+            if (handler != null) {
+                handler.closed();
+            }
+        }
+    }
+}

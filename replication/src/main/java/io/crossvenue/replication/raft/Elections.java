@@ -1,0 +1,152 @@
+package io.crossvenue.replication.raft;
+
+import io.crossvenue.platform.Loop;
+import io.crossvenue.replication.Group;
+import io.crossvenue.replication.ReplicationEvent;
+import io.crossvenue.replication.log.DurableLog;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides when to give up on a leader, and when to stand. Replicas stand in turn, by rank, and give way to a better
+ * claim, so that votes are rarely split. Timing here affects only how soon a leader is found.
+ */
+final class Elections {
+    private static final Logger LOG = LoggerFactory.getLogger(Elections.class);
+    private static final int TURNS_IN_TIMEOUT = 10;
+    private static final int DOUBLINGS_MAX = 5;
+    /** A process that has just started, or just begun to lead, runs cold code and may stall. It gets more time. */
+    private static final int COLD_FACTOR = 4;
+
+    private static final int COLD_PROCESS_TIMEOUTS = 25;
+    private static final int COLD_LEADER_TIMEOUTS = 5;
+
+    private final Group group;
+    private final Node node;
+    private final Mesh mesh;
+    private final DurableLog log;
+    private final Runnable settle;
+    private final RandomGenerator random;
+    private Loop.Timer turn = () -> {};
+    private int knownLeader = -1;
+    private int knownTerm;
+    private int failedTerms;
+    private int silentBeats;
+    private long coldUntilNs;
+
+    /** @param settle to be run after a timer has moved the node */
+    Elections(Group group, Node node, Mesh mesh, DurableLog log, Runnable settle) {
+        this.group = group;
+        this.node = node;
+        this.mesh = mesh;
+        this.log = log;
+        this.settle = settle;
+        this.random = group.host().newRandom();
+        this.knownTerm = node.term();
+        this.coldUntilNs = group.loop().nowNs() + COLD_PROCESS_TIMEOUTS * group.timeoutNs();
+    }
+
+    /** Replicas that start together leave the first choice time to win, which spreads the shards' leaders. */
+    void start() {
+        standIn(group.rank() * group.timeoutNs());
+    }
+
+    /** Silence is counted in beats of this loop, so that its own pauses are not held against another router. */
+    int silentBeatsMax() {
+        return Group.BEATS_IN_TIMEOUT * (group.loop().nowNs() - coldUntilNs < 0 ? COLD_FACTOR : 1);
+    }
+
+    void heardLeader() {
+        silentBeats = 0;
+    }
+
+    void beat() {
+        if (knownLeader >= 0 && !node.leads() && ++silentBeats > silentBeatsMax()) {
+            loseLeader(ReplicationEvent.LEADER_SILENT, "has gone silent");
+        }
+    }
+
+    void unlinked(int router) {
+        if (router == knownLeader) {
+            loseLeader(ReplicationEvent.LEADER_LINK_CLOSED, "has lost its link");
+        }
+    }
+
+    /** Follows what the node has just done. */
+    void observe() {
+        if (node.leader() == knownLeader && node.term() == knownTerm) {
+            return;
+        }
+        knownLeader = node.leader();
+        knownTerm = node.term();
+        if (knownLeader >= 0) {
+            LOG.info("Shard {}: router {} leads in term {}", group.shard(), knownLeader, knownTerm);
+            turn.cancel();
+            failedTerms = 0;
+            silentBeats = 0;
+            long coldNs = group.loop().nowNs() + COLD_LEADER_TIMEOUTS * group.timeoutNs();
+            coldUntilNs = coldNs - coldUntilNs > 0 ? coldNs : coldUntilNs;
+        } else {
+            node.distrustLeader();
+            standIn(patienceNs());
+            failedTerms++;
+        }
+    }
+
+    /** Sees a trial ballot before the node does. Returns false if the node must not answer it. */
+    boolean admits(int from, Message.Ballot ballot) {
+        if (knownLeader >= 0 || ballot.term() <= node.term() || node.last().isAfter(ballot.last())) {
+            return true;
+        }
+        boolean tied = ballot.last().equals(node.last()) && ballot.term() == node.term() + 1;
+        if (tied && node.isCanvassing() && group.rank() < group.rankOf(from)) {
+            node.canvass(); // Asks again, now that the other is ready to listen.
+            return false;
+        }
+        if (node.isCanvassing()) {
+            node.standDown(node.term());
+        }
+        standIn(patienceNs());
+        return true;
+    }
+
+    /** MicroRaft ignores the term of a refused trial. If only the stale replica can win, no one ever would. */
+    void refused(Message.Vote vote) {
+        if (knownLeader < 0 && vote.term() > node.term() + 1) {
+            node.standDown(vote.term());
+        }
+    }
+
+    private void loseLeader(ReplicationEvent event, String how) {
+        LOG.warn("Shard {}: its leader, router {}, {}", group.shard(), knownLeader, how);
+        group.count(event);
+        int turnsBefore = group.rank() - (group.rankOf(knownLeader) < group.rank() ? 1 : 0);
+        knownLeader = -1;
+        node.standDown(node.term());
+        standIn(turnsBefore * group.timeoutNs() / TURNS_IN_TIMEOUT);
+    }
+
+    private void standIn(long delayNs) {
+        turn.cancel();
+        turn = group.loop().schedule(delayNs, this::stand);
+    }
+
+    /** A trial costs nothing, so it is repeated every beat. */
+    private void stand() {
+        standIn(group.beatNs());
+        if (mesh.reachesMajority() && log.isDurable()) {
+            if (node.isCandidate()) {
+                node.standDown(node.term());
+            }
+            node.canvass();
+            settle.run();
+        }
+    }
+
+    /** How long to let an election run. It doubles while they fail, since slow disks make slow votes. */
+    private long patienceNs() {
+        long leastNs = group.timeoutNs() << Math.min(failedTerms, DOUBLINGS_MAX);
+        return leastNs + random.nextLong(leastNs / 2);
+    }
+}

@@ -1,0 +1,146 @@
+package io.crossvenue.replication.raft;
+
+import io.crossvenue.replication.Group;
+import io.crossvenue.replication.ReplicationEvent;
+import io.crossvenue.replication.log.DurableLog;
+import io.crossvenue.replication.log.Position;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One term of leading: feeds the followers, bounds what is pending, and hands over or steps down. */
+final class Leadership {
+    private static final Logger LOG = LoggerFactory.getLogger(Leadership.class);
+    private static final long PENDING_BYTES_MAX = 64 << 20;
+
+    private final Group group;
+    private final Node node;
+    private final Mesh mesh;
+    private final DurableLog log;
+    private final Applier applier;
+    private final int term;
+    private final Map<Integer, Feeder> feeders = new LinkedHashMap<>();
+    private boolean serving;
+    /** What {@link Applier#appliedBytes} will show once every proposal has been applied. */
+    private long proposedBytes;
+
+    private long commitIndexAtBeat;
+    private @Nullable Feeder successor;
+    private int handoverBeats;
+
+    Leadership(Group group, Node node, Mesh mesh, DurableLog log, Applier applier, Snapshots snapshots) {
+        this.group = group;
+        this.node = node;
+        this.mesh = mesh;
+        this.log = log;
+        this.applier = applier;
+        this.term = node.term();
+        this.commitIndexAtBeat = node.last().index();
+        group.others().forEach(router -> feeders.put(router, new Feeder(group, node, mesh, snapshots, router)));
+    }
+
+    int term() {
+        return term;
+    }
+
+    boolean isOver() {
+        return !node.leads() || node.term() != term;
+    }
+
+    boolean isServing() {
+        return serving;
+    }
+
+    /** Returns true once: when the term's first entry has been applied, and the term cannot be forgotten. */
+    boolean beginsToServe() {
+        if (serving || applier.applied().term() != term || (feeders.isEmpty() && !log.isDurable())) {
+            return false;
+        }
+        serving = true;
+        proposedBytes = applier.appliedBytes();
+        return true;
+    }
+
+    /** During a handover, entries are dropped. Those before them commit first, and then the term ends. */
+    void propose(byte[] entry) {
+        if (successor != null) {
+            return;
+        }
+        proposedBytes += entry.length;
+        if (node.last().index() - node.commitIndex() >= Node.PENDING_ENTRIES_MAX
+                || Math.max(proposedBytes - applier.appliedBytes(), log.unsyncedBytes()) > PENDING_BYTES_MAX
+                || !node.append(entry)) {
+            stepDown(ReplicationEvent.LOG_BACKED_UP, "too many entries wait for the disks");
+        }
+    }
+
+    void confirm(Runnable task) {
+        if (!node.confirm(task)) {
+            stepDown(ReplicationEvent.LOG_BACKED_UP, "too many reads wait for the followers");
+        }
+    }
+
+    /** Begins a handover to the first follower that is acceptable and keeps up, if there is one. */
+    void handOver(Predicate<Integer> acceptable) {
+        if (successor == null) {
+            successor = feeders.values().stream()
+                    .filter(feeder -> acceptable.test(feeder.follower()) && feeder.hasReached(commitIndexAtBeat))
+                    .findFirst()
+                    .orElse(null);
+        }
+    }
+
+    void relink(int router) {
+        feeder(router).relink();
+    }
+
+    void received(int router, Message message) {
+        if (message instanceof Message.Appended answer && answer.term() == term) {
+            feeder(router).answered(answer);
+        } else if (message instanceof Message.Mismatch answer && answer.term() == term) {
+            feeder(router).answered(answer);
+        }
+    }
+
+    /** Sends what is new, and ends a handover once the successor has everything and it has all been applied here. */
+    void pump() {
+        feeders.values().forEach(Feeder::pump);
+        Position last = node.last();
+        if (successor != null && applier.applied().equals(last) && successor.hasReached(last.index())) {
+            mesh.send(successor.follower(), new Message.TakeOver(term, last));
+            stepDown(ReplicationEvent.HANDED_OVER, "router " + successor.follower() + " takes over");
+        }
+    }
+
+    void beat(int silentBeatsMax) {
+        feeders.values().forEach(Feeder::beat);
+        long answering = feeders.values().stream()
+                .filter(feeder -> feeder.silentBeats() <= silentBeatsMax)
+                .count();
+        if (answering + 1 < group.majority()) {
+            stepDown(ReplicationEvent.MAJORITY_LOST, "a majority has stopped answering");
+        } else if (successor != null && ++handoverBeats > Group.BEATS_IN_TIMEOUT) {
+            stepDown(ReplicationEvent.LOG_BACKED_UP, "a handover took too long");
+        } else if (!log.trouble().isEmpty()) {
+            handOver(router -> true);
+            if (successor == null) {
+                stepDown(ReplicationEvent.LOG_BACKED_UP, "the log cannot be written");
+            }
+        }
+        commitIndexAtBeat = Math.max(commitIndexAtBeat, node.commitIndex());
+    }
+
+    private Feeder feeder(int router) {
+        return Objects.requireNonNull(feeders.get(router));
+    }
+
+    private void stepDown(ReplicationEvent event, String why) {
+        LOG.info("Shard {}: no longer leading in term {}, because {}", group.shard(), term, why);
+        group.count(event);
+        node.standDown(term);
+    }
+}

@@ -1,0 +1,51 @@
+package io.crossvenue.replication.raft;
+
+import io.crossvenue.replication.log.Entry;
+import io.crossvenue.replication.log.Position;
+import java.util.List;
+
+/** What replicas say to each other. The sender is the other end of the link. */
+sealed interface Message {
+    /** The first message each way: the sender's generation, and the newest that it knows of the receiver. */
+    record Greeting(long mine, long yours) implements Message {}
+
+    /**
+     * Entries, or a heartbeat.
+     *
+     * @param query the leader's latest round of confirming that it leads
+     * @param flow changes whenever the leader goes back in its log, so that it can tell answers to older sends
+     */
+    record Append(int term, Position base, long commitIndex, long query, long flow, List<Entry> entries)
+            implements Message {}
+
+    /** The follower has synced all up to the index. With index and flow 0, it says only that it still follows. */
+    record Appended(int term, long index, long query, long flow) implements Message {}
+
+    /** The follower lacks the base, and wants the entries from {@code nextIndex} on. */
+    record Mismatch(int term, long nextIndex, long query, long flow) implements Message {}
+
+    /** Asks for a vote. */
+    record Ballot(Poll poll, int term, Position last) implements Message {}
+
+    /** Answers a ballot. */
+    record Vote(boolean trial, int term, boolean granted) implements Message {}
+
+    /** The leader asks a follower whose log ends here to stand at once. */
+    record TakeOver(int term, Position last) implements Message {}
+
+    /** The leader no longer has the entries that the follower needs, but has a snapshot to fetch. */
+    record Offer(Position snapshot) implements Message {}
+
+    /** The replica that should lead the shard is back, and asks to. */
+    record Reclaim() implements Message {}
+
+    /** The kinds of ballot. */
+    enum Poll {
+        /** Would you vote for me? Changes no term. */
+        TRIAL,
+        /** Refused by a replica that still hears a leader. */
+        ELECTION,
+        /** Called by the leader itself. */
+        HANDOVER
+    }
+}

@@ -1,0 +1,262 @@
+package io.crossvenue.replication.raft;
+
+import io.crossvenue.replication.Group;
+import io.crossvenue.replication.log.Batch;
+import io.crossvenue.replication.log.DurableLog;
+import io.crossvenue.replication.log.Entry;
+import io.crossvenue.replication.log.Position;
+import io.crossvenue.replication.log.Promises;
+import io.microraft.QueryPolicy;
+import io.microraft.RaftConfig;
+import io.microraft.RaftEndpoint;
+import io.microraft.RaftNode;
+import io.microraft.RaftRole;
+import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.state.LeaderState;
+import io.microraft.impl.state.RaftState;
+import io.microraft.model.log.BaseLogEntry;
+import io.microraft.model.log.RaftGroupMembersView;
+import io.microraft.model.log.SnapshotEntry;
+import io.microraft.model.message.RaftMessage;
+import io.microraft.persistence.RestoredRaftState;
+import io.microraft.transport.Transport;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * MicroRaft, as a state machine with no thread, timer or I/O. It decides votes, log matching, commits and confirmed
+ * reads. This is the only class that reaches past its public interface, so it is what to check on an upgrade.
+ */
+final class Node {
+    /** Entries that a leader may have proposed and not yet committed. */
+    static final int PENDING_ENTRIES_MAX = 20_000;
+
+    private final RaftNodeImpl raft;
+    private final RaftState state;
+    private final RaftGroupMembersView members;
+    private final LeaderClock clock = new LeaderClock();
+    private final DurableLog log;
+
+    /** @param outbox told of messages in the middle of MicroRaft's work, so it must only queue them */
+    Node(Group group, Batch restored, DurableLog log, Applier applier, BiConsumer<Integer, Message> outbox) {
+        List<RaftEndpoint> endpoints =
+                group.routers().stream().<RaftEndpoint>map(Member::new).toList();
+        this.log = log;
+        members = Translator.MODELS
+                .createRaftGroupMembersViewBuilder()
+                .setMembers(endpoints)
+                .setVotingMembers(endpoints)
+                .build();
+        raft = (RaftNodeImpl) RaftNode.newBuilder()
+                .setGroupId("shard " + group.shard())
+                .setRestoredState(restoredState(group, restored))
+                .setConfig(config(group, restored))
+                .setExecutor(new InlineExecutor())
+                .setClock(clock)
+                .setRandom(new Random(0)) // Feeds only timers that never run.
+                .setStore(new StoreAdapter(log, this::last))
+                .setStateMachine(applier)
+                .setTransport(transport(outbox))
+                .build();
+        state = raft.state();
+    }
+
+    /** Starts, and applies what was known to be committed. */
+    void start(long commitIndex) {
+        raft.start().join();
+        commitUpTo(commitIndex);
+    }
+
+    void handle(int from, Message message) {
+        raft.handle(Translator.toMicroRaft(new Member(from), message));
+    }
+
+    int term() {
+        return state.term();
+    }
+
+    /** The router that this one takes to lead, or -1. */
+    int leader() {
+        return Member.routerOf(state.leader());
+    }
+
+    boolean leads() {
+        return state.role() == RaftRole.LEADER;
+    }
+
+    boolean isCandidate() {
+        return state.role() == RaftRole.CANDIDATE;
+    }
+
+    boolean isCanvassing() {
+        return state.preCandidateState() != null;
+    }
+
+    long commitIndex() {
+        return state.commitIndex();
+    }
+
+    Position last() {
+        return positionOf(state.log().lastLogOrSnapshotEntry());
+    }
+
+    Position snapshot() {
+        return positionOf(state.log().snapshotEntry());
+    }
+
+    /** Null if a snapshot has replaced that part of the log. */
+    @Nullable
+    Position positionAt(long index) {
+        if (state.log().containsLogEntry(index)) {
+            return positionOf(state.log().getLogEntry(index));
+        }
+        return index == state.log().snapshotIndex() ? snapshot() : null;
+    }
+
+    Entry entryAt(long index) {
+        return (Entry) state.log().getLogEntry(index).getOperation();
+    }
+
+    /** Returns false if the log has no room. */
+    boolean append(byte[] entry) {
+        return !raft.replicate(new Entry(term(), entry)).isCompletedExceptionally();
+    }
+
+    /** Has the {@link Applier} run the task once a majority confirms the leader. False if too many such tasks wait. */
+    boolean confirm(Runnable task) {
+        return !raft.query(task, QueryPolicy.LINEARIZABLE, Optional.empty(), Optional.empty())
+                .isCompletedExceptionally();
+    }
+
+    long queryRound() {
+        return state.leaderState().querySequenceNumber(true);
+    }
+
+    long matchIndex(int follower) {
+        return state.leaderState().getFollowerState(new Member(follower)).matchIndex();
+    }
+
+    /** Stops counting what a follower has acknowledged. MicroRaft would hold it to that for the rest of the term. */
+    void forget(int follower) {
+        state.leaderState().getFollowerState(new Member(follower)).matchIndex(0);
+    }
+
+    /** Lets the leader count its own disk towards a majority, up to here. */
+    void synced(Position position) {
+        LeaderState leader = state.leaderState();
+        if (leader != null && position.term() == term() && position.index() > leader.flushedLogIndex()) {
+            leader.flushedLogIndex(position.index());
+            raft.tryAdvanceCommitIndex();
+        }
+    }
+
+    /** Becomes a follower of no one, in this term or a later one, and is open to ballots. */
+    void standDown(int inTerm) {
+        raft.toFollower(Math.max(inTerm, term()));
+        distrustLeader();
+    }
+
+    void distrustLeader() {
+        clock.expire();
+    }
+
+    /** Asks for trial votes, and stands if a majority gives them. */
+    void canvass() {
+        if (state.remoteMembers().isEmpty()) {
+            raft.toSingletonLeader();
+        } else {
+            raft.preCandidate();
+        }
+    }
+
+    /** Commits up to a position that is known to be committed elsewhere. Returns false if the log does not hold it. */
+    boolean commitIfHeld(Position committed) {
+        if (committed.index() > commitIndex() && !raft.isSnapshotMatchingLog(committed.index(), committed.term())) {
+            return false;
+        }
+        commitUpTo(committed.index());
+        return true;
+    }
+
+    /** Replaces the whole log by a snapshot that has been synced. */
+    void skipTo(Position snapshot) {
+        raft.installSnapshot(marker(snapshot));
+        log.append(snapshot, List.of());
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // It is complete on return.
+    void takeSnapshot() {
+        raft.takeSnapshot();
+    }
+
+    private void commitUpTo(long index) {
+        if (index > commitIndex()) {
+            state.commitIndex(index);
+            raft.applyLogEntries();
+        }
+    }
+
+    private RestoredRaftState restoredState(Group group, Batch restored) {
+        Promises promises = restored.promises();
+        return new RestoredRaftState(
+                Translator.MODELS
+                        .createRaftEndpointPersistentStateBuilder()
+                        .setLocalEndpoint(new Member(group.self()))
+                        .setVoting(true)
+                        .build(),
+                members,
+                Translator.MODELS
+                        .createRaftTermPersistentStateBuilder()
+                        .setTerm(promises.term())
+                        .setVotedFor(promises.vote() == Promises.NO_VOTE ? null : new Member(promises.vote()))
+                        .build(),
+                marker(restored.base()),
+                Translator.logEntries(restored.base(), restored.entries()));
+    }
+
+    private SnapshotEntry marker(Position snapshot) {
+        return Translator.MODELS
+                .createSnapshotEntryBuilder()
+                .setTerm(snapshot.term())
+                .setIndex(snapshot.index())
+                .setSnapshotChunks(List.of())
+                .setGroupMembersView(members)
+                .build();
+    }
+
+    private static RaftConfig config(Group group, Batch restored) {
+        int entries = group.options().snapshotEntries();
+        return RaftConfig.newBuilder()
+                .setLeaderHeartbeatPeriodSecs(LeaderClock.TIMEOUT_S)
+                .setLeaderHeartbeatTimeoutSecs(LeaderClock.TIMEOUT_S)
+                // A little different on each replica, so that their disks are not all busy at the same moment.
+                .setCommitCountToTakeSnapshot(entries + entries / 16 * group.rank())
+                // This sizes its ring of entries, which must never be full: it throws if it is elected then.
+                .setMaxPendingLogEntryCount(restored.entries().size() + 2 * PENDING_ENTRIES_MAX)
+                .build();
+    }
+
+    private static Transport transport(BiConsumer<Integer, Message> outbox) {
+        return new Transport() {
+            @Override
+            public void send(RaftEndpoint target, RaftMessage message) {
+                Message own = Translator.fromMicroRaft(message);
+                if (own != null) {
+                    outbox.accept(Member.routerOf(target), own);
+                }
+            }
+
+            @Override
+            public boolean isReachable(RaftEndpoint endpoint) {
+                return true;
+            }
+        };
+    }
+
+    private static Position positionOf(BaseLogEntry entry) {
+        return new Position(entry.getTerm(), entry.getIndex());
+    }
+}

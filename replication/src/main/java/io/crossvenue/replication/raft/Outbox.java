@@ -1,0 +1,67 @@
+package io.crossvenue.replication.raft;
+
+import io.crossvenue.replication.log.DurableLog;
+import io.crossvenue.replication.raft.Message.Appended;
+import io.crossvenue.replication.raft.Message.Ballot;
+import io.crossvenue.replication.raft.Message.Mismatch;
+import io.crossvenue.replication.raft.Message.Vote;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/** Sends what MicroRaft has said. No vote, candidacy or acknowledgement leaves before all behind it is synced. */
+final class Outbox {
+    /** Past this, messages that wait for the disk are dropped. A heartbeat or a new ballot asks for them again. */
+    private static final int HELD_MAX = 10_000;
+
+    private final DurableLog log;
+    private final Mesh mesh;
+    private final Deque<Addressed> queue = new ArrayDeque<>();
+
+    private record Addressed(int router, Message message) {}
+
+    Outbox(DurableLog log, Mesh mesh) {
+        this.log = log;
+        this.mesh = mesh;
+    }
+
+    void add(int router, Message message) {
+        queue.add(new Addressed(router, message));
+    }
+
+    /** @param heartbeat whether these answer an append with no entries */
+    void release(Node node, boolean heartbeat) {
+        for (Addressed next = queue.poll(); next != null; next = queue.poll()) {
+            int router = next.router;
+            Message message = next.message;
+            if (message instanceof Mismatch mismatch) {
+                mesh.send(router, withHint(mismatch, node));
+            } else if (isPromise(message)) {
+                if (heartbeat
+                        && message instanceof Appended appended
+                        && !log.isDurable()
+                        && log.trouble().isEmpty()) {
+                    // A slow disk delays commits. It need not delay reads, or make the leader think that it is alone.
+                    mesh.send(router, new Appended(appended.term(), 0, appended.query(), 0));
+                }
+                if (log.waiterCount() < HELD_MAX) {
+                    log.whenDurable(() -> mesh.send(router, message));
+                }
+            } else {
+                mesh.send(router, message);
+            }
+        }
+    }
+
+    private static boolean isPromise(Message message) {
+        boolean trial = (message instanceof Ballot ballot && ballot.poll() == Message.Poll.TRIAL)
+                || (message instanceof Vote vote && vote.trial());
+        return !trial;
+    }
+
+    /** MicroRaft would have the leader step back one entry for each round trip. This takes it back in two at most. */
+    private static Mismatch withHint(Mismatch mismatch, Node node) {
+        long lastIndex = node.last().index();
+        long base = mismatch.nextIndex() - 1 > lastIndex ? lastIndex : node.commitIndex();
+        return new Mismatch(mismatch.term(), base + 1, mismatch.query(), mismatch.flow());
+    }
+}

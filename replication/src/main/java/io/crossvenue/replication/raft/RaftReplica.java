@@ -1,0 +1,242 @@
+package io.crossvenue.replication.raft;
+
+import io.crossvenue.replication.Group;
+import io.crossvenue.replication.ReplicaStatus;
+import io.crossvenue.replication.ReplicationEvent;
+import io.crossvenue.replication.StateMachine;
+import io.crossvenue.replication.copy.CopyClient;
+import io.crossvenue.replication.log.Batch;
+import io.crossvenue.replication.log.Chores;
+import io.crossvenue.replication.log.DurableLog;
+import io.crossvenue.replication.log.LogFolder;
+import io.crossvenue.replication.log.Position;
+import io.crossvenue.replication.log.Snapshot;
+import io.crossvenue.replication.peer.PeerPort;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A replica that takes part in Raft. Each input moves the {@link Node}, and {@link #settle} then acts on the result. */
+public final class RaftReplica {
+    private final Group group;
+    private final PeerPort port;
+    private final DurableLog log;
+    private final StateMachine machine;
+    private final Snapshots snapshots;
+    private final Applier applier;
+    private final Mesh mesh;
+    private final Outbox outbox;
+    private final Node node;
+    private final Elections elections;
+    private final Homing homing;
+    private @Nullable Leadership leadership;
+    private long leaderCommitIndex;
+    private boolean pumpDue;
+
+    /** The state machine already holds the snapshot on which the restored log is based. */
+    public RaftReplica(
+            Group group,
+            PeerPort port,
+            LogFolder folder,
+            Chores chores,
+            DurableLog log,
+            Batch restored,
+            StateMachine machine) {
+        this.group = group;
+        this.port = port;
+        this.log = log;
+        this.machine = machine;
+        snapshots = new Snapshots(group, folder, chores, new CopyClient(group, port, folder.format(), chores));
+        applier = new Applier(
+                machine, restored.base(), snapshots::save, () -> log.promises().term());
+        mesh = new Mesh(group, log, new Inputs());
+        outbox = new Outbox(log, mesh);
+        node = new Node(group, restored, log, applier, outbox::add);
+        elections = new Elections(group, node, mesh, log, this::settle);
+        homing = new Homing(group);
+    }
+
+    public void start(long commitIndex) {
+        log.onSynced(position -> {
+            node.synced(position);
+            settle();
+        });
+        elections.start();
+        node.start(commitIndex);
+        settle();
+        mesh.open(port);
+        group.loop().schedule(group.beatNs(), this::beat);
+    }
+
+    public void propose(long term, byte[] entry) {
+        lead(term, leading -> leading.propose(entry));
+    }
+
+    public void confirmLeader(long term, Runnable task) {
+        lead(term, leading -> leading.confirm(() -> lead(term, still -> task.run())));
+    }
+
+    public void handOver() {
+        homing.holdBack();
+        lead(node.term(), leading -> leading.handOver(router -> true));
+    }
+
+    /** Shuts out the router's earlier generations. That is durable with the log's next sync. */
+    public void fence(int router, long generation) {
+        mesh.fence(router, generation);
+    }
+
+    public ReplicaStatus status() {
+        String role = node.leads() ? "leader" : node.isCandidate() ? "candidate" : "follower";
+        String waitingFor = waitingFor();
+        return new ReplicaStatus(
+                role, node.term(), node.leader(), applier.applied().index(), waitingFor.isEmpty(), waitingFor);
+    }
+
+    private String waitingFor() {
+        if (!log.trouble().isEmpty()) {
+            return log.trouble();
+        } else if (node.leader() < 0) {
+            List<Integer> missing = group.others().stream()
+                    .filter(router -> !mesh.isLinked(router))
+                    .toList();
+            return mesh.reachesMajority() ? "an election" : "a majority; there is no link to " + port.describe(missing);
+        } else if (node.leads()) {
+            return leadership != null && leadership.isServing() ? "" : "a majority to sync the first entry of its term";
+        } else if (snapshots.isFetching()) {
+            return "a snapshot from router " + node.leader();
+        }
+        Position applied = applier.applied();
+        return applied.index() < leaderCommitIndex || applied.term() < node.term()
+                ? "entries from router " + node.leader()
+                : "";
+    }
+
+    /** Acts as leader if the term still runs. Whatever follows from that is left to the end of the loop's turn. */
+    private void lead(long term, Consumer<Leadership> action) {
+        if (leadership != null && leadership.term() == term && leadership.isServing() && !leadership.isOver()) {
+            pumpSoon();
+            action.accept(leadership);
+        }
+    }
+
+    private void ifLeading(Consumer<Leadership> action) {
+        if (leadership != null && !leadership.isOver()) {
+            action.accept(leadership);
+        }
+    }
+
+    private void pumpSoon() {
+        if (!pumpDue) {
+            pumpDue = true;
+            group.loop().execute(() -> {
+                pumpDue = false;
+                settle();
+            });
+        }
+    }
+
+    private void beat() {
+        elections.beat();
+        // A leader outlasts its followers' patience a little, so that it never leaves while they would still follow.
+        ifLeading(leading -> leading.beat(elections.silentBeatsMax() + 1));
+        if (homing.beat(node.leader() >= 0 && !node.leads() && waitingFor().isEmpty())) {
+            mesh.send(node.leader(), new Message.Reclaim());
+        }
+        settle();
+        group.loop().schedule(group.beatNs(), this::beat);
+    }
+
+    /** Never runs inside a call from the state machine. */
+    private void settle() {
+        outbox.release(node, false);
+        log.committed(node.commitIndex());
+        do {
+            followRole();
+        } while (applier.runNext());
+        if (leadership != null && leadership.beginsToServe()) {
+            machine.startLeading(leadership.term());
+        }
+        ifLeading(Leadership::pump);
+        log.flush();
+        followRole();
+        elections.observe();
+        if (applier.isSnapshotDue() && !node.isCandidate()) {
+            node.takeSnapshot();
+            pumpSoon();
+        }
+    }
+
+    private void followRole() {
+        Leadership ended = leadership;
+        if (ended != null && ended.isOver()) {
+            leadership = null;
+            if (ended.isServing()) {
+                machine.stopLeading();
+            }
+        }
+        if (leadership == null && node.leads()) {
+            group.count(ReplicationEvent.ELECTED);
+            leadership = new Leadership(group, node, mesh, log, applier, snapshots);
+        }
+    }
+
+    private void install(Snapshot snapshot) {
+        Position position = snapshot.position();
+        if (position.index() <= node.commitIndex() || node.leads()) {
+            return;
+        }
+        if (node.isCandidate() || position.term() > node.term()) {
+            node.standDown(position.term());
+        }
+        if (!node.commitIfHeld(position)) {
+            group.count(ReplicationEvent.SNAPSHOT_FETCHED);
+            node.skipTo(position);
+            applier.restore(snapshot);
+        }
+        settle();
+    }
+
+    private void follow(int router, Message.Append append) {
+        node.handle(router, append);
+        if (node.leader() == router && append.term() == node.term()) {
+            elections.heardLeader();
+            leaderCommitIndex = append.commitIndex();
+        }
+        outbox.release(node, append.entries().isEmpty());
+        log.flush(); // Before applying, which the leader is not waiting for.
+    }
+
+    private final class Inputs implements Mesh.Listener {
+        @Override
+        public void linked(int router) {
+            ifLeading(leading -> leading.relink(router));
+        }
+
+        @Override
+        public void unlinked(int router) {
+            ifLeading(leading -> leading.relink(router));
+            elections.unlinked(router);
+        }
+
+        @Override
+        public void received(int router, Message message) {
+            if (message instanceof Message.Append append) {
+                follow(router, append);
+            } else if (message instanceof Message.Offer offer) {
+                if (router == node.leader() && !node.commitIfHeld(offer.snapshot())) {
+                    snapshots.fetch(router, RaftReplica.this::install);
+                }
+            } else if (message instanceof Message.Reclaim) {
+                ifLeading(leading -> leading.handOver(follower -> follower == router));
+            } else if (message instanceof Message.Vote vote && vote.trial() && !vote.granted()) {
+                elections.refused(vote);
+            } else if (!(message instanceof Message.Ballot ballot && ballot.poll() == Message.Poll.TRIAL)
+                    || elections.admits(router, ballot)) {
+                node.handle(router, message);
+                ifLeading(leading -> leading.received(router, message));
+            }
+            settle();
+        }
+    }
+}

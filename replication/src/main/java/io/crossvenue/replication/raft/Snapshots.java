@@ -1,0 +1,77 @@
+package io.crossvenue.replication.raft;
+
+import io.crossvenue.replication.Group;
+import io.crossvenue.replication.ReplicationEvent;
+import io.crossvenue.replication.copy.CopyClient;
+import io.crossvenue.replication.log.Chores;
+import io.crossvenue.replication.log.Copy;
+import io.crossvenue.replication.log.LogFolder;
+import io.crossvenue.replication.log.Position;
+import io.crossvenue.replication.log.Snapshot;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Encodes, saves and fetches snapshots, all off the loop. */
+final class Snapshots {
+    private final Group group;
+    private final LogFolder folder;
+    private final Chores chores;
+    private final CopyClient copies;
+    private boolean saving;
+    private @Nullable Runnable nextSave;
+    private boolean fetching;
+
+    Snapshots(Group group, LogFolder folder, Chores chores, CopyClient copies) {
+        this.group = group;
+        this.folder = folder;
+        this.chores = chores;
+        this.copies = copies;
+    }
+
+    Position saved() {
+        return folder.snapshotPosition();
+    }
+
+    boolean isFetching() {
+        return fetching;
+    }
+
+    /** Saves one at a time. Of those that wait, only the latest is kept. */
+    void save(Position position, Supplier<byte[]> state) {
+        nextSave = () -> chores.get(() -> new Snapshot(position, state.get()), this::write);
+        saveNext();
+    }
+
+    /** Fetches and syncs the router's snapshot, unless one is on its way. The leader offers again if this fails. */
+    void fetch(int router, Consumer<Snapshot> then) {
+        if (fetching) {
+            return;
+        }
+        fetching = true;
+        copies.fetch(router, false, copy -> {
+            Snapshot snapshot = copy.map(Copy::snapshot).orElse(Snapshot.NONE);
+            chores.run(() -> folder.save(snapshot), () -> {
+                fetching = false;
+                then.accept(snapshot);
+            });
+        });
+    }
+
+    private void write(Snapshot snapshot) {
+        chores.run(() -> folder.save(snapshot), () -> {
+            group.count(ReplicationEvent.SNAPSHOT_SAVED);
+            saving = false;
+            saveNext();
+        });
+    }
+
+    private void saveNext() {
+        Runnable save = nextSave;
+        if (save != null && !saving) {
+            saving = true;
+            nextSave = null;
+            save.run();
+        }
+    }
+}

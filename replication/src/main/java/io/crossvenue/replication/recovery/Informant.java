@@ -1,0 +1,62 @@
+package io.crossvenue.replication.recovery;
+
+import io.crossvenue.replication.Group;
+import io.crossvenue.replication.peer.Link;
+import io.crossvenue.replication.peer.Peers;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Answers the questions of recovering peers, whether this replica is running or is recovering too. */
+public final class Informant {
+    static final String SERVICE = "recovery";
+
+    private final Group group;
+    private final Source source;
+    private final Map<Integer, Link> latest = new TreeMap<>();
+
+    /** Where answers come from. */
+    public interface Source {
+        /** Shuts out the router's generations below the claim, and replies once all in the reply is synced. */
+        void answer(int router, long claim, Consumer<Standing> reply);
+    }
+
+    private Informant(Group group, Source source) {
+        this.group = group;
+        this.source = source;
+    }
+
+    public static void serve(Group group, Peers peers, Source source) {
+        Informant informant = new Informant(group, source);
+        peers.serve(group.service(SERVICE), group.loop(), () -> informant.new Interview());
+    }
+
+    private final class Interview implements Link.Handler {
+        private @Nullable Link link;
+
+        /** Closes the router's earlier link, on which a claim of a dead process may still be on its way. */
+        @Override
+        public void opened(Link opened) {
+            link = opened;
+            Link unwanted = group.isPeer(opened.router()) ? latest.put(opened.router(), opened) : opened;
+            if (unwanted != null) {
+                unwanted.close();
+            }
+        }
+
+        @Override
+        public void received(byte[] frame) {
+            Link from = Objects.requireNonNull(link);
+            Question question = Question.decode(frame);
+            source.answer(
+                    from.router(),
+                    question.claim(),
+                    standing -> from.send(new Answer(question.round(), standing).encode()));
+        }
+
+        @Override
+        public void closed() {}
+    }
+}

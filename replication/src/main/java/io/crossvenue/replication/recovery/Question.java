@@ -1,0 +1,20 @@
+package io.crossvenue.replication.recovery;
+
+import io.crossvenue.replication.format.Fields;
+import java.nio.ByteBuffer;
+
+/**
+ * What a recovering replica asks each of the others.
+ *
+ * @param claim its new generation, which shuts out its earlier ones; 0 until it has chosen one
+ */
+record Question(long round, long claim) {
+    byte[] encode() {
+        return Fields.write(2 * Long.BYTES, to -> to.putLong(round).putLong(claim));
+    }
+
+    static Question decode(byte[] frame) {
+        return Fields.parse(
+                ByteBuffer.wrap(frame), from -> new Question(Fields.naturalLong(from), Fields.naturalLong(from)));
+    }
+}

@@ -1,0 +1,25 @@
+package io.crossvenue.replication.recovery;
+
+import io.crossvenue.replication.log.DurableLog;
+import io.crossvenue.replication.log.Position;
+import io.crossvenue.replication.log.Promises;
+import io.crossvenue.replication.log.Stored;
+
+/**
+ * What a replica has on its disk, all of it synced.
+ *
+ * @param generation its own, or the one that it claims if it is recovering
+ * @param witnessed where its log once ended, if a witness says so and it has not yet recovered
+ */
+public record Standing(
+        long generation, Promises promises, Position last, Stored.Condition condition, Position witnessed) {
+    /** That of a replica that takes part in Raft. */
+    public static Standing of(DurableLog log) {
+        return new Standing(log.generation(), log.promises(), log.last(), Stored.Condition.INTACT, Position.START);
+    }
+
+    /** Whether it is known to have lost something that the newest log may not make good. */
+    boolean hasForgotten(Position newest) {
+        return condition != Stored.Condition.INTACT || witnessed.isAfter(newest);
+    }
+}

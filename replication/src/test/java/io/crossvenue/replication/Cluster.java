@@ -1,0 +1,235 @@
+package io.crossvenue.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossvenue.platform.Address;
+import io.crossvenue.platform.Host;
+import io.crossvenue.platform.Loop;
+import io.crossvenue.virtual.Machine;
+import io.crossvenue.virtual.VirtualHost;
+import io.crossvenue.virtual.World;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Routers that run nothing but replication, in a seeded world. */
+final class Cluster {
+    static final String IDENTITY = "TESTTEST";
+    static final Path DATA = Path.of("/data");
+    static final Path WITNESSES = Path.of("/shm");
+    static final Options SMALL = Options.DEFAULT.withSnapshotEntries(200).withSegmentBytes(4096);
+    static final Duration PATIENCE = Duration.ofSeconds(30);
+
+    final World world;
+    final List<Referee> referees = new ArrayList<>();
+    /** Every process ever started, replaced ones included. */
+    final List<Process> processes = new ArrayList<>();
+
+    private final List<Address> addresses = new ArrayList<>();
+    private final List<Machine> machines = new ArrayList<>();
+    private final Map<Integer, Process> current = new TreeMap<>();
+    private final int replicas;
+    private final Options options;
+
+    /** One run of a router. */
+    static final class Process {
+        final Map<Integer, Ledger> ledgers = new TreeMap<>();
+        VirtualHost host;
+        Replication replication;
+    }
+
+    Cluster(long seed, int routers, int shards, int replicas, Options options) {
+        this.world = new World(seed);
+        this.replicas = replicas;
+        this.options = options;
+        IntStream.range(0, shards).forEach(shard -> referees.add(new Referee()));
+        for (int router = 0; router < routers; router++) {
+            addresses.add(new Address("n" + router, 7000));
+            machines.add(world.machine("n" + router));
+        }
+        for (int router = 0; router < routers; router++) {
+            VirtualHost init = machine(router).start();
+            Replication.create(init.disk(), DATA, IDENTITY, membership(router, machine(router)));
+            init.kill();
+        }
+    }
+
+    /** One shard on all the routers, running, with some entries committed. */
+    static Cluster running(int routers) {
+        return new Cluster(1, routers, 1, routers, SMALL)
+                .startAll()
+                .awaitReady()
+                .commit(50);
+    }
+
+    int size() {
+        return machines.size();
+    }
+
+    Machine machine(int router) {
+        return machines.get(router);
+    }
+
+    Process process(int router) {
+        return current.get(router);
+    }
+
+    VirtualHost host(int router) {
+        return process(router).host;
+    }
+
+    Ledger ledger(int router) {
+        return process(router).ledgers.get(0);
+    }
+
+    ReplicaStatus status(int router) {
+        Ledger ledger = ledger(router);
+        return ledger == null ? process(router).replication.unidentifiedStatus() : ledger.replica.status();
+    }
+
+    long count(ReplicationEvent event) {
+        return world.counts().getOrDefault(Host.nameOf(event), 0L);
+    }
+
+    /** The others keep their configuration, with the old address. */
+    void replaceMachine(int router) {
+        machines.set(router, world.machine("n" + router + "-" + processes.size()));
+    }
+
+    Membership membership(int router, Machine on) {
+        List<Address> known = new ArrayList<>(addresses);
+        known.set(router, new Address(on.name(), 7000));
+        return new Membership(router, known, referees.size(), replicas);
+    }
+
+    Cluster startAll() {
+        IntStream.range(0, size()).forEach(this::start);
+        return this;
+    }
+
+    void start(int router) {
+        current.put(router, startOn(router, machine(router)));
+    }
+
+    Process startOn(int router, Machine machine) {
+        Process process = new Process();
+        processes.add(process);
+        process.host = machine.start();
+        Membership membership = membership(router, machine);
+        process.host.boot(() -> {
+            process.replication =
+                    new Replication(process.host, process.host.network(null), membership, DATA, WITNESSES, options);
+            process.replication.whenIdentified(identity -> IntStream.range(0, referees.size())
+                    .filter(membership::holds)
+                    .forEach(shard -> {
+                        Loop loop = process.host.newLoop("shard");
+                        loop.execute(() -> {
+                            Ledger ledger = new Ledger(referees.get(shard), router, loop);
+                            ledger.recoveryNs = process.host.newRandom().nextLong(5_000_000);
+                            ledger.replica = process.replication.join(shard, loop, ledger);
+                            process.ledgers.put(shard, ledger);
+                        });
+                    }));
+        });
+        return process;
+    }
+
+    /** Of a shard's replicas in processes that are alive, those that believe that they lead. */
+    List<Ledger> leaders(int shard) {
+        return processes.stream()
+                .filter(process -> process.host.alive())
+                .map(process -> process.ledgers.get(shard))
+                .filter(ledger -> ledger != null && ledger.leads())
+                .toList();
+    }
+
+    /** The router that leads the shard in the highest term, or -1. */
+    int leader(int shard) {
+        return leaders(shard).stream()
+                .max(Comparator.comparingLong(ledger -> ledger.leadingTerm))
+                .map(ledger -> ledger.replica.status().leader())
+                .orElse(-1);
+    }
+
+    int leader() {
+        await(() -> leader(0) >= 0);
+        return leader(0);
+    }
+
+    /** The router this many places after the leader. */
+    int follower(int places) {
+        return (leader() + places) % size();
+    }
+
+    Cluster commit(int entries) {
+        for (int shard = 0; shard < referees.size(); shard++) {
+            Referee referee = referees.get(shard);
+            long goal = referee.count() + entries;
+            long deadlineNs = world.nowNs() + PATIENCE.toNanos() + entries * 2_000_000L;
+            while (referee.count() < goal) {
+                assertThat(world.nowNs()).as(this::describe).isLessThan(deadlineNs);
+                leaders(shard).forEach(ledger -> ledger.propose(40));
+                long before = referee.count();
+                world.runUntil(() -> referee.count() > before, Duration.ofMillis(20));
+            }
+        }
+        return this;
+    }
+
+    /** Whether anything commits, though every leader is asked for some seconds. */
+    boolean commitsAnything() {
+        long before = referees.get(0).count();
+        for (int attempt = 0; attempt < 100; attempt++) {
+            leaders(0).forEach(ledger -> ledger.propose(40));
+            world.runFor(Duration.ofMillis(50));
+        }
+        return referees.get(0).count() > before;
+    }
+
+    /** Waits until every live router is ready and has applied all that was ever committed. */
+    Cluster awaitReady() {
+        await(() -> current.values().stream()
+                .filter(process -> process.host.alive())
+                .allMatch(this::isReady));
+        return this;
+    }
+
+    void await(BooleanSupplier condition) {
+        long deadlineNs = world.nowNs() + PATIENCE.toNanos();
+        while (!condition.getAsBoolean()) {
+            assertThat(world.nowNs()).as(this::describe).isLessThan(deadlineNs);
+            world.runFor(Duration.ofMillis(1));
+        }
+    }
+
+    /** Lets the longer timeouts of a cold start run out. */
+    Cluster warm() {
+        world.runFor(Duration.ofSeconds(6));
+        return this;
+    }
+
+    private boolean isReady(Process process) {
+        return !process.ledgers.isEmpty()
+                && process.ledgers.entrySet().stream()
+                        .allMatch(shard -> shard.getValue().replica.status().ready()
+                                && shard.getValue().count
+                                        == referees.get(shard.getKey()).count());
+    }
+
+    private String describe() {
+        return current.entrySet().stream()
+                .map(router -> router.getKey()
+                        + (router.getValue().host.alive() ? " " : " dead ")
+                        + router.getValue().ledgers.values().stream()
+                                .map(ledger -> ledger.replica.status())
+                                .toList())
+                .collect(Collectors.joining("\n", "routers:\n", "\n"));
+    }
+}
