@@ -107,6 +107,8 @@ public final class Venue {
             market.jump(jump);
         } else if (event instanceof VenueEvent.Close close) {
             closeContract(contract(close.contract()));
+        } else if (event instanceof VenueEvent.Start start) {
+            market.startAt(start.startMicros());
         } else if (event instanceof VenueEvent.Resend) {
             gateway.requestResend();
         } else if (event instanceof VenueEvent.FeedGap) {

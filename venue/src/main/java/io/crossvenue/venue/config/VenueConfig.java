@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * All that one venue needs. Venues of one market share the seed, the start, the contracts and the market settings.
  *
  * @param name also its FIX CompID
- * @param startMicros when fair prices began to move, since the epoch; 0 for when this venue starts
+ * @param startMicros when fair prices began to move, since the epoch; 0 for when this venue starts, and
+ *     {@code Long.MAX_VALUE} to wait for a {@link VenueEvent.Start}
  * @param contracts how many there are, named C0 (the busiest) onward, unless {@code contractNames} lists them
  * @param venueIndex this venue's place among the {@code venueCount}, from 0
  * @param faults the scenario's, which those of {@code venue} override

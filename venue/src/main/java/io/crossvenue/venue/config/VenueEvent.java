@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(name = "resend", value = VenueEvent.Resend.class),
     @JsonSubTypes.Type(name = "feedGap", value = VenueEvent.FeedGap.class),
     @JsonSubTypes.Type(name = "feedFreeze", value = VenueEvent.FeedFreeze.class),
+    @JsonSubTypes.Type(name = "start", value = VenueEvent.Start.class),
     @JsonSubTypes.Type(name = "undo", value = VenueEvent.Undo.class)
 })
 public sealed interface VenueEvent {
@@ -109,6 +110,13 @@ public sealed interface VenueEvent {
     record FeedFreeze(@Nullable Double forSec) implements Lasting {
         public FeedFreeze {
             lasting(forSec);
+        }
+    }
+
+    /** Says when fair prices begin to move, since the epoch, to a venue that was configured to wait for it. */
+    record Start(long startMicros) implements VenueEvent {
+        public Start {
+            Checks.within("startMicros", startMicros, 1e15, 1e17);
         }
     }
 

@@ -80,6 +80,7 @@ final class OrderLink implements FixConnection.Listener {
     void send(Report report) {
         travel(outbound, () -> {
             if (answered && fix.isOpen()) {
+                gateway.recorder.leaving(report.reply());
                 gateway.recorder.flush();
                 ReplyWriter.send(fix, report.reply(), report.terms());
             }

@@ -31,7 +31,7 @@ public final class Market {
     private final Zipf contracts;
     private final RandomGenerator rivals;
     private final RandomGenerator churn;
-    private final long startMicros;
+    private long startMicros;
     private boolean opened;
     private boolean stepping;
     private long steppedNs;
@@ -70,6 +70,10 @@ public final class Market {
             countedUpdates = feed.updates();
             context.loop().schedule(STEP_NS_LEAST, this::step);
         }
+    }
+
+    public void startAt(long micros) {
+        startMicros = micros;
     }
 
     public void jump(VenueEvent.Jump jump) {

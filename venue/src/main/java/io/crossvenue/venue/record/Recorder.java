@@ -6,19 +6,23 @@ import io.crossvenue.platform.Disk;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.venue.child.Child;
 import io.crossvenue.venue.child.Fill;
+import io.crossvenue.wire.orders.Reply;
 import io.crossvenue.wire.orders.Reply.Reason;
 import io.crossvenue.wire.orders.Request;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 
 /** Writes the venue's record, in true time. Whoever sends a report calls {@link #flush} first; a timer does the rest. */
 public final class Recorder {
     private static final long FLUSH_NS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final int UNANSWERED_MAX = 200_000;
     private static final JsonFactory JSON = new JsonFactory().setRootValueSeparator("");
 
     private final Loop loop;
@@ -27,6 +31,7 @@ public final class Recorder {
     private final ByteArrayOutputStream unwritten = new ByteArrayOutputStream();
     private final JsonGenerator json;
     private final Map<String, Long> lines = new TreeMap<>();
+    private final Set<String> unanswered = new LinkedHashSet<>();
     private long fileBytes;
     private boolean dirty;
     private boolean timed;
@@ -51,6 +56,10 @@ public final class Recorder {
 
     public void order(Child child) {
         Request.NewOrder order = child.order();
+        if (unanswered.size() == UNANSWERED_MAX) {
+            unanswered.remove(unanswered.iterator().next());
+        }
+        unanswered.add(child.id());
         line("order", child, () -> {
             json.writeStringField("contract", order.symbol());
             json.writeStringField("side", order.buy() ? "buy" : "sell");
@@ -59,6 +68,13 @@ public final class Recorder {
             json.writeStringField("timeInForce", order.immediate() ? "ioc" : "gtc");
             json.writeStringField("session", child.session());
         });
+    }
+
+    /** Notes the first report or status answer about a child to leave the venue. */
+    public void leaving(Reply reply) {
+        if ((reply instanceof Reply.Execution || reply instanceof Reply.Status) && unanswered.remove(reply.id())) {
+            line("answered", () -> json.writeStringField("id", reply.id()));
+        }
     }
 
     public void rest(Child child) {
