@@ -31,7 +31,6 @@ public final class Codec {
 
     private static final ObjectMapper CBOR = CBORMapper.builder()
             .annotationIntrospector(new RecordsAsArrays())
-            .visibility(PropertyAccessor.GETTER, Visibility.NONE)
             .visibility(PropertyAccessor.IS_GETTER, Visibility.NONE)
             .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
             .build();

@@ -33,7 +33,9 @@ final class Figures {
         }
         BigDecimal number = point != null ? point : comma;
         if (number == null) {
-            throw new Refusal(Refusal.Kind.INVALID, column + " must be a number of 0 or more, not '" + cell + "'");
+            // A long cell may be someone's key, in the wrong column.
+            String shown = cell.length() < Keys.LENGTH_MIN ? ", not '" + cell + "'" : "";
+            throw new Refusal(Refusal.Kind.INVALID, column + " must be a number of 0 or more" + shown);
         }
         return number;
     }

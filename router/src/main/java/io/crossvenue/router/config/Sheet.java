@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
@@ -21,23 +23,28 @@ import org.jspecify.annotations.Nullable;
  */
 final class Sheet {
     private static final String SEPARATORS = ",;\t|";
+    /** The first line with a cell "name". A title above it, or Excel's "sep=" line, is passed over. */
+    private static final Pattern HEADING = Pattern.compile(
+            "^(.*[,;\t|])?[\" \u00A0]*+name[\" \u00A0]*+([,;\t|].*)?$", Pattern.CASE_INSENSITIVE | Pattern.MULTILINE);
 
     private final List<String> headings = new ArrayList<>();
     private final List<Row> rows = new ArrayList<>();
     private final char separator;
-    private long headingLine = 1;
+    private final long headingLine;
 
     /** Refuses a heading that is not among the columns given: a misspelt limit must not pass for no limit. */
     Sheet(byte[] bytes, List<String> columns) {
         String text = Text.decode(bytes);
-        String first = text.lines().filter(line -> !line.isBlank()).findFirst().orElse("");
-        separator = (char) first.chars()
+        Refusal.require(!text.isBlank(), "the file is empty; its first line must name the columns");
+        Matcher heading = HEADING.matcher(text);
+        Refusal.require(heading.find(), "line 1: there is no column 'name'; the first row must name the columns");
+        headingLine = text.substring(0, heading.start() + 1).lines().count();
+        separator = (char) heading.group()
+                .chars()
                 .filter(c -> SEPARATORS.indexOf(c) >= 0)
                 .findFirst()
                 .orElse(',');
-        read(text, columns);
-        Refusal.require(!headings.isEmpty(), "the file is empty; its first line must name the columns");
-        Refusal.require(headings.contains("name"), "line " + headingLine + ": there is no column 'name'");
+        read(text.substring(heading.start()), columns);
         Refusal.require(!rows.isEmpty(), "there are no rows under the headings");
     }
 
@@ -69,18 +76,16 @@ final class Sheet {
                 .setLenientEof(false)
                 .setTrailingData(false)
                 .get();
-        long line = 1;
+        long line = headingLine;
         try (CSVParser parser = CSVParser.parse(text, format)) {
             for (CSVRecord record : parser) {
                 List<String> cells = record.stream().map(Sheet::trimmed).toList();
-                boolean blank = cells.stream().allMatch(String::isEmpty);
-                if (!blank && !headings.isEmpty()) {
-                    addRow(line, cells);
-                } else if (!blank && !cells.get(0).equalsIgnoreCase("sep=")) {
-                    headingLine = line;
+                if (line == headingLine) {
                     cells.forEach(cell -> addHeading(cell, columns));
+                } else if (!cells.stream().allMatch(String::isEmpty)) {
+                    addRow(line, cells);
                 }
-                line = parser.getCurrentLineNumber() + 1;
+                line = headingLine + parser.getCurrentLineNumber();
             }
         } catch (IOException | UncheckedIOException e) {
             throw at(line, "a quoted cell is not closed properly");
@@ -96,10 +101,7 @@ final class Sheet {
                         .findFirst())
                 .orElse("");
         if (column.isEmpty() && !cell.isEmpty()) {
-            // In a file without headings this cell could be someone's key.
-            String shown =
-                    cell.length() < 16 || cell.contains(" ") ? "'" + cell + "'" : "number " + (headings.size() + 1);
-            throw at(headingLine, "unknown column " + shown + "; the columns are " + String.join(", ", columns));
+            throw at(headingLine, "unknown column '" + cell + "'; the columns are " + String.join(", ", columns));
         }
         if (!column.isEmpty() && has(column)) {
             throw at(headingLine, "there are two columns '" + column + "'");
@@ -114,7 +116,11 @@ final class Sheet {
                 throw at(line, "cell " + (i + 1) + " has no heading; quote a cell that holds a '" + separator + "'");
             }
         }
-        rows.add(new Row(line, cells));
+        Row row = new Row(line, cells);
+        if ("name".equalsIgnoreCase(row.text("name"))) {
+            throw at(line, "the headings come again; delete this row");
+        }
+        rows.add(row);
     }
 
     private static Refusal at(long line, String complaint) {

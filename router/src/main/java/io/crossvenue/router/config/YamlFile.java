@@ -5,16 +5,13 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.DeserializationFeature;
-import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.deser.DeserializationProblemHandler;
+import com.fasterxml.jackson.databind.deser.ValueInstantiator;
 import com.fasterxml.jackson.databind.deser.std.StdScalarDeserializer;
-import com.fasterxml.jackson.databind.exc.InvalidNullException;
-import com.fasterxml.jackson.databind.exc.MismatchedInputException;
-import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
 import com.fasterxml.jackson.dataformat.yaml.YAMLFactory;
@@ -25,12 +22,7 @@ import io.crossvenue.platform.Address;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.util.Collection;
-import java.util.List;
-import java.util.Locale;
-import java.util.stream.Collectors;
 import org.yaml.snakeyaml.LoaderOptions;
-import org.yaml.snakeyaml.error.MarkedYAMLException;
 
 /**
  * Reads YAML into records, strictly. A mistake is an {@link IllegalArgumentException} that names the file, the line and
@@ -44,6 +36,7 @@ public final class YamlFile {
             .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
             .defaultSetterInfo(JsonSetter.Value.forContentNulls(Nulls.FAIL))
             .defaultPropertyInclusion(JsonInclude.Value.ALL_NON_NULL)
+            .addHandler(new NumbersAsNames())
             .addModule(new SimpleModule()
                     .addSerializer(Address.class, ToStringSerializer.instance)
                     .addSerializer(Path.class, ToStringSerializer.instance)
@@ -69,7 +62,7 @@ public final class YamlFile {
             }
             return value;
         } catch (JsonProcessingException e) {
-            throw new IllegalArgumentException(file + explain(text, e), e);
+            throw new IllegalArgumentException(file + new YamlMistake(YAML, text).explain(e), e);
         }
     }
 
@@ -81,80 +74,29 @@ public final class YamlFile {
         }
     }
 
-    private static String explain(String text, JsonProcessingException e) {
-        for (Throwable cause = e; cause != null; cause = cause.getCause()) {
-            if (cause instanceof MarkedYAMLException syntax) {
-                return " line " + (syntax.getProblemMark().getLine() + 1) + ": not YAML: " + syntax.getProblem();
-            }
-        }
-        if (!(e instanceof JsonMappingException mapping) || e.getCause() instanceof JsonProcessingException) {
-            return " line " + e.getLocation().getLineNr() + ": " + e.getOriginalMessage();
-        }
-        List<String> path = mapping.getPath().stream()
-                .map(step -> step.getFieldName() == null ? String.valueOf(step.getIndex()) : step.getFieldName())
-                .toList();
-        String complaint = complaint(mapping);
-        String pointer = path.stream().map(step -> "/" + step).collect(Collectors.joining());
-        int line = lineOf(text, pointer + "/" + complaint.split("[ :]", 2)[0].replace('.', '/'));
-        return (line == 0 ? "" : " line " + line) + ": " + (path.isEmpty() ? "" : String.join(".", path) + ": ")
-                + complaint;
-    }
-
-    private static String complaint(JsonMappingException e) {
-        if (e instanceof UnrecognizedPropertyException unknown) {
-            return "unknown key; the keys here are "
-                    + unknown.getKnownPropertyIds().stream()
-                            .map(String::valueOf)
-                            .sorted()
-                            .collect(Collectors.joining(", "));
-        }
-        if (e instanceof InvalidNullException) {
-            return "must not be empty";
-        }
-        if (e instanceof MismatchedInputException mismatch && mismatch.getTargetType() != null) {
-            return "must be " + describe(mismatch.getTargetType());
-        }
-        return e.getCause() == null
-                ? e.getOriginalMessage()
-                : String.valueOf(e.getCause().getMessage());
-    }
-
-    private static String describe(Class<?> type) {
-        if (Collection.class.isAssignableFrom(type)) {
-            return "a list";
-        }
-        return switch (type.getSimpleName().toLowerCase(Locale.ROOT)) {
-            case "int", "integer", "long" -> "a whole number";
-            case "bigdecimal", "double" -> "a number";
-            case "boolean" -> "true or false";
-            case "string" -> "text";
-            default -> "a set of keys and values";
-        };
-    }
-
-    /** The line of the longest part of a JSON pointer that the text has, or 0. */
-    private static int lineOf(String text, String pointer) {
-        int line = 0;
-        int longest = 0;
-        try (JsonParser parser = YAML.createParser(text)) {
-            for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
-                String here = parser.getParsingContext().pathAsPointer().toString();
-                if (here.length() > longest && (pointer + "/").startsWith(here + "/")) {
-                    longest = here.length();
-                    line = parser.currentTokenLocation().getLineNr();
-                }
-            }
-        } catch (IOException laterMistake) {
-            return line;
-        }
-        return line;
-    }
-
     /** The default of 3 MB is too little for tens of thousands of inline traders and contracts. */
     private static LoaderOptions roomy() {
         LoaderOptions options = new LoaderOptions();
         options.setCodePointLimit(Text.BYTES_MAX);
         return options;
+    }
+
+    /** Where a record can be written as just its name, that name may look like a number. */
+    private static final class NumbersAsNames extends DeserializationProblemHandler {
+        @Override
+        public Object handleMissingInstantiator(
+                DeserializationContext context,
+                Class<?> type,
+                ValueInstantiator creators,
+                JsonParser parser,
+                String why)
+                throws IOException {
+            return creators != null
+                            && creators.canCreateFromString()
+                            && parser.currentToken().isScalarValue()
+                    ? creators.createFromString(context, parser.getText())
+                    : NOT_HANDLED;
+        }
     }
 
     private static final class AddressReader extends StdScalarDeserializer<Address> {

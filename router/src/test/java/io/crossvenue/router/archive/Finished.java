@@ -1,0 +1,105 @@
+package io.crossvenue.router.archive;
+
+import io.crossvenue.core.desk.Listing;
+import io.crossvenue.core.order.Amendment;
+import io.crossvenue.core.order.Arrival;
+import io.crossvenue.core.order.Child;
+import io.crossvenue.core.order.ChildState;
+import io.crossvenue.core.order.Fill;
+import io.crossvenue.core.order.Intent;
+import io.crossvenue.core.order.Level;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderIds;
+import io.crossvenue.core.order.OrderKey;
+import io.crossvenue.core.order.Outcome;
+import io.crossvenue.core.order.Side;
+import io.crossvenue.core.order.Status;
+import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.order.TimeInForce;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/** Makes finished orders. The nth has version 3n, because open orders use up versions too. */
+final class Finished {
+    static final int TRADERS = 3;
+
+    private static final OrderIds IDS = new OrderIds("K7Q2M9XA", 0);
+    private static final List<String> VENUES = List.of("alder", "birch", "cedar", "dogwood", "elm", "fir");
+
+    private Finished() {}
+
+    static long version(long n) {
+        return 3 * n;
+    }
+
+    /** Buys n contracts of C0. */
+    static Order nth(long n) {
+        return order(n, version(n), new OrderKey("T" + n % TRADERS, "C0", "o" + n), Side.BUY, n);
+    }
+
+    static List<Order> range(long first, long last) {
+        return java.util.stream.LongStream.rangeClosed(first, last)
+                .mapToObj(Finished::nth)
+                .toList();
+    }
+
+    /** What T0 holds after the first n. */
+    static long heldByT0(long n) {
+        return TRADERS * (n / TRADERS) * (n / TRADERS + 1) / 2;
+    }
+
+    /** With two children, a fill and six levels seen on arrival, like a typical order of the desk. */
+    static Order order(long number, long version, OrderKey key, Side side, long size, Amendment... amendments) {
+        SplittableRandom random = new SplittableRandom(number);
+        String id = IDS.of(number);
+        long now = 1_800_000_000_000_000L + number * 1_500 + random.nextInt(1_000);
+        int price = 100 * random.nextInt(5, 90);
+        Terms terms = new Terms(side, Outcome.YES, size, price + 300, TimeInForce.IOC, 0);
+        List<Child> children = new ArrayList<>();
+        for (ChildState state : List.of(ChildState.CANCELLED, ChildState.FILLED)) {
+            long filled = state == ChildState.FILLED ? size : 0;
+            Listing listing = new Listing(VENUES.get(random.nextInt(6)), key.contract(), Outcome.YES);
+            children.add(new Child(
+                    OrderIds.child(id, children.size() + 1),
+                    new Intent(listing, price, size, false, 0),
+                    state,
+                    filled,
+                    filled,
+                    now + random.nextInt(9_000),
+                    now + random.nextInt(9_000),
+                    now + random.nextInt(9_000),
+                    0,
+                    ""));
+        }
+        Child last = children.get(1);
+        Fill fill = new Fill(
+                last.id(), last.venue() + "-" + number, last.venue(), price, size, size * 9_000, now + 77, version);
+        List<Level> seen = VENUES.stream()
+                .map(venue -> new Level(
+                        venue,
+                        price + 100 * random.nextInt(3),
+                        price * 100L + random.nextInt(20_000),
+                        random.nextInt(9_000)))
+                .toList();
+        return new Order(
+                id,
+                number,
+                key,
+                terms,
+                terms,
+                List.of(amendments),
+                null,
+                null,
+                false,
+                500,
+                Status.FILLED,
+                children,
+                List.of(fill),
+                new Arrival(seen, last.venue(), size, random.nextInt(1_000_000)),
+                List.of(),
+                now,
+                now + random.nextInt(20_000),
+                version);
+    }
+}

@@ -1,0 +1,90 @@
+package io.crossvenue.router.archive;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.crossvenue.platform.Tables;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class RocksOrderStoreTest extends OrderStoreContract {
+    @Override
+    Tables tables(Path folder) {
+        return new RocksTables(folder);
+    }
+
+    @Test
+    void theFilterHasEveryKeyOnDiskAndTurnsAwayNearlyAllOthers() {
+        storeInSortedFiles(5_000);
+
+        assertThat(Finished.range(1, 5_000)).allMatch(order -> store.mayHold(order.key()));
+        assertThat(Finished.range(5_001, 10_000).stream().filter(order -> store.mayHold(order.key())))
+                .hasSizeLessThan(25);
+    }
+
+    @Test
+    void damageInTheWriteAheadLogCutsTheStoreBackAndLeavesNoHole() throws IOException {
+        Finished.range(1, 500).forEach(order -> store.append(List.of(order)));
+        close();
+        flipAByteIn(largest(".log"));
+        open();
+
+        long kept = store.through() / Finished.version(1);
+        assertThat(kept).isBetween(1L, 499L);
+        assertThat(store.after(0, 999)).isEqualTo(Finished.range(1, kept));
+        assertThat(store.holding("T0", "C0").netYes()).isEqualTo(Finished.heldByT0(kept));
+    }
+
+    @Test
+    void aDamagedBlockIsNeverTakenForTheEndOfAList() throws IOException {
+        storeInSortedFiles(2_000);
+        close();
+        flipAByteIn(largest(".sst"));
+        open();
+
+        assertThatThrownBy(() -> store.after(0, 9_999)).isInstanceOf(Tables.Damaged.class);
+    }
+
+    @Test
+    void aMissingFileIsDamage() throws IOException {
+        storeInSortedFiles(10);
+        close();
+        Files.delete(largest(".sst"));
+
+        assertThatThrownBy(this::open).isInstanceOf(Tables.Damaged.class);
+    }
+
+    @Test
+    void aStoreThatIsInUseIsNotTakenForDamaged() {
+        assertThatThrownBy(() -> tables(folder.resolve("archive")))
+                .isInstanceOf(UncheckedIOException.class)
+                .hasMessageContaining("LOCK");
+    }
+
+    /** Opening moves the write-ahead log into sorted files. */
+    private void storeInSortedFiles(int orders) {
+        store.append(Finished.range(1, orders));
+        close();
+        open();
+    }
+
+    private Path largest(String suffix) throws IOException {
+        try (Stream<Path> files = Files.list(folder.resolve("archive"))) {
+            return files.filter(file -> file.toString().endsWith(suffix))
+                    .max(Comparator.comparingLong(file -> file.toFile().length()))
+                    .orElseThrow();
+        }
+    }
+
+    private static void flipAByteIn(Path file) throws IOException {
+        byte[] bytes = Files.readAllBytes(file);
+        bytes[bytes.length / 2] ^= 1;
+        Files.write(file, bytes);
+    }
+}
