@@ -86,14 +86,14 @@ public final class Leader {
         return known;
     }
 
-    /** Plans a new order's first children at once, so that they share its entry. Returns its number. */
-    public long submit(OrderKey key, Terms terms, Command.Checked checked) {
+    /** Plans a new order's first children at once, so that they share its entry. */
+    public Order submit(OrderKey key, Terms terms, Command.Checked checked) {
         admission.submit(key, terms);
         proposals.propose(new Command.Submit(key, terms, checked, liquidity.arrival(key.contract(), terms)));
         long number = Objects.requireNonNull(ahead().orders().byKey(key)).number();
         routing.decide(number);
         undecided.remove(number);
-        return number;
+        return proposals.order(number);
     }
 
     public boolean amend(Order order, Amendment amendment, Command.Checked checked, String by) {
@@ -106,13 +106,12 @@ public final class Leader {
         return propose(new Command.Amend(order.number(), amendment, checked, by));
     }
 
-    public boolean settle(Command.Settle settle) {
+    public void settle(Command.Settle settle) {
         propose(settle);
         Order order = proposals.order(settle.order());
         Child child = Objects.requireNonNull(order.child(settle.childId()));
         gateway(child.venue()).forget(child.id());
         liquidity.ended(order, child, 0);
-        return true;
     }
 
     /** For commands that need nothing of the leader's own. Returns whether it changes anything. */

@@ -49,7 +49,7 @@ public interface Front {
     /** Everyone's open orders, newest first. */
     CompletableFuture<Page> allOpenOrders(Cursor from, int limit);
 
-    /** Everyone's finished orders, shard by shard, in the order in which they finished. */
+    /** Everyone's finished orders, in the order in which they finished. */
     CompletableFuture<Page> allFinishedOrders(Cursor from, int limit);
 
     /**

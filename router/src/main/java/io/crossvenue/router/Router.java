@@ -1,0 +1,163 @@
+package io.crossvenue.router;
+
+import io.crossvenue.core.desk.Desk;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderIds;
+import io.crossvenue.platform.Host;
+import io.crossvenue.platform.Loop;
+import io.crossvenue.replication.Membership;
+import io.crossvenue.replication.Replica;
+import io.crossvenue.replication.ReplicaStatus;
+import io.crossvenue.replication.Replication;
+import io.crossvenue.router.archive.Archive;
+import io.crossvenue.router.archive.OrderStore;
+import io.crossvenue.router.archive.ShardArchive;
+import io.crossvenue.router.call.DeskNews;
+import io.crossvenue.router.front.ClusterFront;
+import io.crossvenue.router.front.Front;
+import io.crossvenue.router.shard.Shard;
+import io.crossvenue.router.shard.Site;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One router: a thread for each shard that it holds, and a {@link Front} for each thread that serves traders. */
+public final class Router {
+    private final Site site;
+    private final Replication replication;
+    private final Loop control;
+    private final DeskFollower desk = new DeskFollower();
+    private final List<Held> held = new ArrayList<>();
+    private final CompletableFuture<String> identity = new CompletableFuture<>();
+    private volatile Consumer<Order> finished = order -> {};
+
+    /** A shard on this router. It exists, on its loop, once the cluster's identity is known. */
+    private static final class Held {
+        final int number;
+        final Loop loop;
+
+        @Nullable
+        Shard shard;
+
+        Held(int number, Loop loop) {
+            this.number = number;
+            this.loop = loop;
+        }
+    }
+
+    /** Call it from outside any loop. */
+    public Router(Host host, RouterSettings settings, Policy policy, OrderStore.Factory stores) {
+        Membership membership = settings.membership();
+        site = new Site(host, settings, policy);
+        replication = new Replication(
+                host,
+                host.network(settings.peerTls()),
+                membership,
+                settings.dataDir(),
+                settings.witnessDir(),
+                settings.replication());
+        control = host.newLoop("desk");
+        for (int number = 0; number < membership.shards(); number++) {
+            if (membership.holds(number)) {
+                Held each = new Held(number, host.newLoop("shard-" + number));
+                held.add(each);
+                whenIdentified(each.loop, cluster -> start(each, cluster, stores));
+            }
+        }
+        whenIdentified(
+                control,
+                cluster -> membership
+                        .replicasOf(0)
+                        .forEach(router ->
+                                replication.peers().keepLinked(router, DeskNews.SERVICE, control, desk.source())));
+        replication.whenIdentified(identity::complete);
+    }
+
+    /** Call it once for each loop, from any thread. */
+    public Front front(Loop loop) {
+        ClusterFront front = new ClusterFront(site.host(), loop, site.settings().membership());
+        whenIdentified(loop, cluster -> front.link(cluster, replication.peers()));
+        followDesk(loop, front::deskHeard);
+        return front;
+    }
+
+    /** Hears each order that finishes on a replica here, on that shard's thread, and again when the log is replayed. */
+    public void onFinished(Consumer<Order> listener) {
+        finished = listener;
+    }
+
+    /** For fault tests: cuts this router off from the others. */
+    public void isolate(boolean isolated) {
+        replication.peers().isolate(isolated);
+    }
+
+    /** Asks another router to take over each shard that this one leads. */
+    public void handOver() {
+        eachReplica(Replica::handOver);
+    }
+
+    public void vouchWithout(int router) {
+        eachReplica(replica -> replica.vouchWithout(router));
+    }
+
+    public CompletableFuture<List<Front.ReplicaView>> localReplicas() {
+        int self = site.settings().membership().self();
+        ReplicaStatus unidentified =
+                new ReplicaStatus("recovering", 0, -1, 0, false, "the other routers, to tell the cluster's identity");
+        List<CompletableFuture<Front.ReplicaView>> views = held.stream()
+                .map(each -> CompletableFuture.supplyAsync(
+                        () -> new Front.ReplicaView(
+                                each.number,
+                                self,
+                                each.shard == null
+                                        ? unidentified
+                                        : each.shard.replica().status()),
+                        each.loop))
+                .toList();
+        return CompletableFuture.allOf(views.toArray(CompletableFuture[]::new))
+                .thenApply(none -> views.stream().map(CompletableFuture::join).toList());
+    }
+
+    private void start(Held each, String cluster, OrderStore.Factory stores) {
+        RouterSettings settings = site.settings();
+        Archive archive = new ShardArchive(
+                site.host(),
+                each.loop,
+                replication.peers(),
+                settings.membership(),
+                each.number,
+                stores,
+                settings.dataDir().resolve("shard-" + each.number).resolve("archive"),
+                settings.retentionMillis());
+        Shard shard = new Shard(
+                site,
+                each.loop,
+                new OrderIds(cluster, each.number),
+                replication,
+                archive,
+                order -> finished.accept(order));
+        each.shard = shard;
+        followDesk(each.loop, shard::deskHeard);
+    }
+
+    private void followDesk(Loop loop, Consumer<Desk> listener) {
+        control.execute(() -> desk.listen(newer -> loop.execute(() -> listener.accept(newer))));
+    }
+
+    private void eachReplica(Consumer<Replica> action) {
+        for (Held each : held) {
+            each.loop.execute(() -> {
+                if (each.shard != null) {
+                    action.accept(each.shard.replica());
+                }
+            });
+        }
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // The task runs on the loop, where a failure halts the process.
+    private void whenIdentified(Loop loop, Consumer<String> task) {
+        identity.thenAccept(cluster -> loop.execute(() -> task.accept(cluster)));
+    }
+}

@@ -1,0 +1,72 @@
+package io.crossvenue.router.call;
+
+import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.order.Amendment;
+import io.crossvenue.core.order.Execution;
+import io.crossvenue.core.order.OrderKey;
+import io.crossvenue.core.order.OrderRef;
+import io.crossvenue.core.order.Outcome;
+import io.crossvenue.core.order.Terms;
+import java.util.List;
+
+/** What a front asks of a shard's leader. An {@code owner} limits a call to that trader's orders, unless it is empty. */
+public sealed interface Call {
+    /** Whether it can change anything, so that an unanswered attempt leaves its outcome unknown. */
+    default boolean writes() {
+        return this instanceof Submit
+                || this instanceof Cancel
+                || this instanceof Amend
+                || this instanceof Settle
+                || this instanceof Resume
+                || this instanceof Revise
+                || this instanceof AwaitDesk;
+    }
+
+    /** Answered with {@link Notice.One}. */
+    record Submit(OrderKey key, Terms terms) implements Call {}
+
+    /** Answered with {@link Notice.One}. */
+    record Cancel(String owner, OrderRef order) implements Call {}
+
+    /** Answered with {@link Notice.One}. */
+    record Amend(String owner, OrderRef order, Amendment amendment) implements Call {}
+
+    /** Answered with {@link Notice.One}. */
+    record Get(String owner, OrderRef order) implements Call {}
+
+    /** Answered with {@link Notice.One}. */
+    record Settle(String childId, List<Execution> fills, String note) implements Call {}
+
+    /** Answered with {@link Notice.One}. */
+    record Resume(String orderId) implements Call {}
+
+    /** Orders with numbers below the one given, highest first. Answered with {@link Notice.Many}. */
+    record Newest(String owner, boolean openOnly, long beforeNumber, int limit) implements Call {}
+
+    /** Finished orders with versions above the one given, lowest first. Answered with {@link Notice.Many}. */
+    record Finished(long afterVersion, int limit) implements Call {}
+
+    /** Answered with {@link Notice.Changes}, again and again, until the link closes or the leader stops leading. */
+    record Follow(String trader, long afterVersion) implements Call {
+        /** In place of a version: whatever is in memory. */
+        public static final long FROM_NOW = -1;
+    }
+
+    /** Ends the {@link Follow} with the same id. Not answered. */
+    record Unfollow(String trader) implements Call {}
+
+    /** Answered with {@link Notice.BookIs}. */
+    record ShowBook(String contract, Outcome outcome) implements Call {}
+
+    /** Answered with {@link Notice.QuoteIs}. */
+    record ShowQuote(String contract, Terms terms) implements Call {}
+
+    /** Answered with {@link Notice.HealthIs}. */
+    record ShowHealth() implements Call {}
+
+    /** For shard 0 alone. Answered with {@link Notice.DeskAt}. */
+    record Revise(long token, DeskChange change) implements Call {}
+
+    /** Answered with {@link Notice.DeskAt} once the shard has committed that revision. */
+    record AwaitDesk(int revision) implements Call {}
+}

@@ -1,0 +1,54 @@
+package io.crossvenue.router.call;
+
+import io.crossvenue.core.Refusal;
+import io.crossvenue.core.lead.ShardHealth;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.plan.MergedBook;
+import io.crossvenue.core.plan.Quote;
+import io.crossvenue.replication.ReplicaStatus;
+import java.util.List;
+
+/** What a replica tells a front. */
+public sealed interface Notice {
+    /** The id of the {@link Ask} that it answers, or 0. */
+    long id();
+
+    /**
+     * Sent when a link opens, when leadership changes, and every second.
+     *
+     * @param leadingTerm 0 unless it takes calls
+     * @param version every change through this one has been sent to those who follow
+     */
+    record Role(long id, long leadingTerm, long version, ReplicaStatus status) implements Notice {}
+
+    /** The call was not looked at. */
+    record NotLeading(long id) implements Notice {}
+
+    /** The call saved nothing. */
+    record Refused(long id, Refusal.Kind kind, String detail) implements Notice {}
+
+    /** An order, and whether the call changed it. */
+    record One(long id, Order order, boolean changed) implements Notice {}
+
+    /** A page of orders. */
+    record Many(long id, List<Order> orders) implements Notice {}
+
+    /**
+     * A trader's changed orders, in version order.
+     *
+     * @param more the front must follow again from {@code through}, and hears nothing until it does
+     */
+    record Changes(long id, List<Order> orders, long through, boolean more) implements Notice {}
+
+    /** The merged book. */
+    record BookIs(long id, MergedBook book) implements Notice {}
+
+    /** A quote. */
+    record QuoteIs(long id, Quote quote) implements Notice {}
+
+    /** The shard's health. */
+    record HealthIs(long id, ShardHealth health) implements Notice {}
+
+    /** The shard has committed this revision of the desk. */
+    record DeskAt(long id, int revision) implements Notice {}
+}

@@ -1,0 +1,258 @@
+package io.crossvenue.router.front;
+
+import io.crossvenue.core.Refusal;
+import io.crossvenue.core.Refusal.Kind;
+import io.crossvenue.core.Time;
+import io.crossvenue.core.desk.Desk;
+import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.Trader;
+import io.crossvenue.core.lead.ShardHealth;
+import io.crossvenue.core.order.Amendment;
+import io.crossvenue.core.order.Execution;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderIds;
+import io.crossvenue.core.order.OrderKey;
+import io.crossvenue.core.order.OrderRef;
+import io.crossvenue.core.order.Outcome;
+import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.plan.MergedBook;
+import io.crossvenue.core.plan.Quote;
+import io.crossvenue.platform.Host;
+import io.crossvenue.platform.Loop;
+import io.crossvenue.replication.Membership;
+import io.crossvenue.replication.peer.Peers;
+import io.crossvenue.router.call.Call;
+import io.crossvenue.router.call.Notice;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/** A {@link Front} that sends each request to the leader of its shard, on this router or another alike. */
+public final class ClusterFront implements Front {
+    private static final int PAGE_MAX = 1_000;
+
+    private final Loop loop;
+    private final Membership membership;
+    private final List<ShardClient> shards = new ArrayList<>();
+    private final List<Runnable> deskListeners = new ArrayList<>();
+    private final RandomGenerator random;
+    private String cluster = "";
+    private Desk desk = Desk.EMPTY;
+
+    public ClusterFront(Host host, Loop loop, Membership membership) {
+        this.loop = loop;
+        this.membership = membership;
+        random = host.newRandom();
+        for (int shard = 0; shard < membership.shards(); shard++) {
+            shards.add(new ShardClient(host, loop, shard));
+        }
+    }
+
+    /** Call it on the loop, once the cluster's identity is known. */
+    public void link(String identity, Peers peers) {
+        cluster = identity;
+        for (int shard = 0; shard < shards.size(); shard++) {
+            shards.get(shard).link(peers, membership.replicasOf(shard));
+        }
+    }
+
+    /** Call it on the loop. */
+    public void deskHeard(Desk newer) {
+        if (newer.revision() > desk.revision()) {
+            desk = newer;
+            List.copyOf(deskListeners).forEach(Runnable::run);
+        }
+    }
+
+    @Override
+    public Desk desk() {
+        return desk;
+    }
+
+    @Override
+    public void onDeskChange(Runnable task) {
+        deskListeners.add(task);
+    }
+
+    @Override
+    public int shardOf(String contract) {
+        return OrderIds.shardOfContract(contract, shards.size());
+    }
+
+    @Override
+    public CompletableFuture<Accepted> submit(OrderKey key, Terms terms) {
+        return one(shardOf(key.contract()), key.trader(), new Call.Submit(key, terms));
+    }
+
+    @Override
+    public CompletableFuture<Accepted> cancel(Trader viewer, OrderRef order) {
+        return one(shardOf(order), viewer.name(), new Call.Cancel(owner(viewer), order));
+    }
+
+    @Override
+    public CompletableFuture<Accepted> amend(Trader viewer, OrderRef order, Amendment amendment) {
+        return one(shardOf(order), viewer.name(), new Call.Amend(owner(viewer), order, amendment));
+    }
+
+    @Override
+    public CompletableFuture<Order> order(Trader viewer, OrderRef order) {
+        return map(one(shardOf(order), viewer.name(), new Call.Get(owner(viewer), order)), Accepted::order);
+    }
+
+    @Override
+    public CompletableFuture<Order> settleChild(String by, String childId, List<Execution> fills, String note) {
+        return map(
+                one(shardOf(new OrderRef.ById(OrderIds.parentOf(childId))), by, new Call.Settle(childId, fills, note)),
+                Accepted::order);
+    }
+
+    @Override
+    public CompletableFuture<Order> resume(String by, String orderId) {
+        return map(one(shardOf(new OrderRef.ById(orderId)), by, new Call.Resume(orderId)), Accepted::order);
+    }
+
+    @Override
+    public CompletableFuture<Page> orders(String trader, boolean openOnly, Cursor from, int limit) {
+        return page(
+                from, Long.MAX_VALUE, limit, before -> new Call.Newest(trader, openOnly, before, limit), Pages.NEWEST);
+    }
+
+    @Override
+    public CompletableFuture<Page> allOpenOrders(Cursor from, int limit) {
+        return orders("", true, from, limit);
+    }
+
+    @Override
+    public CompletableFuture<Page> allFinishedOrders(Cursor from, int limit) {
+        return page(from, 0, limit, after -> new Call.Finished(after, limit), Pages.FINISHED);
+    }
+
+    @Override
+    public Subscription stream(String trader, Cursor from, StreamListener listener) {
+        return new OrderStream(trader, shards, positions(from, Call.Follow.FROM_NOW), listener);
+    }
+
+    @Override
+    public CompletableFuture<MergedBook> book(String contract, Outcome outcome) {
+        return map(
+                call(shardOf(contract), "", new Call.ShowBook(contract, outcome), Notice.BookIs.class),
+                Notice.BookIs::book);
+    }
+
+    @Override
+    public CompletableFuture<Quote> quote(String contract, Terms terms) {
+        return map(
+                call(shardOf(contract), "", new Call.ShowQuote(contract, terms), Notice.QuoteIs.class),
+                Notice.QuoteIs::quote);
+    }
+
+    @Override
+    public CompletableFuture<ShardHealth> health(int shard) {
+        return map(call(shard, "", new Call.ShowHealth(), Notice.HealthIs.class), Notice.HealthIs::health);
+    }
+
+    @Override
+    public CompletableFuture<Desk> change(String by, DeskChange change) {
+        CompletableFuture<Desk> done = new CompletableFuture<>();
+        Futures.when(
+                call(0, by, new Call.Revise(random.nextLong() | 1, change), Notice.DeskAt.class),
+                saved -> {
+                    List<CompletableFuture<Notice.DeskAt>> copies = IntStream.range(1, shards.size())
+                            .mapToObj(
+                                    shard -> call(shard, "", new Call.AwaitDesk(saved.revision()), Notice.DeskAt.class))
+                            .toList();
+                    Futures.when(
+                            Futures.all(copies),
+                            all -> awaitDesk(saved.revision(), done, 1_000),
+                            refusal -> done.completeExceptionally(new Refusal(
+                                    Kind.OUTCOME_UNKNOWN,
+                                    "the change is saved, and a shard has yet to apply it: " + refusal.detail())));
+                },
+                done::completeExceptionally);
+        return done;
+    }
+
+    @Override
+    public List<ReplicaView> replicas() {
+        return shards.stream()
+                .flatMap(ShardClient::replicas)
+                .sorted(Comparator.comparingInt(ReplicaView::shard).thenComparingInt(ReplicaView::router))
+                .toList();
+    }
+
+    @Override
+    public boolean ready() {
+        return desk.revision() > 0 && shards.stream().allMatch(ShardClient::hasLeader);
+    }
+
+    private void awaitDesk(int revision, CompletableFuture<Desk> done, int millisLeft) {
+        if (desk.revision() >= revision) {
+            done.complete(desk);
+        } else if (millisLeft > 0) {
+            loop.schedule(Time.MILLIS, () -> awaitDesk(revision, done, millisLeft - 1));
+        } else {
+            done.completeExceptionally(
+                    new Refusal(Kind.OUTCOME_UNKNOWN, "the change is saved, and this router has yet to hear of it"));
+        }
+    }
+
+    private CompletableFuture<Page> page(Cursor from, long start, int limit, Function<Long, Call> call, Pages pages) {
+        try {
+            Refusal.require(limit >= 1 && limit <= PAGE_MAX, "limit must be from 1 to " + PAGE_MAX);
+            List<Long> positions = positions(from, start);
+            List<CompletableFuture<Notice.Many>> parts = IntStream.range(0, shards.size())
+                    .mapToObj(shard -> call(shard, "", call.apply(positions.get(shard)), Notice.Many.class))
+                    .toList();
+            return map(
+                    Futures.all(parts),
+                    all -> pages.merge(
+                            positions, all.stream().map(Notice.Many::orders).toList(), limit));
+        } catch (Refusal refusal) {
+            return CompletableFuture.failedFuture(refusal);
+        }
+    }
+
+    private List<Long> positions(Cursor from, long start) {
+        Refusal.require(
+                from.positions().isEmpty()
+                        || (from.positions().size() == shards.size()
+                                && from.positions().stream().allMatch(each -> each >= Call.Follow.FROM_NOW)),
+                "cursor is not one that this cluster gave out");
+        return from.positions().isEmpty() ? Collections.nCopies(shards.size(), start) : from.positions();
+    }
+
+    private CompletableFuture<Accepted> one(int shard, String by, Call call) {
+        return map(call(shard, by, call, Notice.One.class), answer -> new Accepted(answer.order(), answer.changed()));
+    }
+
+    private <T extends Notice> CompletableFuture<T> call(int shard, String by, Call call, Class<T> answer) {
+        if (cluster.isEmpty()) {
+            return CompletableFuture.failedFuture(
+                    new Refusal(Kind.UNAVAILABLE, "this router is still recovering from its peers"));
+        } else if (shard < 0 || shard >= shards.size()) {
+            return CompletableFuture.failedFuture(new Refusal(Kind.NOT_FOUND, "unknown order"));
+        }
+        return shards.get(shard).call(by, desk.revision(), call, answer);
+    }
+
+    private int shardOf(OrderRef order) {
+        return order instanceof OrderRef.ByKey byKey
+                ? shardOf(byKey.key().contract())
+                : OrderIds.shardOfOrder(cluster, ((OrderRef.ById) order).orderId());
+    }
+
+    private static String owner(Trader viewer) {
+        return viewer.operator() ? "" : viewer.name();
+    }
+
+    private static <T, R> CompletableFuture<R> map(CompletableFuture<T> future, Function<T, R> change) {
+        CompletableFuture<R> mapped = new CompletableFuture<>();
+        Futures.when(future, value -> mapped.complete(change.apply(value)), mapped::completeExceptionally);
+        return mapped;
+    }
+}

@@ -1,0 +1,32 @@
+package io.crossvenue.router.front;
+
+import io.crossvenue.core.Refusal;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+
+/** Futures that fail with a bare {@link Refusal}, which {@code thenApply} and {@code allOf} would wrap. */
+final class Futures {
+    private Futures() {}
+
+    @SuppressWarnings("FutureReturnValueIgnored")
+    static <T> void when(CompletableFuture<T> future, Consumer<T> done, Consumer<Refusal> refused) {
+        future.whenComplete((value, failure) -> {
+            if (failure == null) {
+                done.accept(value);
+            } else {
+                refused.accept((Refusal)
+                        (failure instanceof CompletionException
+                                ? Objects.requireNonNull(failure.getCause())
+                                : failure));
+            }
+        });
+    }
+
+    static <T> CompletableFuture<List<T>> all(List<CompletableFuture<T>> parts) {
+        return CompletableFuture.allOf(parts.toArray(CompletableFuture[]::new))
+                .thenApply(none -> parts.stream().map(CompletableFuture::join).toList());
+    }
+}

@@ -1,0 +1,96 @@
+package io.crossvenue.router.front;
+
+import io.crossvenue.core.order.Order;
+import io.crossvenue.router.call.Notice;
+import java.util.ArrayList;
+import java.util.List;
+
+/** One trader's stream: a follower on each shard, and the cursor that they make together. */
+final class OrderStream implements Front.Subscription {
+    private final String trader;
+    private final Front.StreamListener listener;
+    private final List<OnShard> shards = new ArrayList<>();
+    private boolean live;
+    private boolean closed;
+
+    OrderStream(String trader, List<ShardClient> clients, List<Long> from, Front.StreamListener listener) {
+        this.trader = trader;
+        this.listener = listener;
+        for (int shard = 0; shard < clients.size(); shard++) {
+            shards.add(new OnShard(clients.get(shard), from.get(shard)));
+        }
+        shards.forEach(OnShard::lost);
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        shards.forEach(shard -> shard.client.unfollow(trader, shard.id));
+    }
+
+    private Cursor cursor() {
+        return new Cursor(shards.stream().map(shard -> shard.told).toList());
+    }
+
+    private final class OnShard implements ShardClient.Follower {
+        final ShardClient client;
+        long id;
+
+        /** Where to go on from. */
+        long heard;
+
+        /**
+         * The listener has been told every change through this version. It trails {@code heard} inside a batch, because
+         * an order later in the batch may hold an earlier fill.
+         */
+        long told;
+
+        boolean caughtUp;
+        boolean everCaughtUp;
+
+        OnShard(ShardClient client, long from) {
+            this.client = client;
+            heard = from;
+            told = from;
+        }
+
+        @Override
+        public void lost() {
+            caughtUp = false;
+            if (!closed) {
+                id = client.follow(trader, heard, this);
+            }
+        }
+
+        @Override
+        public void changes(Notice.Changes changes) {
+            heard = changes.through();
+            List<Order> orders = changes.orders();
+            for (int i = 0; i < orders.size() && !closed; i++) {
+                if (i == orders.size() - 1 && !changes.more()) {
+                    told = heard;
+                }
+                listener.changed(orders.get(i), cursor());
+            }
+            if (changes.more()) {
+                lost();
+                return;
+            }
+            told = heard;
+            caughtUp = true;
+            everCaughtUp = true;
+            if (!live && !closed && shards.stream().allMatch(shard -> shard.everCaughtUp)) {
+                live = true;
+                listener.live(cursor());
+            }
+        }
+
+        @Override
+        public void quietThrough(long version) {
+            if (caughtUp) {
+                heard = Math.max(heard, version);
+                told = heard;
+            }
+        }
+    }
+}

@@ -1,0 +1,71 @@
+package io.crossvenue.router.shard;
+
+import io.crossvenue.core.Time;
+import io.crossvenue.platform.Loop;
+import io.crossvenue.replication.peer.Link;
+import io.crossvenue.router.Codec;
+import io.crossvenue.router.call.Ask;
+import io.crossvenue.router.call.Inbox;
+import io.crossvenue.router.call.Notice;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The fronts that are linked to one replica. It tells them whether it leads, and passes on their calls. */
+final class Fronts {
+    private static final long ROLE_EVERY_NS = 1_000 * Time.MILLIS;
+
+    private final Loop loop;
+    private final Supplier<Notice.Role> role;
+    private final Supplier<@Nullable Service> service;
+    private final Set<Link> links = new LinkedHashSet<>();
+
+    Fronts(Loop loop, Supplier<Notice.Role> role, Supplier<@Nullable Service> service) {
+        this.loop = loop;
+        this.role = role;
+        this.service = service;
+        loop.schedule(ROLE_EVERY_NS, this::repeat);
+    }
+
+    void announce() {
+        byte[] frame = Codec.encode(role.get());
+        List.copyOf(links).forEach(link -> link.send(frame));
+    }
+
+    Link.Handler accept() {
+        return new Inbox<>(Ask.class) {
+            @Override
+            protected void linked(Link link) {
+                links.add(link);
+                link.send(Codec.encode(role.get()));
+            }
+
+            @Override
+            protected void received(Link link, Ask ask) {
+                Service leading = service.get();
+                Caller caller = new Caller(link, ask);
+                if (leading == null) {
+                    caller.tell(new Notice.NotLeading(ask.id()));
+                } else {
+                    leading.take(caller);
+                }
+            }
+
+            @Override
+            protected void unlinked(Link link) {
+                links.remove(link);
+                Service leading = service.get();
+                if (leading != null) {
+                    leading.lists.linkClosed(link);
+                }
+            }
+        };
+    }
+
+    private void repeat() {
+        announce();
+        loop.schedule(ROLE_EVERY_NS, this::repeat);
+    }
+}

@@ -1,0 +1,129 @@
+package io.crossvenue.router.shard;
+
+import io.crossvenue.core.ledger.Ledger;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.platform.Host;
+import io.crossvenue.replication.peer.Link;
+import io.crossvenue.router.RouterEvent;
+import io.crossvenue.router.call.Call;
+import io.crossvenue.router.call.Notice;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** A leader's pages and streams of orders, each drawn from the committed ledger and the archive together. */
+final class Lists {
+    private static final int CATCH_UP_PAGE = 500;
+    private static final Comparator<Order> BY_VERSION = Comparator.comparingLong(Order::version);
+    private static final Comparator<Order> NEWEST_FIRST =
+            Comparator.comparingLong(Order::number).reversed();
+
+    private final Host host;
+    private final Term term;
+    private final Ledger committed;
+    private final Lookup lookup;
+    private final Map<String, List<Caller>> followers = new LinkedHashMap<>();
+
+    Lists(Host host, Term term, Ledger committed, Lookup lookup) {
+        this.host = host;
+        this.term = term;
+        this.committed = committed;
+        this.lookup = lookup;
+    }
+
+    void newest(Caller caller, Call.Newest call) {
+        Consumer<List<Order>> answer = stored -> {
+            Stream<Order> held = (call.owner().isEmpty()
+                            ? committed.orders().open()
+                            : committed.orders().of(call.owner()))
+                    .filter(order -> order.number() < call.beforeNumber() && !(call.openOnly() && order.isFinal()));
+            caller.tell(new Notice.Many(caller.id(), merge(held, stored, NEWEST_FIRST, call.limit())));
+        };
+        term.whenCommitted(
+                call.openOnly()
+                        ? () -> answer.accept(List.of())
+                        : () -> lookup.read(
+                                caller,
+                                orders -> orders.ofTrader(call.owner(), call.beforeNumber(), call.limit()),
+                                (stored, through) -> answer.accept(stored)));
+    }
+
+    void finished(Caller caller, Call.Finished call) {
+        term.whenCommitted(() ->
+                lookup.read(caller, orders -> orders.after(call.afterVersion(), call.limit()), (stored, through) -> {
+                    Stream<Order> held = committed.orders().finished().stream()
+                            .filter(order -> order.version() > call.afterVersion())
+                            .limit(call.limit());
+                    caller.tell(new Notice.Many(caller.id(), merge(held, stored, BY_VERSION, call.limit())));
+                }));
+    }
+
+    void follow(Caller caller, Call.Follow call) {
+        term.whenCommitted(() -> {
+            // A version from the future is not this cluster's.
+            long after = call.afterVersion() > committed.version() ? Call.Follow.FROM_NOW : call.afterVersion();
+            if (after == Call.Follow.FROM_NOW || after >= committed.evictedThrough()) {
+                catchUp(caller, call.trader(), after, List.of());
+            } else {
+                host.count(RouterEvent.STREAM_RESUMED_FROM_ARCHIVE);
+                lookup.read(
+                        caller,
+                        orders -> orders.ofTraderAfter(call.trader(), after, CATCH_UP_PAGE),
+                        (stored, through) -> catchUp(caller, call.trader(), after, stored));
+            }
+        });
+    }
+
+    void unfollow(Caller caller, Call.Unfollow call) {
+        followers
+                .getOrDefault(call.trader(), new ArrayList<>())
+                .removeIf(other -> other.id() == caller.id() && other.link().equals(caller.link()));
+    }
+
+    void linkClosed(Link link) {
+        followers
+                .values()
+                .forEach(callers -> callers.removeIf(caller -> caller.link().equals(link)));
+    }
+
+    /** Tells followers of one committed entry's changes, which are in version order. */
+    void publish(Collection<Order> changed) {
+        Map<String, List<Order>> byTrader = new LinkedHashMap<>();
+        changed.forEach(order -> byTrader.computeIfAbsent(order.key().trader(), trader -> new ArrayList<>(1))
+                .add(order));
+        byTrader.forEach((trader, orders) -> {
+            for (Caller caller : followers.getOrDefault(trader, List.of())) {
+                caller.tell(new Notice.Changes(caller.id(), orders, committed.version(), false));
+            }
+        });
+    }
+
+    private void catchUp(Caller caller, String trader, long after, List<Order> stored) {
+        List<Order> page = merge(
+                committed.orders().of(trader).filter(order -> order.version() > after),
+                stored,
+                BY_VERSION,
+                CATCH_UP_PAGE);
+        boolean more = page.size() == CATCH_UP_PAGE;
+        caller.tell(new Notice.Changes(
+                caller.id(), page, more ? page.get(page.size() - 1).version() : committed.version(), more));
+        if (!more) {
+            followers.computeIfAbsent(trader, name -> new ArrayList<>(1)).add(caller);
+        }
+    }
+
+    /** An order that is in both is the same in both, because only final orders are stored. */
+    private static List<Order> merge(Stream<Order> held, List<Order> stored, Comparator<Order> sorting, int limit) {
+        Set<Order> all = new TreeSet<>(sorting);
+        all.addAll(stored);
+        held.forEach(all::add);
+        return all.stream().limit(limit).toList();
+    }
+}

@@ -1,0 +1,224 @@
+package io.crossvenue.router.shard;
+
+import io.crossvenue.core.Invariant;
+import io.crossvenue.core.Refusal;
+import io.crossvenue.core.desk.Desk;
+import io.crossvenue.core.ledger.Command;
+import io.crossvenue.core.ledger.Entry;
+import io.crossvenue.core.ledger.Ledger;
+import io.crossvenue.core.ledger.LedgerState;
+import io.crossvenue.core.market.Market;
+import io.crossvenue.core.order.Note;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderIds;
+import io.crossvenue.platform.Loop;
+import io.crossvenue.replication.Replica;
+import io.crossvenue.replication.Replication;
+import io.crossvenue.replication.StateMachine;
+import io.crossvenue.router.Codec;
+import io.crossvenue.router.archive.Archive;
+import io.crossvenue.router.call.Ask;
+import io.crossvenue.router.call.DeskNews;
+import io.crossvenue.router.call.Notice;
+import io.crossvenue.router.venues.FeedReader;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One replica of one shard, on one thread: the committed ledger, the books, and while it leads a {@link Service}. Only
+ * an entry that this process proposed, in the term that it still leads, makes a child leave. Replay sends nothing.
+ */
+public final class Shard implements StateMachine {
+    private static final Logger LOG = LoggerFactory.getLogger(Shard.class);
+
+    private final Site site;
+    private final Loop loop;
+    private final OrderIds ids;
+    private final Archive archive;
+    private final Consumer<Order> finished;
+    private final Market market;
+    private final List<FeedReader> feeds;
+    private final Effects effects = new Effects();
+    private final DeskSource deskSource;
+    private final Fronts fronts;
+    private final Replica replica;
+    private Ledger ledger;
+    private Desk newestDesk = Desk.EMPTY;
+    private @Nullable Service service;
+
+    /** Call it on the loop. */
+    @SuppressWarnings("NullAway") // The replica is joined last, and calls back only later.
+    public Shard(
+            Site site, Loop loop, OrderIds ids, Replication replication, Archive archive, Consumer<Order> finished) {
+        this.site = site;
+        this.loop = loop;
+        this.ids = ids;
+        this.archive = archive;
+        this.finished = finished;
+        ledger = new Ledger(ids, effects);
+        market = new Market(ids.shard(), site.settings().membership().shards());
+        feeds = site.settings().venues().stream()
+                .map(venue -> new FeedReader(
+                        site.host(),
+                        loop,
+                        site.networkOf(venue),
+                        venue.feed(),
+                        market,
+                        venue.terms().name()))
+                .toList();
+        deskSource = new DeskSource(() -> ledger.desk());
+        fronts = new Fronts(loop, this::role, () -> service);
+        replica = replication.join(ids.shard(), loop, this);
+        replication.peers().serve(Ask.service(ids.shard()), loop, fronts::accept);
+        if (ids.shard() == 0) {
+            replication.peers().serve(DeskNews.SERVICE, loop, deskSource::accept);
+        }
+    }
+
+    public Replica replica() {
+        return replica;
+    }
+
+    /** The router has heard of a newer desk. */
+    public void deskHeard(Desk desk) {
+        newestDesk = desk;
+        if (service != null) {
+            service.upkeep.copy(desk);
+        }
+    }
+
+    @Override
+    public void apply(long term, byte[] bytes) {
+        Entry entry = Codec.decode(bytes, Entry.class);
+        entry.commands().forEach(command -> apply(command, entry.atMicros()));
+        if (effects.rulesChanged) {
+            followDesk();
+        }
+        Service leading = service;
+        if (leading != null) {
+            Invariant.check(term == leading.term.number, "a leader applied an entry of another term");
+            effects.accepted.forEach(leading.term.leader::committed);
+            leading.lists.publish(effects.changed.values());
+            leading.term.applied();
+        }
+        effects.changed.values().stream().filter(Order::isFinal).forEach(order -> {
+            archive.add(order);
+            finished.accept(order);
+        });
+        effects.clear();
+    }
+
+    @Override
+    public Supplier<byte[]> snapshot() {
+        LedgerState state = ledger.state();
+        return () -> Codec.encode(state);
+    }
+
+    @Override
+    public void restore(byte[] snapshot) {
+        ledger = new Ledger(ids, Codec.decode(snapshot, LedgerState.class), effects);
+        archive.restored(ledger.evictedThrough());
+        ledger.orders().finished().forEach(archive::add);
+        followDesk();
+    }
+
+    @Override
+    public void completeRecovery(Runnable done) {
+        archive.whenSynced(ledger.evictedThrough(), done);
+    }
+
+    @Override
+    public void startLeading(long number) {
+        LOG.info(
+                "Shard {}: leading in term {}, with {} open orders",
+                ids.shard(),
+                number,
+                ledger.orders().openCount());
+        Service leading =
+                new Service(site, new Term(site, loop, replica, ledger, market, number), ledger, market, archive);
+        service = leading;
+        leading.term.logOn(ledger.desk());
+        fronts.announce();
+        if (ids.shard() == 0) {
+            leading.upkeep.configure();
+        }
+        leading.upkeep.copy(newestDesk);
+    }
+
+    @Override
+    public void stopLeading() {
+        if (service != null) {
+            LOG.info("Shard {}: no longer leading", ids.shard());
+            service.term.end();
+            service = null;
+            fronts.announce();
+        }
+    }
+
+    /** Every replica drops a command that fails its checks. Its proposer planned as if it had passed, so it must stop. */
+    private void apply(Command command, long atMicros) {
+        try {
+            ledger.apply(command, atMicros);
+        } catch (Refusal refusal) {
+            Invariant.check(service == null, "the ledger refused what its leader proposed: " + refusal.detail());
+            LOG.error("Shard {}: dropped {} because {}", ids.shard(), command, refusal.detail());
+        }
+    }
+
+    private void followDesk() {
+        market.follow(ledger.desk());
+        feeds.forEach(FeedReader::subscribe);
+        deskSource.publish();
+        if (service != null) {
+            service.term.logOn(ledger.desk());
+            service.term.leader.reconsider();
+        }
+    }
+
+    private Notice.Role role() {
+        return new Notice.Role(0, service == null ? 0 : service.term.number, ledger.version(), replica.status());
+    }
+
+    /** What the entry being applied has done. */
+    private final class Effects implements Ledger.Listener {
+        final Map<Long, Order> changed = new LinkedHashMap<>();
+        final List<Order> accepted = new ArrayList<>();
+        boolean rulesChanged;
+
+        @Override
+        public void changed(Order order) {
+            changed.remove(order.number());
+            changed.put(order.number(), order);
+        }
+
+        @Override
+        public void accepted(Order order) {
+            accepted.add(order);
+        }
+
+        @Override
+        public void rulesChanged() {
+            rulesChanged = true;
+        }
+
+        @Override
+        public void alerted(Note alert) {
+            if (service != null) {
+                LOG.error("ALERT on shard {} from {}: {}", ids.shard(), alert.by(), alert.text());
+            }
+        }
+
+        void clear() {
+            changed.clear();
+            accepted.clear();
+            rulesChanged = false;
+        }
+    }
+}

@@ -1,0 +1,156 @@
+package io.crossvenue.router.shard;
+
+import io.crossvenue.core.RoutingEvent;
+import io.crossvenue.core.Time;
+import io.crossvenue.core.desk.Desk;
+import io.crossvenue.core.lead.Leader;
+import io.crossvenue.core.ledger.Entry;
+import io.crossvenue.core.ledger.Ledger;
+import io.crossvenue.core.market.Market;
+import io.crossvenue.platform.Loop;
+import io.crossvenue.replication.Replica;
+import io.crossvenue.router.Codec;
+import io.crossvenue.router.RouterSettings;
+import io.crossvenue.router.venues.VenueSession;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * This replica's time as leader. It takes the {@link Leader}'s entries to the log, holds answers back until what they
+ * rest on is committed, and ends the leader's timers and venue sessions with it.
+ */
+final class Term implements Leader.Listener, Time {
+    /** Past this many entries that have not committed, new orders are refused. */
+    private static final int IN_FLIGHT_MAX = 5_000;
+
+    final long number;
+    final Leader leader;
+
+    private final Site site;
+    private final Loop loop;
+    private final Replica replica;
+    private final int shard;
+    private final Map<String, VenueSession> sessions = new LinkedHashMap<>();
+
+    /** For each entry that has not committed, the tasks that wait for it. */
+    private final Deque<List<Runnable>> inFlight = new ArrayDeque<>();
+
+    private List<Runnable> waiting = new ArrayList<>();
+    private boolean flushing;
+    private boolean over;
+
+    Term(Site site, Loop loop, Replica replica, Ledger committed, Market market, long number) {
+        this.site = site;
+        this.loop = loop;
+        this.replica = replica;
+        this.number = number;
+        shard = committed.ids().shard();
+        leader = new Leader(
+                committed,
+                market,
+                site.settings().membership().shards(),
+                number,
+                this,
+                site.policy().tactics(),
+                this);
+    }
+
+    /** Logs on afresh to each venue that the desk and the configuration both have. */
+    void logOn(Desk desk) {
+        for (RouterSettings.VenueEndpoint venue : site.settings().venues()) {
+            String name = venue.terms().name();
+            if (desk.venue(name) != null && !sessions.containsKey(name)) {
+                String sender = "CROSSVENUE-" + shard;
+                sessions.put(
+                        name,
+                        new VenueSession(
+                                site.host(),
+                                this,
+                                leader.gateway(name),
+                                listener -> site.policy()
+                                        .connect(site.networkOf(venue), loop, venue.orders(), sender, name, listener),
+                                task -> replica.confirmLeader(number, whileLeading(task))));
+            }
+        }
+    }
+
+    /** Runs the task once all that has been proposed is committed, and a majority has shown that we still led after now. */
+    void whenCommitted(Runnable task) {
+        waiting.add(task);
+        entryWanted();
+    }
+
+    /** This term's oldest entry in flight has been applied. */
+    void applied() {
+        inFlight.removeFirst().forEach(Runnable::run);
+    }
+
+    boolean overloaded() {
+        return inFlight.size() >= IN_FLIGHT_MAX;
+    }
+
+    Runnable whileLeading(Runnable task) {
+        return () -> {
+            if (!over) {
+                task.run();
+            }
+        };
+    }
+
+    void end() {
+        over = true;
+        leader.close();
+        sessions.values().forEach(VenueSession::close);
+    }
+
+    @Override
+    public void entryWanted() {
+        if (!flushing) {
+            flushing = true;
+            loop.execute(whileLeading(this::flush));
+        }
+    }
+
+    @Override
+    public void count(RoutingEvent event) {
+        site.host().count(event);
+    }
+
+    @Override
+    public long nowNs() {
+        return loop.nowNs();
+    }
+
+    @Override
+    public long wallMicros() {
+        return loop.wallMicros();
+    }
+
+    @Override
+    public Alarm after(long delayNs, Runnable task) {
+        return loop.schedule(delayNs, whileLeading(task))::cancel;
+    }
+
+    private void flush() {
+        Entry entry = leader.nextEntry();
+        List<Runnable> tasks = waiting;
+        waiting = new ArrayList<>();
+        flushing = false;
+        if (entry != null) {
+            inFlight.add(tasks);
+            replica.propose(number, Codec.encode(entry));
+        } else if (!tasks.isEmpty()) {
+            // Nothing to log, so no commit will show that we still lead.
+            Runnable confirm = () -> replica.confirmLeader(number, whileLeading(() -> tasks.forEach(Runnable::run)));
+            if (inFlight.isEmpty()) {
+                confirm.run();
+            } else {
+                inFlight.getLast().add(confirm);
+            }
+        }
+    }
+}

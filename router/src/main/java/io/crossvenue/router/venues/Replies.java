@@ -1,0 +1,98 @@
+package io.crossvenue.router.venues;
+
+import io.crossvenue.core.money.Dollars;
+import io.crossvenue.core.order.ChildState;
+import io.crossvenue.core.order.Execution;
+import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.settle.VenueReport;
+import io.crossvenue.core.settle.VenueReport.About;
+import io.crossvenue.core.settle.VenueReport.Trouble;
+import io.crossvenue.wire.orders.Reply;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a venue's replies as what they prove. Safety rule 3: a reject is final only if its reason is known to be. */
+final class Replies {
+    private Replies() {}
+
+    static VenueReport read(Reply reply) {
+        String id = reply.id();
+        long at = reply.atMicros();
+        if (reply instanceof Reply.Execution report) {
+            ChildState state = state(report.state());
+            List<Reply.Trade> trades = report.trade() == null ? List.of() : List.of(report.trade());
+            if (state == null
+                    || (state == ChildState.REJECTED && !rejectsForGood(report.reason()))
+                    || !sound(report.filled(), trades)) {
+                return new VenueReport.Unclear(id, at, About.ORDER, trouble(report.reason()));
+            }
+            String reason = report.reason() == Reply.Reason.NONE
+                    ? ""
+                    : report.reason().name().toLowerCase(Locale.ROOT).replace('_', '-');
+            return new VenueReport.Found(
+                    id, at, 0, at, state, report.filled(), executions(trades), trouble(report.reason()), reason);
+        } else if (reply instanceof Reply.Status answer) {
+            ChildState state = state(answer.state());
+            if (!sound(answer.filled(), answer.trades())) {
+                return new VenueReport.Unclear(id, at, About.QUERY, Trouble.NONE);
+            }
+            return state == null
+                    ? new VenueReport.NotFound(id, at, answer.queryId(), answer.asOfMicros())
+                    : new VenueReport.Found(
+                            id,
+                            at,
+                            answer.queryId(),
+                            answer.asOfMicros(),
+                            state,
+                            answer.filled(),
+                            executions(answer.trades()),
+                            Trouble.NONE,
+                            "");
+        } else if (reply instanceof Reply.CancelRefused refused) {
+            return new VenueReport.Unclear(id, at, About.CANCEL, trouble(refused.reason()));
+        }
+        return new VenueReport.Unclear(id, at, About.QUERY, trouble(((Reply.QueryRefused) reply).reason()));
+    }
+
+    private static boolean rejectsForGood(Reply.Reason reason) {
+        return switch (reason) {
+            case REFUSED, RATE_LIMIT, HALTED, CLOSED, TOO_LATE, INVALID, SELF_TRADE -> true;
+            case NONE, UNKNOWN_ORDER, DUPLICATE, UNAVAILABLE, UNRECOGNISED -> false;
+        };
+    }
+
+    /** Numbers that no order could have would only corrupt the budget. The child stays at risk instead. */
+    private static boolean sound(long filled, List<Reply.Trade> trades) {
+        long most = 1_000 * Terms.SIZE_MAX;
+        return filled >= 0
+                && filled <= most
+                && trades.stream()
+                        .allMatch(trade -> trade.size() > 0
+                                && trade.size() <= most
+                                && trade.price() >= 0
+                                && trade.price() <= Dollars.ONE);
+    }
+
+    private static @Nullable ChildState state(Reply.State state) {
+        return switch (state) {
+            case WORKING -> ChildState.WORKING;
+            case FILLED -> ChildState.FILLED;
+            case CANCELLED -> ChildState.CANCELLED;
+            case REJECTED -> ChildState.REJECTED;
+            case NOT_FOUND -> null;
+        };
+    }
+
+    private static Trouble trouble(Reply.Reason reason) {
+        return reason == Reply.Reason.RATE_LIMIT
+                ? Trouble.RATE_LIMIT
+                : reason == Reply.Reason.HALTED ? Trouble.HALTED : Trouble.NONE;
+    }
+
+    private static List<Execution> executions(List<Reply.Trade> trades) {
+        return trades.stream()
+                .map(trade -> new Execution(trade.execId(), trade.price(), trade.size(), trade.feeMicros()))
+                .toList();
+    }
+}
