@@ -1,0 +1,208 @@
+package io.crossvenue.lab.load;
+
+import io.crossvenue.api.fix.report.Answers;
+import io.crossvenue.api.fix.report.Reporter;
+import io.crossvenue.api.fix.request.Codes;
+import io.crossvenue.api.fix.session.Session;
+import io.crossvenue.core.money.Dollars;
+import io.crossvenue.core.order.Terms;
+import io.crossvenue.lab.client.Answer;
+import io.crossvenue.lab.client.Heard;
+import io.crossvenue.lab.client.TraderLine;
+import io.crossvenue.lab.traffic.PlannedOrder;
+import io.crossvenue.platform.Address;
+import io.crossvenue.platform.Loop;
+import io.crossvenue.platform.Network;
+import io.crossvenue.wire.fix.FixConnection;
+import io.crossvenue.wire.fix.FixFields;
+import io.crossvenue.wire.fix.FixWriter;
+import io.crossvenue.wire.fix.Tag;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One trader's FIX 4.4 session with one router. */
+final class FixLine implements TraderLine, FixConnection.Listener {
+    private static final int HEARTBEAT_SEC = 30;
+
+    private final Loop loop;
+    private final Account account;
+    private final Resume resume;
+    private final TraderLine.Listener listener;
+    private final FixConnection connection;
+    private final long dialledMicros;
+    /** By the request's ClOrdID. */
+    private final Map<String, Answer> unanswered = new HashMap<>();
+    /** Requests made before the socket was up. */
+    private final List<Runnable> early = new ArrayList<>();
+
+    private boolean hungUp;
+
+    /** What a trader takes from one line to the next. */
+    record Account(String name, String key, FixBlotter blotter) {}
+
+    FixLine(Loop loop, Network network, Address router, Account account, Resume resume, TraderLine.Listener listener) {
+        this.loop = loop;
+        this.account = account;
+        this.resume = resume;
+        this.listener = listener;
+        dialledMicros = loop.wallMicros();
+        connection = new FixConnection(loop, Session.SETTINGS, loop::wallMicros, this);
+        network.connect(loop, router, connection);
+    }
+
+    @Override
+    public void submit(PlannedOrder order, Answer answer) {
+        ask('D', order.clientOrderId(), answer, out -> {
+            Terms terms = order.terms();
+            describe(out, order)
+                    .text(Tag.SECURITY_SUB_TYPE, terms.outcome().name())
+                    .character(Tag.ORD_TYPE, Codes.LIMIT)
+                    .text(Tag.PRICE, Dollars.priceText(terms.limit()))
+                    .character(Tag.TIME_IN_FORCE, Codes.of(terms.timeInForce()));
+            if (terms.expireAtMicros() != 0) {
+                out.micros(Tag.EXPIRE_TIME, terms.expireAtMicros());
+            }
+        });
+    }
+
+    @Override
+    public void cancel(PlannedOrder order, String orderId, Answer answer) {
+        ask(
+                'F',
+                "cancel-" + orderId,
+                answer,
+                out -> describe(out, order)
+                        .text(Tag.ORIG_CL_ORD_ID, order.clientOrderId())
+                        .text(Tag.ORDER_ID, orderId));
+    }
+
+    @Override
+    public void close() {
+        hungUp = true;
+        connection.logout("done");
+    }
+
+    /** A request made while dialling may be a repeat of one that an earlier line took, and says so. */
+    private void ask(char type, String clOrdId, Answer answer, Consumer<FixWriter> body) {
+        unanswered.put(clOrdId, answer);
+        boolean dialling = !connection.isOpen();
+        Runnable send = () -> {
+            FixWriter out = connection.begin(type);
+            if (dialling) {
+                out.character(Tag.POSS_RESEND, 'Y');
+            }
+            body.accept(out.text(Tag.CL_ORD_ID, clOrdId));
+            out.send();
+        };
+        if (dialling) {
+            early.add(send);
+        } else {
+            send.run();
+        }
+    }
+
+    private FixWriter describe(FixWriter out, PlannedOrder order) {
+        return out.text(Tag.SYMBOL, order.contract())
+                .character(Tag.SIDE, Codes.of(order.terms().side()))
+                .number(Tag.ORDER_QTY, order.terms().size())
+                .micros(Tag.TRANSACT_TIME, loop.wallMicros());
+    }
+
+    @Override
+    public void opened() {
+        FixWriter logon = connection.beginLogon(account.name(), Session.COMP_ID, HEARTBEAT_SEC);
+        if (!resume.cursor().isEmpty()) {
+            logon.number(Tag.RAW_DATA_LENGTH, resume.cursor().length()).text(Tag.RAW_DATA, resume.cursor());
+        }
+        logon.text(Tag.PASSWORD, account.key()).send();
+        early.forEach(Runnable::run);
+        early.clear();
+        // Without a cursor, an order that ended while the trader was away is reported only if it is asked about.
+        for (Open open : resume.cursor().isEmpty() ? resume.open() : List.<Open>of()) {
+            connection
+                    .begin('H')
+                    .text(Tag.CL_ORD_ID, open.order().clientOrderId())
+                    .text(Tag.SYMBOL, open.order().contract())
+                    .character(Tag.SIDE, Codes.of(open.order().terms().side()))
+                    .text(Tag.ORD_STATUS_REQ_ID, open.orderId())
+                    .send();
+        }
+    }
+
+    @Override
+    public void logon(FixFields logon) {}
+
+    @Override
+    public void heartbeat(FixFields heartbeat) {
+        String id = heartbeat.has(Tag.TEST_REQ_ID) ? heartbeat.text(Tag.TEST_REQ_ID) : "";
+        if (id.startsWith(Reporter.LIVE)) {
+            listener.reached(id.substring(Reporter.LIVE.length()));
+            listener.up();
+        }
+    }
+
+    @Override
+    public void message(FixFields message) {
+        switch (message.type()) {
+            case '8' -> report(message);
+            case '9' -> cancelRejected(message, unanswered.remove(message.text(Tag.CL_ORD_ID)));
+            case 'j' -> rejected(message, unanswered.remove(message.text(Tag.BUSINESS_REJECT_REF_ID)));
+            default -> connection.logout("the router rejected a message: " + message.text(Tag.TEXT));
+        }
+    }
+
+    private void report(FixFields report) {
+        char type = report.character(Tag.EXEC_TYPE);
+        boolean asked = report.has(Tag.ORD_STATUS_REQ_ID);
+        Answer answer = asked ? null : unanswered.remove(report.text(Tag.CL_ORD_ID));
+        if (report.character(Tag.ORD_STATUS) == '8') {
+            if (answer != null) {
+                answer.refused(report.text(Tag.TEXT));
+            }
+        } else if (type == 'A') {
+            if (answer != null) {
+                answer.unknown(report.text(Tag.TEXT));
+            }
+        } else if (type == 'I') {
+            listener.read(FixBlotter.stated(report), dialledMicros);
+        } else {
+            Heard heard = account.blotter().book(report);
+            if (heard != null) {
+                listener.streamed(heard);
+            }
+            if (report.has(Tag.SECONDARY_EXEC_ID)) {
+                listener.reached(report.text(Tag.SECONDARY_EXEC_ID));
+            }
+        }
+    }
+
+    private void cancelRejected(FixFields reject, @Nullable Answer answer) {
+        char status = reject.character(Tag.ORD_STATUS);
+        if (answer != null && status == '8') {
+            answer.refused(reject.text(Tag.TEXT));
+        } else if (answer != null && "24C".indexOf(status) < 0) {
+            answer.unavailable(reject.text(Tag.TEXT));
+        }
+    }
+
+    private void rejected(FixFields reject, @Nullable Answer answer) {
+        if (reject.character(Tag.REF_MSG_TYPE) == 'H') {
+            connection.logout("a status request was not answered: " + reject.text(Tag.TEXT));
+        } else if (answer != null && reject.number(Tag.BUSINESS_REJECT_REASON) == Answers.NOT_AVAILABLE) {
+            answer.unavailable(reject.text(Tag.TEXT));
+        } else if (answer != null) {
+            answer.refused(reject.text(Tag.TEXT));
+        }
+    }
+
+    @Override
+    public void closed(String why) {
+        if (!hungUp) {
+            listener.down(why);
+        }
+    }
+}
