@@ -30,16 +30,16 @@ final class Cluster {
     final World world;
     final List<Referee> referees = new ArrayList<>();
     /** Every process ever started, replaced ones included. */
-    final List<Process> processes = new ArrayList<>();
+    final List<Run> processes = new ArrayList<>();
 
     private final List<Address> addresses = new ArrayList<>();
     private final List<Machine> machines = new ArrayList<>();
-    private final Map<Integer, Process> current = new TreeMap<>();
+    private final Map<Integer, Run> current = new TreeMap<>();
     private final int replicas;
     private final Options options;
 
     /** One run of a router. */
-    static final class Process {
+    static final class Run {
         final Map<Integer, Ledger> ledgers = new TreeMap<>();
         VirtualHost host;
         Replication replication;
@@ -77,7 +77,7 @@ final class Cluster {
         return machines.get(router);
     }
 
-    Process process(int router) {
+    Run process(int router) {
         return current.get(router);
     }
 
@@ -118,8 +118,8 @@ final class Cluster {
         current.put(router, startOn(router, machine(router)));
     }
 
-    Process startOn(int router, Machine machine) {
-        Process process = new Process();
+    Run startOn(int router, Machine machine) {
+        Run process = new Run();
         processes.add(process);
         process.host = machine.start();
         Membership membership = membership(router, machine);
@@ -215,7 +215,7 @@ final class Cluster {
         return this;
     }
 
-    private boolean isReady(Process process) {
+    private boolean isReady(Run process) {
         return !process.ledgers.isEmpty()
                 && process.ledgers.entrySet().stream()
                         .allMatch(shard -> shard.getValue().replica.status().ready()
