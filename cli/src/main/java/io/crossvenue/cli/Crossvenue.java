@@ -1,5 +1,12 @@
 package io.crossvenue.cli;
 
+import io.crossvenue.cli.admin.AdminCommand;
+import io.crossvenue.cli.trade.ExplainCommand;
+import io.crossvenue.cli.trade.ExportCommand;
+import io.crossvenue.cli.trade.ListCommand;
+import io.crossvenue.cli.trade.MarketCommands;
+import io.crossvenue.cli.trade.OrderCommands;
+import io.crossvenue.cli.trade.WatchCommand;
 import io.crossvenue.core.Refusal;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -21,6 +28,18 @@ import picocli.CommandLine.ScopeType;
         subcommands = {
             InitCommand.class,
             AuditCommand.class,
+            MarketCommands.Search.class,
+            MarketCommands.Book.class,
+            MarketCommands.Preview.class,
+            OrderCommands.Buy.class,
+            OrderCommands.Sell.class,
+            OrderCommands.Amend.class,
+            OrderCommands.Cancel.class,
+            ListCommand.class,
+            WatchCommand.class,
+            ExplainCommand.class,
+            ExportCommand.class,
+            AdminCommand.class,
             CommandLine.HelpCommand.class,
         })
 public final class Crossvenue {

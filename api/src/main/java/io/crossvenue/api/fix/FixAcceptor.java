@@ -1,9 +1,9 @@
 package io.crossvenue.api.fix;
 
+import io.crossvenue.api.Lane;
 import io.crossvenue.platform.Address;
 import io.crossvenue.platform.Connection;
 import io.crossvenue.platform.Host;
-import io.crossvenue.platform.Loop;
 import io.crossvenue.platform.Network;
 import io.crossvenue.platform.Tls;
 import io.crossvenue.router.front.Front;
@@ -25,9 +25,6 @@ public final class FixAcceptor implements AutoCloseable {
     private final RandomGenerator random;
     private final Network.Listener listener;
     private int nextRoom;
-
-    /** An API loop and its front. */
-    public record Lane(Loop loop, Front front) {}
 
     private FixAcceptor(Host host, List<Lane> lanes, Address address, @Nullable Tls tls) {
         this.host = host;

@@ -1,5 +1,6 @@
 package io.crossvenue.api.fix;
 
+import io.crossvenue.api.Lane;
 import io.crossvenue.api.fix.request.Request;
 import io.crossvenue.api.fix.session.Inbound;
 import io.crossvenue.api.fix.session.Logon;
@@ -29,7 +30,7 @@ final class Visitor implements Session.Application {
     private String keyHash = "";
     private @Nullable Trading trading;
 
-    Visitor(Host host, FixAcceptor.Lane lane, Census census, String id, Consumer<Visitor> left) {
+    Visitor(Host host, Lane lane, Census census, String id, Consumer<Visitor> left) {
         this.host = host;
         this.front = lane.front();
         this.census = census;

@@ -1,0 +1,40 @@
+package io.crossvenue.api.http;
+
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpServerRequest;
+import java.nio.charset.StandardCharsets;
+import java.util.Base64;
+import java.util.stream.Stream;
+
+/** Finds a request's key. It is never in a URL, where proxies and browsers would record it. */
+final class BearerKey {
+    /** Browsers cannot set a WebSocket's headers, so they offer this subprotocol, and the key as a second one. */
+    static final String SUBPROTOCOL = "crossvenue";
+
+    private static final String KEY_SUBPROTOCOL = "bearer.";
+    private static final String SCHEME = "Bearer ";
+
+    private BearerKey() {}
+
+    static String of(HttpServerRequest request) {
+        String header = request.getHeader(HttpHeaders.AUTHORIZATION);
+        if (header != null && header.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
+            return header.substring(SCHEME.length()).strip();
+        }
+        return request.headers().getAll("sec-websocket-protocol").stream()
+                .flatMap(offers -> Stream.of(offers.split(",")))
+                .map(String::strip)
+                .filter(offer -> offer.startsWith(KEY_SUBPROTOCOL))
+                .map(offer -> decode(offer.substring(KEY_SUBPROTOCOL.length())))
+                .findFirst()
+                .orElseThrow(() -> new Problem(401, "the key is missing: send the header 'Authorization: Bearer KEY'"));
+    }
+
+    private static String decode(String encoded) {
+        try {
+            return new String(Base64.getUrlDecoder().decode(encoded), StandardCharsets.UTF_8);
+        } catch (IllegalArgumentException e) {
+            throw new Problem(401, "the key in the bearer subprotocol is not base64url");
+        }
+    }
+}

@@ -1,0 +1,73 @@
+package io.crossvenue.api.http;
+
+import io.crossvenue.api.json.Fields;
+import io.crossvenue.core.desk.Trader;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpServerRequest;
+import io.vertx.ext.web.RoutingContext;
+import io.vertx.ext.web.handler.HttpException;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One request that has passed the {@link Gate}. */
+final class Call {
+    private final RoutingContext context;
+    private final String keyHash;
+    private final @Nullable Trader trader;
+    private final Buffer body;
+
+    Call(RoutingContext context, String keyHash, @Nullable Trader trader, Buffer body) {
+        this.context = context;
+        this.keyHash = keyHash;
+        this.trader = trader;
+        this.body = body;
+    }
+
+    HttpServerRequest request() {
+        return context.request();
+    }
+
+    Trader trader() {
+        return Objects.requireNonNull(trader, "a public call has no trader");
+    }
+
+    String keyHash() {
+        return keyHash;
+    }
+
+    String path(String name) {
+        return Objects.requireNonNull(context.pathParam(name));
+    }
+
+    String normalizedPath() {
+        return context.normalizedPath();
+    }
+
+    byte[] bytes() {
+        return body.getBytes();
+    }
+
+    Fields body(List<String> known) {
+        return Fields.parse(bytes(), known);
+    }
+
+    Fields body(String... known) {
+        return body(List.of(known));
+    }
+
+    Query query(String... known) {
+        try {
+            return new Query(context.queryParams(), List.of(known));
+        } catch (HttpException e) {
+            throw new Problem(400, "the query has a % that is not an escape");
+        }
+    }
+
+    /** Runs work that would hold up the loop on another thread. The result comes back on the loop. */
+    <T> CompletableFuture<T> offLoop(Callable<T> work) {
+        return context.vertx().executeBlocking(work, false).toCompletionStage().toCompletableFuture();
+    }
+}

@@ -1,0 +1,93 @@
+package io.crossvenue.api.http;
+
+import io.crossvenue.api.json.ChangeSummary;
+import io.crossvenue.api.json.Words;
+import io.crossvenue.core.desk.Desk;
+import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.Revision;
+import io.crossvenue.router.front.Front;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Makes an operator's change to the desk, in their name, and tells of past ones. */
+final class DeskEditor {
+    private static final Logger LOG = LoggerFactory.getLogger(DeskEditor.class);
+    private static final int PAGE = 100;
+
+    private final Front front;
+
+    DeskEditor(Front front) {
+        this.front = front;
+    }
+
+    static <T> T known(String what, String name, Function<String, @Nullable T> lookUp) {
+        T found = lookUp.apply(name);
+        if (found == null) {
+            throw new Problem(404, "unknown " + what + " " + Words.quoted(name));
+        }
+        return found;
+    }
+
+    Desk desk() {
+        return front.desk();
+    }
+
+    CompletableFuture<Desk> change(Call call, DeskChange change) {
+        String by = call.trader().name();
+        return front.change(by, change).thenApply(desk -> {
+            LOG.info("Operator {} {}", by, ChangeSummary.of(change));
+            return desk;
+        });
+    }
+
+    /**
+     * Reads a file off the loop, and sends only its rows that would change something.
+     *
+     * @param unchanged whether the desk already has a row
+     */
+    <T> CompletableFuture<Answer> upload(
+            Call call,
+            Function<byte[], List<T>> reader,
+            BiPredicate<Desk, T> unchanged,
+            Function<List<T>, DeskChange> put) {
+        Desk before = desk();
+        return call.offLoop(() -> {
+                    List<T> rows = reader.apply(call.bytes());
+                    return new Upload<>(
+                            rows.size(),
+                            rows.stream()
+                                    .filter(row -> !unchanged.test(before, row))
+                                    .toList());
+                })
+                .thenCompose(upload -> upload.changed().isEmpty()
+                        ? upload.answer(before).now()
+                        : change(call, put.apply(upload.changed())).thenApply(upload::answer));
+    }
+
+    CompletableFuture<Answer> history(Call call) {
+        Query query = call.query("before", "limit");
+        List<Revision> history = desk().history();
+        int end = Math.min(query.number("before", Integer.MAX_VALUE, Integer.MAX_VALUE) - 1, history.size());
+        List<Revision> page = new ArrayList<>(history.subList(Math.max(0, end - query.limit(PAGE)), end));
+        Collections.reverse(page);
+        return Answer.ok(page, (out, changes) -> out.list("changes", changes, ChangeSummary::revision))
+                .now();
+    }
+
+    private record Upload<T>(int rows, List<T> changed) {
+        Answer answer(Desk after) {
+            return Answer.ok(
+                    after,
+                    (out, desk) -> out.number("rows", rows)
+                            .number("changed", changed.size())
+                            .number("revision", desk.revision()));
+        }
+    }
+}

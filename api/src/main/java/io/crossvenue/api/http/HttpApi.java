@@ -1,0 +1,158 @@
+package io.crossvenue.api.http;
+
+import io.crossvenue.api.Lane;
+import io.crossvenue.api.metrics.Metrics;
+import io.crossvenue.platform.Address;
+import io.crossvenue.platform.Tls;
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import io.netty.handler.codec.http.TooLongHttpHeaderException;
+import io.netty.handler.codec.http.TooLongHttpLineException;
+import io.vertx.core.Context;
+import io.vertx.core.Future;
+import io.vertx.core.Vertx;
+import io.vertx.core.VertxOptions;
+import io.vertx.core.file.FileSystemOptions;
+import io.vertx.core.http.HttpConnection;
+import io.vertx.core.http.HttpServer;
+import io.vertx.core.http.HttpServerOptions;
+import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.internal.ContextInternal;
+import io.vertx.core.net.PemKeyCertOptions;
+import io.vertx.core.net.impl.ConnectionBase;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The HTTP server: a few Vert.x event loops on one port, each a {@link Lane}. Start and close it from no loop. */
+public final class HttpApi implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(HttpApi.class);
+    private static final int IDLE_SECONDS = 300;
+    private static final int BACKLOG = 4_096;
+    private static final int WORKERS = 2;
+    private static final Duration DRAIN = Duration.ofSeconds(1);
+
+    private final Vertx vertx;
+    private final List<Lane> lanes = new CopyOnWriteArrayList<>();
+    private final List<HttpServer> servers = new CopyOnWriteArrayList<>();
+
+    /**
+     * What the lanes share.
+     *
+     * @param lanes makes a lane of an event loop, on that loop
+     */
+    public record Parts(Function<EventLoop, Lane> lanes, LocalRouter local, Capacity capacity, Metrics metrics) {}
+
+    /** Binds before it returns. Port 0 picks a free one, and suits only a single loop. */
+    public HttpApi(Address address, @Nullable Tls tls, int loops, Parts parts) {
+        vertx = Vertx.vertx(new VertxOptions()
+                .setEventLoopPoolSize(loops)
+                .setWorkerPoolSize(WORKERS)
+                .setPreferNativeTransport(true)
+                .setFileSystemOptions(new FileSystemOptions()
+                        .setClassPathResolvingEnabled(false)
+                        .setFileCachingEnabled(false)));
+        parts.capacity().report(parts.metrics());
+        try {
+            for (int i = 0; i < loops; i++) {
+                vertx.deployVerticle(context -> listen(context, options(address, tls), parts))
+                        .toCompletionStage()
+                        .toCompletableFuture()
+                        .join();
+            }
+        } catch (CompletionException e) {
+            close();
+            throw new IllegalStateException("cannot serve HTTP on " + address + ": " + e.getMessage(), e);
+        }
+    }
+
+    public List<Lane> lanes() {
+        return List.copyOf(lanes);
+    }
+
+    public int port() {
+        return servers.get(0).actualPort();
+    }
+
+    private Future<HttpServer> listen(Context context, HttpServerOptions options, Parts parts) {
+        Lane lane = parts.lanes().apply(((ContextInternal) context).nettyEventLoop());
+        lanes.add(lane);
+        Origins origins = new Origins(parts.local().urls().values());
+        Routes routes = new Routes(vertx, lane, parts.local(), parts.capacity(), parts.metrics());
+        return vertx.createHttpServer(options)
+                .connectionHandler(connection -> admit(connection, parts.capacity()))
+                .invalidRequestHandler(HttpApi::refuseMalformed)
+                .exceptionHandler(HttpApi::connectionFailed)
+                .requestHandler(routes.build(new StaticFiles(origins.contentSecurityPolicy()), origins))
+                .listen()
+                .onSuccess(servers::add);
+    }
+
+    private static HttpServerOptions options(Address address, @Nullable Tls tls) {
+        HttpServerOptions options = new HttpServerOptions()
+                .setHost(address.host())
+                .setPort(address.port())
+                .setAcceptBacklog(BACKLOG)
+                .setIdleTimeout(IDLE_SECONDS)
+                .setHttp2ClearTextEnabled(false)
+                .setHandle100ContinueAutomatically(true)
+                .setUseSemicolonAsQueryParamDelimiter(false)
+                .setPerFrameWebSocketCompressionSupported(false)
+                .setPerMessageWebSocketCompressionSupported(false)
+                .setWebSocketSubProtocols(List.of(BearerKey.SUBPROTOCOL));
+        if (tls != null) {
+            options.setSsl(true)
+                    .setEnabledSecureTransportProtocols(Set.of("TLSv1.3", "TLSv1.2"))
+                    .setKeyCertOptions(new PemKeyCertOptions()
+                            .setCertPath(String.valueOf(tls.certificate()))
+                            .setKeyPath(String.valueOf(tls.key())));
+        }
+        return options;
+    }
+
+    /** It outlives a WebSocket's upgrade, which the connection and its handlers do not. */
+    static Channel channel(HttpConnection connection) {
+        return ((ConnectionBase) connection).channel();
+    }
+
+    private static void admit(HttpConnection connection, Capacity capacity) {
+        connection.exceptionHandler(HttpApi::connectionFailed);
+        channel(connection).closeFuture().addListener(closed -> capacity.disconnected());
+        if (!capacity.connected()) {
+            connection.close();
+        }
+    }
+
+    private static void connectionFailed(Throwable failure) {
+        // Its message could quote what the client sent, key and all.
+        LOG.debug("A connection failed with {}", failure.getClass().getName());
+    }
+
+    private static void refuseMalformed(HttpServerRequest request) {
+        Throwable cause = request.decoderResult().cause();
+        Problem problem = cause instanceof TooLongHttpLineException
+                ? new Problem(
+                        414, "the URL is longer than " + HttpServerOptions.DEFAULT_MAX_INITIAL_LINE_LENGTH + " bytes")
+                : cause instanceof TooLongHttpHeaderException
+                        ? new Problem(
+                                431,
+                                "the headers are longer than " + HttpServerOptions.DEFAULT_MAX_HEADER_SIZE + " bytes")
+                        : new Problem(400, "the request is not valid HTTP");
+        problem.answer().send(request.response());
+        request.connection().close();
+    }
+
+    /** Stops listening, and gives requests in flight a moment to be answered. */
+    @Override
+    public void close() {
+        Future.join(servers.stream().map(server -> server.shutdown(DRAIN)).toList())
+                .transform(unused -> vertx.close())
+                .await();
+    }
+}

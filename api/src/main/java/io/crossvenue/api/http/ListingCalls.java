@@ -1,0 +1,80 @@
+package io.crossvenue.api.http;
+
+import io.crossvenue.api.json.DeskJson;
+import io.crossvenue.api.json.Fields;
+import io.crossvenue.core.desk.Contract;
+import io.crossvenue.core.desk.Desk;
+import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.Listing;
+import io.crossvenue.core.desk.VenueTerms;
+import io.crossvenue.core.order.Outcome;
+import io.crossvenue.platform.Loop;
+import io.crossvenue.router.config.DeskCsv;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Changing contracts, their symbols, and venues' terms and fees. */
+final class ListingCalls {
+    private final DeskEditor editor;
+    private final Loop loop;
+
+    ListingCalls(DeskEditor editor, Loop loop) {
+        this.editor = editor;
+        this.loop = loop;
+    }
+
+    CompletableFuture<Answer> putContract(Call call) {
+        Fields body = call.body("title", "listings");
+        List<Listing> listings = body.has("listings")
+                ? body.objects("listings", List.of("venue", "symbol", "outcome")).stream()
+                        .map(listing -> new Listing(
+                                listing.text("venue"), listing.text("symbol"), listing.choice("outcome", Outcome.YES)))
+                        .toList()
+                : List.of();
+        Contract contract = new Contract(call.path("contract"), body.has("title") ? body.text("title") : "", listings);
+        return editor.change(call, new DeskChange.PutContracts(List.of(contract)))
+                .thenApply(desk -> Answer.ok(contract, DeskJson::contract));
+    }
+
+    CompletableFuture<Answer> upload(Call call) {
+        List<String> venues =
+                editor.desk().venues().stream().map(VenueTerms::name).toList();
+        return editor.upload(
+                call,
+                csv -> DeskCsv.contracts(csv, venues),
+                (desk, row) -> row.equals(desk.contract(row.name())),
+                DeskChange.PutContracts::new);
+    }
+
+    CompletableFuture<Answer> setVenueTerms(Call call) {
+        VenueTerms old = named(call, editor.desk());
+        Fields body = call.body("finality", "tick", "messagesPerSec", "queriesPerSec");
+        VenueTerms terms = new VenueTerms(
+                old.name(),
+                body.choice("finality", old.finality()),
+                body.has("tick") ? body.price("tick") : old.tick(),
+                body.has("messagesPerSec") ? body.count("messagesPerSec") : old.messagesPerSec(),
+                body.has("queriesPerSec") ? body.count("queriesPerSec") : old.queriesPerSec(),
+                old.fee(),
+                old.nextFee(),
+                old.nextFeeFromMicros());
+        return changeVenue(call, new DeskChange.PutVenues(List.of(terms)));
+    }
+
+    CompletableFuture<Answer> setFee(Call call) {
+        Fields body = call.body("taker", "maker", "roundTo", "rounding", "from");
+        return changeVenue(
+                call,
+                new DeskChange.SetFee(
+                        call.path("venue"), DeskJson.feeSchedule(body), body.has("from") ? body.time("from") : 0));
+    }
+
+    private CompletableFuture<Answer> changeVenue(Call call, DeskChange change) {
+        return editor.change(call, change)
+                .thenApply(desk -> Answer.ok(named(call, desk), DeskJson.venue(loop.wallMicros())));
+    }
+
+    private static VenueTerms named(Call call, Desk desk) {
+        return DeskEditor.known("venue", call.path("venue"), desk::venue);
+    }
+}

@@ -1,0 +1,39 @@
+package io.crossvenue.api.http;
+
+import io.crossvenue.router.front.Front;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The router in this process, for the few calls that are about it and not about the cluster. */
+public interface LocalRouter {
+    String RESCUE_KEY_FILE = "rescue.key";
+
+    int id();
+
+    int shards();
+
+    /** The base URL of every router, this one included, by id. */
+    Map<Integer, String> urls();
+
+    CompletableFuture<List<Front.ReplicaView>> replicas();
+
+    /** The first call makes a key, and saves it in the data folder as {@link #RESCUE_KEY_FILE}. */
+    String rescueKeyHash();
+
+    void handOver();
+
+    void vouchWithout(int router);
+
+    /** Null unless the configuration turns them on. */
+    @Nullable
+    FaultHooks faultHooks();
+
+    /** Faults that a drill can cause without being root. */
+    interface FaultHooks {
+        void isolate(boolean on);
+
+        void skewClock(long millis);
+    }
+}

@@ -1,0 +1,89 @@
+package io.crossvenue.api.http;
+
+import io.crossvenue.api.Lane;
+import io.crossvenue.api.json.DeskJson;
+import io.crossvenue.api.json.Fields;
+import io.crossvenue.api.json.MarketJson;
+import io.crossvenue.api.json.OrderJson;
+import io.crossvenue.core.desk.Contract;
+import io.crossvenue.core.desk.Desk;
+import io.crossvenue.core.order.Outcome;
+import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.order.TimeInForce;
+import io.crossvenue.platform.Loop;
+import io.crossvenue.router.front.Front;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+
+/** What there is to trade, where, and at what price. */
+final class MarketCalls {
+    private static final int MATCHES = 50;
+    private static final int WORDS_MAX = 16;
+
+    private final Front front;
+    private final Loop loop;
+
+    MarketCalls(Lane lane) {
+        this.front = lane.front();
+        this.loop = lane.loop();
+    }
+
+    CompletableFuture<Answer> book(Call call) {
+        Outcome outcome = call.query("outcome").outcome();
+        String contract = named(call).name();
+        return front.book(contract, outcome).thenApply(book -> Answer.ok(book, MarketJson.book(contract, outcome)));
+    }
+
+    CompletableFuture<Answer> quote(Call call) {
+        Fields body = call.body(OrderJson.ORDER_FIELDS);
+        String contract = body.text("contract");
+        Terms terms = OrderJson.terms(body, body.choice("timeInForce", TimeInForce.IOC));
+        return front.quote(contract, terms).thenApply(quote -> Answer.ok(quote, MarketJson.quote(contract, terms)));
+    }
+
+    CompletableFuture<Answer> contract(Call call) {
+        return Answer.ok(named(call), DeskJson::contract).now();
+    }
+
+    CompletableFuture<Answer> venues(Call call) {
+        return Answer.ok(
+                        front.desk().venues(),
+                        (out, venues) -> out.list("venues", venues, DeskJson.venue(loop.wallMicros())))
+                .now();
+    }
+
+    CompletableFuture<Answer> search(Call call) {
+        Query query = call.query("q", "limit");
+        String wanted = query.text("q").strip().toLowerCase(Locale.ROOT);
+        int limit = query.limit(MATCHES);
+        Desk desk = front.desk();
+        return call.offLoop(() -> Answer.ok(
+                matching(desk, wanted),
+                (out, found) -> out.number("total", found.size())
+                        .list("contracts", found.subList(0, Math.min(limit, found.size())), DeskJson::contract)));
+    }
+
+    private static List<Contract> matching(Desk desk, String wanted) {
+        List<String> words = List.of(wanted.split("\\s+", WORDS_MAX));
+        List<Contract> first = new ArrayList<>();
+        List<Contract> rest = new ArrayList<>();
+        for (Contract contract : desk.contracts()) {
+            String text = (contract.name() + " " + contract.title()).toLowerCase(Locale.ROOT);
+            if (contract.name().equalsIgnoreCase(wanted)) {
+                first.add(0, contract);
+            } else if (text.startsWith(wanted)) {
+                first.add(contract);
+            } else if (words.stream().allMatch(text::contains)) {
+                rest.add(contract);
+            }
+        }
+        first.addAll(rest);
+        return first;
+    }
+
+    private Contract named(Call call) {
+        return DeskEditor.known("contract", call.path("contract"), front.desk()::contract);
+    }
+}

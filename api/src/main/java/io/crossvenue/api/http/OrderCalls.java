@@ -1,0 +1,107 @@
+package io.crossvenue.api.http;
+
+import io.crossvenue.api.json.Explanation;
+import io.crossvenue.api.json.Fields;
+import io.crossvenue.api.json.OrderJson;
+import io.crossvenue.core.Refusal;
+import io.crossvenue.core.order.Amendment;
+import io.crossvenue.core.order.Execution;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderKey;
+import io.crossvenue.core.order.OrderRef;
+import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.order.TimeInForce;
+import io.crossvenue.router.front.Front;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+
+/** Sending, changing and reading orders. */
+final class OrderCalls {
+    private static final int PAGE = 100;
+    private static final int NOTE_LENGTH_MAX = 500;
+
+    private final Front front;
+
+    OrderCalls(Front front) {
+        this.front = front;
+    }
+
+    CompletableFuture<Answer> submit(Call call) {
+        Fields body = call.body(OrderJson.ORDER_FIELDS);
+        OrderKey key = new OrderKey(call.trader().name(), body.text("contract"), body.text("clientOrderId"));
+        Terms terms = OrderJson.terms(body, body.choice("timeInForce", TimeInForce.class));
+        return front.submit(key, terms).thenApply(accepted -> answer(accepted.changed() ? 201 : 200, accepted.order()));
+    }
+
+    CompletableFuture<Answer> get(Call call) {
+        return front.order(call.trader(), named(call)).thenApply(order -> answer(200, order));
+    }
+
+    CompletableFuture<Answer> explain(Call call) {
+        return front.order(call.trader(), named(call)).thenApply(order -> Answer.ok(order, Explanation::write));
+    }
+
+    CompletableFuture<Answer> cancel(Call call) {
+        return front.cancel(call.trader(), named(call))
+                .thenApply(accepted ->
+                        answer(accepted.changed() || !accepted.order().isFinal() ? 202 : 200, accepted.order()));
+    }
+
+    CompletableFuture<Answer> amend(Call call) {
+        Fields body = call.body("amendId", "size", "limit");
+        Amendment amendment = new Amendment(
+                body.has("amendId") ? body.text("amendId") : UUID.randomUUID().toString(),
+                body.has("size") ? body.size("size") : 0,
+                body.has("limit") ? body.price("limit") : 0);
+        return front.amend(call.trader(), named(call), amendment)
+                .thenApply(accepted -> answer(accepted.changed() ? 202 : 200, accepted.order()));
+    }
+
+    CompletableFuture<Answer> list(Call call) {
+        Query query = call.query("open", "cursor", "limit");
+        return front.orders(call.trader().name(), query.flag("open"), query.cursor(), query.limit(PAGE))
+                .thenCompose(page -> answer(call, page));
+    }
+
+    CompletableFuture<Answer> listAllOpen(Call call) {
+        Query query = call.query("cursor", "limit");
+        return front.allOpenOrders(query.cursor(), query.limit(PAGE)).thenCompose(page -> answer(call, page));
+    }
+
+    CompletableFuture<Answer> resume(Call call) {
+        return front.resume(call.trader().name(), call.path("orderId")).thenApply(order -> answer(200, order));
+    }
+
+    CompletableFuture<Answer> settleChild(Call call) {
+        Fields body = call.body("note", "fills");
+        String note = body.text("note").strip();
+        Refusal.require(
+                !note.isEmpty() && note.length() <= NOTE_LENGTH_MAX,
+                "note must say how the venue confirmed this, in at most " + NOTE_LENGTH_MAX + " characters");
+        List<Execution> fills = body.objects("fills", List.of("execId", "price", "size", "fee")).stream()
+                .map(OrderCalls::execution)
+                .toList();
+        Refusal.require(
+                fills.stream().map(Execution::execId).distinct().count() == fills.size(), "fills has an execId twice");
+        return front.settleChild(call.trader().name(), call.path("childId"), fills, note)
+                .thenApply(order -> answer(200, order));
+    }
+
+    private static Execution execution(Fields fill) {
+        OrderKey.checkId("execId", fill.text("execId"));
+        return new Execution(fill.text("execId"), fill.price("price"), fill.size("size"), fill.micros("fee"));
+    }
+
+    private static OrderRef named(Call call) {
+        return new OrderRef.ById(call.path("orderId"));
+    }
+
+    private static Answer answer(int status, Order order) {
+        return Answer.json(status, order, OrderJson::order);
+    }
+
+    private static CompletableFuture<Answer> answer(Call call, Front.Page page) {
+        return call.offLoop(() -> Answer.ok(page, OrderJson::page));
+    }
+}

@@ -1,0 +1,44 @@
+package io.crossvenue.api.http;
+
+import io.crossvenue.api.Lane;
+import io.crossvenue.core.Refusal;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** One lane's WebSocket streams: it opens them, keeps them alive, and ends those whose key has been revoked. */
+final class OrderStreams {
+    static final int UPGRADED = 101;
+
+    private static final long TICK_NS = TimeUnit.SECONDS.toNanos(1);
+
+    private final Lane lane;
+    private final Set<OrderStream> open = new LinkedHashSet<>();
+
+    OrderStreams(Lane lane) {
+        this.lane = lane;
+        lane.front().onDeskChange(() -> List.copyOf(open).forEach(OrderStream::checkKey));
+        lane.loop().schedule(TICK_NS, this::tick);
+    }
+
+    /** Completes when the stream has ended. */
+    CompletableFuture<Answer> open(Call call) {
+        Query query = call.query("cursor", "live", "heartbeat");
+        Refusal.require(
+                call.request().canUpgradeToWebSocket(),
+                "/v1/stream is a WebSocket, and this request is no upgrade to one");
+        // Following starts before the upgrade, so that a bad cursor gets a 400, and so that a client which submits as
+        // soon as it is connected cannot be ahead of its own stream.
+        OrderStream stream = new OrderStream(lane, call, query);
+        open.add(stream);
+        call.request().toWebSocket().onComplete(stream::upgraded, stream::notUpgraded);
+        return stream.ended().whenComplete((answer, failure) -> open.remove(stream));
+    }
+
+    private void tick() {
+        List.copyOf(open).forEach(OrderStream::secondPassed);
+        lane.loop().schedule(TICK_NS, this::tick);
+    }
+}

@@ -1,0 +1,171 @@
+package io.crossvenue.api.http;
+
+import static io.vertx.core.http.HttpMethod.DELETE;
+import static io.vertx.core.http.HttpMethod.GET;
+import static io.vertx.core.http.HttpMethod.PATCH;
+import static io.vertx.core.http.HttpMethod.POST;
+import static io.vertx.core.http.HttpMethod.PUT;
+
+import io.crossvenue.api.Lane;
+import io.crossvenue.api.http.Operation.Access;
+import io.crossvenue.api.metrics.Metrics;
+import io.vertx.core.Handler;
+import io.vertx.core.Vertx;
+import io.vertx.core.http.HttpMethod;
+import io.vertx.core.http.HttpServerRequest;
+import io.vertx.ext.web.Router;
+
+/** The API's table of contents, built once for each lane. */
+final class Routes {
+    private static final int BODY_BYTES_MAX = 64 << 10;
+    private static final int UPLOAD_BYTES_MAX = 16 << 20;
+
+    private final Router router;
+    private final Lane lane;
+    private final LocalRouter local;
+    private final Capacity capacity;
+    private final Metrics metrics;
+
+    Routes(Vertx vertx, Lane lane, LocalRouter local, Capacity capacity, Metrics metrics) {
+        this.router = Router.router(vertx);
+        this.lane = lane;
+        this.local = local;
+        this.capacity = capacity;
+        this.metrics = metrics;
+    }
+
+    Handler<HttpServerRequest> build(StaticFiles files, Origins origins) {
+        trading();
+        desk();
+        cluster();
+        open(files);
+        refuse(400, "the request's path, query or Host header is malformed");
+        refuse(404, "there is nothing at this path; /v1/openapi.json lists the calls");
+        refuse(405, "this path does not take this method; /v1/openapi.json lists the calls");
+        return request -> {
+            if (!origins.answersPreflight(request)) {
+                router.handle(request);
+            }
+        };
+    }
+
+    private void trading() {
+        OrderCalls orders = new OrderCalls(lane.front());
+        MarketCalls market = new MarketCalls(lane);
+        trader(POST, "/v1/orders", "submitOrder", orders::submit);
+        trader(GET, "/v1/orders", "listOrders", orders::list);
+        trader(GET, "/v1/orders/:orderId", "getOrder", orders::get);
+        // A cancel lowers risk, so it is never turned away. Each connection has one request at a time.
+        add(
+                DELETE,
+                "/v1/orders/:orderId",
+                new Operation("cancelOrder", Access.TRADER, null, BODY_BYTES_MAX, orders::cancel));
+        trader(PATCH, "/v1/orders/:orderId", "amendOrder", orders::amend);
+        trader(GET, "/v1/orders/:orderId/explanation", "explainOrder", orders::explain);
+        trader(GET, "/v1/books/:contract", "getBook", market::book);
+        trader(POST, "/v1/quotes", "quoteOrder", market::quote);
+        trader(GET, "/v1/contracts", "searchContracts", market::search);
+        trader(GET, "/v1/contracts/:contract", "getContract", market::contract);
+        trader(GET, "/v1/venues", "listVenues", market::venues);
+        add(
+                GET,
+                "/v1/stream",
+                new Operation("streamOrders", Access.TRADER, capacity.streams(), 0, new OrderStreams(lane)::open));
+        add(
+                GET,
+                "/v1/fills",
+                new Operation(
+                        "exportFills",
+                        Access.TRADER,
+                        capacity.exports(),
+                        0,
+                        call -> new FillExport(lane, call).ofTrader()));
+        add(
+                GET,
+                "/v1/admin/fills",
+                new Operation(
+                        "exportDeskFills",
+                        Access.OPERATOR,
+                        capacity.exports(),
+                        0,
+                        call -> new FillExport(lane, call).ofDesk()));
+        operator(GET, "/orders", "listOpenOrders", orders::listAllOpen);
+        operator(POST, "/orders/:orderId/resume", "resumeOrder", orders::resume);
+        operator(POST, "/children/:childId/settlement", "settleChild", orders::settleChild);
+    }
+
+    private void desk() {
+        DeskEditor editor = new DeskEditor(lane.front());
+        RiskCalls risk = new RiskCalls(editor);
+        ListingCalls listings = new ListingCalls(editor, lane.loop());
+        TraderCalls traders = new TraderCalls(editor);
+        trader(GET, "/v1/me", "whoAmI", traders::me);
+        operator(GET, "/history", "listChanges", editor::history);
+        operator(GET, "/limits", "getLimits", risk::limits);
+        operator(PATCH, "/limits", "setLimits", risk::setLimits);
+        operator(PATCH, "/traders/:trader/limits", "setTraderLimits", risk::setTraderLimits);
+        operator(GET, "/kills", "listKills", risk::kills);
+        operator(PUT, "/kills", "setKill", risk::setKill);
+        operator(PATCH, "/venues/:venue", "setVenueTerms", listings::setVenueTerms);
+        operator(PUT, "/venues/:venue/fee", "setFee", listings::setFee);
+        operator(PUT, "/contracts/:contract", "putContract", listings::putContract);
+        upload("/v1/admin/contracts", "uploadContracts", listings::upload);
+        operator(GET, "/traders", "listTraders", traders::list);
+        upload("/v1/admin/traders", "uploadTraders", traders::upload);
+        operator(PUT, "/traders/:trader", "putTrader", traders::put);
+        operator(POST, "/traders/:trader/keys", "issueKey", traders::issueKey);
+        operator(DELETE, "/traders/:trader/keys", "revokeAllKeys", traders::revokeAllKeys);
+        operator(DELETE, "/traders/:trader/keys/:keyId", "revokeKey", traders::revokeKey);
+    }
+
+    private void cluster() {
+        ClusterCalls cluster = new ClusterCalls(lane, local, metrics.latency());
+        operator(GET, "/health", "getHealth", cluster::health);
+        operator(GET, "/latency", "getLatency", cluster::latency);
+        operator(POST, "/handover", "handOver", cluster::handOver);
+        add(
+                POST,
+                "/v1/admin/vouch",
+                new Operation("vouchWithout", Access.RESCUER, null, BODY_BYTES_MAX, cluster::vouch));
+        operator(PUT, "/faults/isolate", "isolate", cluster::isolate);
+        operator(PUT, "/faults/clock", "skewClock", cluster::skewClock);
+    }
+
+    private void open(StaticFiles files) {
+        StatusCalls status = new StatusCalls(lane, local, metrics);
+        anyone("/v1/status", "getStatus", status::status);
+        anyone("/v1/health", "checkAlive", call -> Answer.text("alive\n").now());
+        anyone("/v1/ready", "checkReady", status::ready);
+        anyone("/metrics", "getMetrics", status::metrics);
+        anyone("/v1/openapi.json", "getOpenApi", files::openApi);
+        router.getWithRegex(StaticFiles.CONSOLE_PATHS)
+                .handler(new Gate(
+                        new Operation("console", Access.ANYONE, null, 0, files::console), lane, local, metrics));
+    }
+
+    private void anyone(String path, String id, Operation.Work work) {
+        add(GET, path, new Operation(id, Access.ANYONE, null, 0, work));
+    }
+
+    private void trader(HttpMethod method, String path, String id, Operation.Work work) {
+        add(method, path, new Operation(id, Access.TRADER, capacity.requests(), BODY_BYTES_MAX, work));
+    }
+
+    /** Operators are never turned away: the kill switch matters most when the router is full. */
+    private void operator(HttpMethod method, String path, String id, Operation.Work work) {
+        add(method, "/v1/admin" + path, new Operation(id, Access.OPERATOR, null, BODY_BYTES_MAX, work));
+    }
+
+    private void upload(String path, String id, Operation.Work work) {
+        add(POST, path, new Operation(id, Access.OPERATOR, null, UPLOAD_BYTES_MAX, work));
+    }
+
+    private void add(HttpMethod method, String path, Operation operation) {
+        router.route(method, path).handler(new Gate(operation, lane, local, metrics));
+    }
+
+    private void refuse(int status, String detail) {
+        router.errorHandler(
+                status, context -> new Problem(status, detail).answer().send(context.response()));
+    }
+}

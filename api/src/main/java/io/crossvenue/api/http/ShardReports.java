@@ -1,0 +1,49 @@
+package io.crossvenue.api.http;
+
+import io.crossvenue.api.Lane;
+import io.crossvenue.core.lead.ShardHealth;
+import io.crossvenue.platform.Loop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** What some shards' leaders said of their health, and why the others said nothing. */
+record ShardReports(List<ShardHealth> heard, Map<Integer, String> unreachable) {
+    /** A page that shows a shard as unreachable soon is worth more than one that waits out its failover. */
+    private static final long PATIENCE_NS = TimeUnit.SECONDS.toNanos(1);
+
+    /** Call it on the lane's loop. The future never fails. */
+    @SuppressWarnings("FutureReturnValueIgnored")
+    static CompletableFuture<ShardReports> ask(Lane lane, List<Integer> shards) {
+        List<CompletableFuture<ShardHealth>> asked =
+                shards.stream().map(lane.front()::health).toList();
+        CompletableFuture<Boolean> enough = new CompletableFuture<>();
+        Loop.Timer timer = lane.loop().schedule(PATIENCE_NS, () -> enough.complete(true));
+        CompletableFuture.allOf(asked.toArray(CompletableFuture[]::new))
+                .whenComplete((all, failure) -> enough.complete(true));
+        return enough.thenApply(unused -> {
+            timer.cancel();
+            ShardReports reports = new ShardReports(new ArrayList<>(), new TreeMap<>());
+            for (int i = 0; i < shards.size(); i++) {
+                reports.add(shards.get(i), asked.get(i));
+            }
+            return reports;
+        });
+    }
+
+    private void add(int shard, CompletableFuture<ShardHealth> asked) {
+        if (!asked.isDone()) {
+            unreachable.put(shard, "no leader answered within a second");
+        } else if (asked.isCompletedExceptionally()) {
+            unreachable.put(
+                    shard,
+                    asked.handle((health, failure) -> Problem.of(failure).getMessage())
+                            .join());
+        } else {
+            heard.add(asked.join());
+        }
+    }
+}

@@ -1,0 +1,50 @@
+package io.crossvenue.api.http;
+
+import io.vertx.core.buffer.Buffer;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** The console and the OpenAPI document, from the class path. Vert.x's own handler would unpack them into a folder. */
+final class StaticFiles {
+    /** No part can be "..", so no path leaves the console's folder. */
+    static final String CONSOLE_PATHS = "/|(?:/[\\w-]{1,64}){1,4}\\.(?:html|js|css|svg|png)";
+
+    private static final Map<String, String> TYPES = Map.of(
+            "html", "text/html; charset=utf-8",
+            "js", "text/javascript; charset=utf-8",
+            "css", "text/css; charset=utf-8",
+            "svg", "image/svg+xml",
+            "png", "image/png",
+            "json", Answer.JSON);
+
+    private final String policy;
+
+    StaticFiles(String contentSecurityPolicy) {
+        this.policy = contentSecurityPolicy;
+    }
+
+    CompletableFuture<Answer> openApi(Call call) {
+        return call.offLoop(() -> read("/openapi.json"));
+    }
+
+    CompletableFuture<Answer> console(Call call) {
+        String path = call.normalizedPath();
+        call.request()
+                .response()
+                .putHeader("content-security-policy", policy)
+                .putHeader("referrer-policy", "no-referrer");
+        return call.offLoop(() -> read("/console" + (path.equals("/") ? "/index.html" : path)));
+    }
+
+    private static Answer read(String resource) throws IOException {
+        String type = TYPES.get(resource.substring(resource.lastIndexOf('.') + 1));
+        try (InputStream in = StaticFiles.class.getResourceAsStream(resource)) {
+            if (in == null || type == null) {
+                throw new Problem(404, "the console has no such file");
+            }
+            return new Answer(200, type, Buffer.buffer(in.readAllBytes()));
+        }
+    }
+}

@@ -1,0 +1,81 @@
+package io.crossvenue.api.http;
+
+import io.crossvenue.api.Lane;
+import io.crossvenue.api.json.HealthJson;
+import io.crossvenue.api.metrics.Metrics;
+import io.crossvenue.core.desk.Desk;
+import io.crossvenue.router.front.Front;
+import io.vertx.core.buffer.Buffer;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** What load balancers and monitors may ask without a key. None of it tells of an order or a trader. */
+final class StatusCalls {
+    private final Lane lane;
+    private final LocalRouter local;
+    private final Metrics metrics;
+    private @Nullable CompletableFuture<Answer> scrape;
+
+    StatusCalls(Lane lane, LocalRouter local, Metrics metrics) {
+        this.lane = lane;
+        this.local = local;
+        this.metrics = metrics;
+    }
+
+    CompletableFuture<Answer> status(Call call) {
+        return replicas()
+                .thenApply(replicas -> Answer.ok(
+                        replicas,
+                        (out, shards) -> out.number("id", local.id())
+                                .flag("ready", whyNotReady(shards).isEmpty())
+                                .flag("serving", lane.front().ready())
+                                .list("shards", shards, HealthJson::replica)
+                                .list(
+                                        "routers",
+                                        local.urls().entrySet(),
+                                        (one, router) -> one.number("id", router.getKey())
+                                                .text("http", router.getValue()))));
+    }
+
+    CompletableFuture<Answer> ready(Call call) {
+        return replicas().thenApply(replicas -> {
+            String why = lane.front().ready() ? whyNotReady(replicas) : "a shard has no leader in reach";
+            return why.isEmpty() ? Answer.text("ready\n") : new Problem(503, why).answer();
+        });
+    }
+
+    /** Scrapes that overlap share one answer, so that callers without a key cannot pile up work. */
+    CompletableFuture<Answer> metrics(Call call) {
+        if (scrape == null || scrape.isDone()) {
+            scrape = replicas().thenCompose(replicas -> scrape(call, replicas));
+        }
+        return scrape;
+    }
+
+    private CompletableFuture<Answer> scrape(Call call, List<Front.ReplicaView> replicas) {
+        List<Integer> led = replicas.stream()
+                .filter(replica -> replica.status().role().equals("leader"))
+                .map(Front.ReplicaView::shard)
+                .toList();
+        boolean serving = lane.front().ready();
+        Desk desk = lane.front().desk();
+        return ShardReports.ask(lane, led)
+                .thenCompose(reports -> call.offLoop(() -> metrics.scrape(serving, replicas, reports.heard(), desk)))
+                .thenApply(text -> new Answer(200, "text/plain; version=0.0.4; charset=utf-8", Buffer.buffer(text)));
+    }
+
+    private CompletableFuture<List<Front.ReplicaView>> replicas() {
+        return local.replicas().thenApplyAsync(replicas -> replicas, lane.loop());
+    }
+
+    private String whyNotReady(List<Front.ReplicaView> replicas) {
+        for (Front.ReplicaView replica : replicas) {
+            if (!replica.status().ready()) {
+                return "shard " + replica.shard() + " is waiting: "
+                        + replica.status().waitingFor();
+            }
+        }
+        return lane.front().desk().revision() == 0 ? "no leader has answered yet" : "";
+    }
+}

@@ -1,0 +1,84 @@
+package io.crossvenue.api.json;
+
+import io.crossvenue.core.desk.Contract;
+import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.Revision;
+import io.crossvenue.core.desk.VenueTerms;
+import io.crossvenue.core.money.Dollars;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/** A change to the desk in one line, for the history and the log. It never holds a key or its whole hash. */
+public final class ChangeSummary {
+    private static final int NAMED_MAX = 5;
+
+    private ChangeSummary() {}
+
+    public static void revision(JsonOut out, Revision revision) throws IOException {
+        out.number("number", revision.number())
+                .text("by", revision.by())
+                .time("at", revision.atMicros())
+                .text("summary", of(revision.change()));
+    }
+
+    public static String of(DeskChange change) {
+        if (change instanceof DeskChange.PutVenues put) {
+            return some("venues", put.venues(), ChangeSummary::venue);
+        } else if (change instanceof DeskChange.PutContracts put) {
+            return some("contracts", put.contracts(), ChangeSummary::contract);
+        } else if (change instanceof DeskChange.PutTraders put) {
+            return some("traders", put.traders(), trader -> trader.name() + (trader.operator() ? " (operator)" : ""));
+        } else if (change instanceof DeskChange.AddKey add) {
+            return "issued key " + DeskJson.keyId(add.keyHash()) + " to " + add.trader();
+        } else if (change instanceof DeskChange.RevokeKey revoke) {
+            return "revoked " + (revoke.keyHash().isEmpty() ? "every key" : "key " + DeskJson.keyId(revoke.keyHash()))
+                    + " of " + revoke.trader();
+        } else if (change instanceof DeskChange.SetLimits set) {
+            return "set the limits of " + (set.trader().isEmpty() ? "the desk" : set.trader()) + " to "
+                    + plain(set.limits(), DeskJson::limits);
+        } else if (change instanceof DeskChange.SetFee set) {
+            return "set the fee of " + set.venue()
+                    + (set.fromMicros() == 0 ? "" : " from " + Words.time(set.fromMicros())) + " to "
+                    + plain(set.fee(), DeskJson::fee);
+        } else if (change instanceof DeskChange.SetKill set) {
+            return "turned " + (set.on() ? "on" : "off") + " the kill switch of "
+                    + set.kill().describe();
+        }
+        return ((DeskChange.Together) change)
+                .changes().stream().map(ChangeSummary::of).collect(Collectors.joining("; "));
+    }
+
+    private static String venue(VenueTerms venue) {
+        return "%s (%s, tick %s, %d messages/s, %d queries/s)"
+                .formatted(
+                        venue.name(),
+                        Words.of(venue.finality()),
+                        Dollars.priceText(venue.tick()),
+                        venue.messagesPerSec(),
+                        venue.queriesPerSec());
+    }
+
+    private static String contract(Contract contract) {
+        return contract.listings().isEmpty()
+                ? contract.name()
+                : contract.listings().stream()
+                        .map(listing -> listing.venue() + " " + listing.symbol() + " " + Words.of(listing.outcome()))
+                        .collect(Collectors.joining(", ", contract.name() + " (", ")"));
+    }
+
+    private static <T> String some(String what, List<T> all, Function<T, String> describe) {
+        return all.size() > NAMED_MAX
+                ? "set " + all.size() + " " + what
+                : all.stream().map(describe).collect(Collectors.joining(", ", "set " + what + ": ", ""));
+    }
+
+    private static <T> String plain(T value, JsonOut.Shape<T> shape) {
+        return JsonOut.render(value, shape)
+                .toString()
+                .replace("\"", "")
+                .replace(",", ", ")
+                .replace(":", " ");
+    }
+}

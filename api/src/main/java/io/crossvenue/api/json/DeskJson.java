@@ -1,0 +1,143 @@
+package io.crossvenue.api.json;
+
+import io.crossvenue.core.desk.Contract;
+import io.crossvenue.core.desk.Desk;
+import io.crossvenue.core.desk.Kill;
+import io.crossvenue.core.desk.Limits;
+import io.crossvenue.core.desk.Trader;
+import io.crossvenue.core.desk.VenueTerms;
+import io.crossvenue.core.money.FeeRates;
+import io.crossvenue.core.money.FeeSchedule;
+import io.crossvenue.core.money.Rounding;
+import java.io.IOException;
+import java.util.List;
+
+/** Contracts, venues, traders, limits and kill switches, as operators send and see them. */
+public final class DeskJson {
+    public static final List<String> LIMIT_FIELDS =
+            List.of("orderSize", "orderValue", "distance", "position", "messagesPerSec", "children");
+    private static final List<String> RATE_FIELDS = List.of("quadratic", "notional", "flat");
+    private static final int KEY_ID_LENGTH = 12;
+
+    private DeskJson() {}
+
+    /** What a key lets its owner do. */
+    public enum Role {
+        TRADER,
+        OPERATOR;
+
+        static Role of(Trader trader) {
+            return trader.operator() ? OPERATOR : TRADER;
+        }
+    }
+
+    /** Names a key without giving it away. */
+    public static String keyId(String keyHash) {
+        return keyHash.substring(0, Math.min(KEY_ID_LENGTH, keyHash.length()));
+    }
+
+    /** Those that the body leaves out stay as they were. */
+    public static Limits changedLimits(Fields body, Limits old) {
+        return new Limits(
+                body.has("orderSize") ? body.count("orderSize") : old.orderSize(),
+                body.has("orderValue") ? body.micros("orderValue") : old.orderValueMicros(),
+                body.has("distance") ? body.priceOrZero("distance") : old.distance(),
+                body.has("position") ? body.count("position") : old.position(),
+                body.has("messagesPerSec") ? body.count("messagesPerSec") : old.messagesPerSec(),
+                body.has("children") ? body.count("children") : old.children());
+    }
+
+    public static FeeSchedule feeSchedule(Fields body) {
+        return new FeeSchedule(
+                feeRates(body, "taker"),
+                feeRates(body, "maker"),
+                body.micros("roundTo"),
+                body.choice("rounding", Rounding.class));
+    }
+
+    private static FeeRates feeRates(Fields body, String name) {
+        if (!body.has(name)) {
+            return FeeRates.FREE;
+        }
+        Fields rates = body.object(name, RATE_FIELDS);
+        return new FeeRates(
+                rates.has("quadratic") ? rates.micros("quadratic") : 0,
+                rates.has("notional") ? rates.micros("notional") : 0,
+                rates.has("flat") ? rates.micros("flat") : 0);
+    }
+
+    public static void limits(JsonOut out, Limits limits) throws IOException {
+        out.number("orderSize", limits.orderSize())
+                .money("orderValue", limits.orderValueMicros())
+                .price("distance", limits.distance())
+                .number("position", limits.position())
+                .number("messagesPerSec", limits.messagesPerSec())
+                .number("children", limits.children());
+    }
+
+    public static void kills(JsonOut out, List<Kill> kills) throws IOException {
+        out.list("kills", kills, (one, kill) -> one.word("scope", kill.scope()).textIfAny("name", kill.name()));
+    }
+
+    public static void contract(JsonOut out, Contract contract) throws IOException {
+        out.text("name", contract.name())
+                .text("title", contract.title())
+                .list(
+                        "listings",
+                        contract.listings(),
+                        (one, listing) -> one.text("venue", listing.venue())
+                                .text("symbol", listing.symbol())
+                                .word("outcome", listing.outcome()));
+    }
+
+    public static void trader(JsonOut out, Trader trader) throws IOException {
+        out.text("name", trader.name())
+                .word("role", Role.of(trader))
+                .texts(
+                        "keyIds",
+                        trader.keyHashes().stream().map(DeskJson::keyId).toList())
+                .object("limits", trader.limits(), DeskJson::limits);
+    }
+
+    public static JsonOut.Shape<Trader> me(Desk desk) {
+        return (out, me) -> {
+            out.text("name", me.name())
+                    .word("role", Role.of(me))
+                    .object("limits", desk.limitsOf(me.name()), DeskJson::limits);
+            kills(
+                    out,
+                    desk.kills().stream()
+                            .filter(kill -> kill.scope() != Kill.Scope.TRADER
+                                    || kill.name().equals(me.name()))
+                            .toList());
+        };
+    }
+
+    public static JsonOut.Shape<VenueTerms> venue(long wallMicros) {
+        return (out, venue) -> {
+            out.text("name", venue.name())
+                    .word("finality", venue.finality())
+                    .price("tick", venue.tick())
+                    .number("messagesPerSec", venue.messagesPerSec())
+                    .number("queriesPerSec", venue.queriesPerSec())
+                    .object("fee", venue.feeAt(wallMicros), DeskJson::fee);
+            FeeSchedule next = venue.nextFee();
+            if (next != null && venue.nextFeeFromMicros() > wallMicros) {
+                out.object("nextFee", next, DeskJson::fee).time("nextFeeFrom", venue.nextFeeFromMicros());
+            }
+        };
+    }
+
+    static void fee(JsonOut out, FeeSchedule fee) throws IOException {
+        out.object("taker", fee.taker(), DeskJson::rates)
+                .object("maker", fee.maker(), DeskJson::rates)
+                .money("roundTo", fee.roundToMicros())
+                .word("rounding", fee.rounding());
+    }
+
+    private static void rates(JsonOut out, FeeRates rates) throws IOException {
+        out.money("quadratic", rates.quadratic())
+                .money("notional", rates.notional())
+                .money("flat", rates.flat());
+    }
+}

@@ -1,0 +1,132 @@
+package io.crossvenue.api.json;
+
+import io.crossvenue.core.money.Dollars;
+import io.crossvenue.core.order.Child;
+import io.crossvenue.core.order.Fill;
+import io.crossvenue.core.order.Intent;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.Status;
+import io.crossvenue.core.order.Stop;
+import io.crossvenue.core.order.Terms;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/** Why an order went where it did: the market that it met, and what then happened to each child. */
+public final class Explanation {
+    private Explanation() {}
+
+    /** Steps at the same time are told in this order. */
+    private enum Event {
+        ACCEPTED,
+        NOTE,
+        ACKNOWLEDGED,
+        FILL,
+        ENDED,
+        ROUTED,
+        FINISHED
+    }
+
+    private record Step(long atMicros, Event event, String childId, String text) {}
+
+    public static void write(JsonOut out, Order order) throws IOException {
+        out.object("order", order, OrderJson::order)
+                .list("seen", order.arrival().seen(), MarketJson::level);
+        MarketJson.comparison(out, order.arrival(), order.savingMicros());
+        out.list(
+                "history",
+                history(order),
+                (line, step) -> line.time("at", step.atMicros())
+                        .word("event", step.event())
+                        .textIfAny("childId", step.childId())
+                        .text("text", step.text()));
+    }
+
+    private static List<Step> history(Order order) {
+        Terms asked = order.submitted();
+        List<Step> steps = new ArrayList<>();
+        steps.add(new Step(
+                order.createdAtMicros(),
+                Event.ACCEPTED,
+                "",
+                "%s %d %s, limit %s, %s"
+                        .formatted(
+                                Words.of(asked.side()),
+                                asked.size(),
+                                Words.of(asked.outcome()),
+                                Dollars.priceText(asked.limit()),
+                                Words.of(asked.timeInForce()))));
+        order.notes()
+                .forEach(note -> steps.add(new Step(note.atMicros(), Event.NOTE, "", note.by() + ": " + note.text())));
+        order.children().forEach(child -> addChild(steps, child));
+        for (Fill fill : order.fills()) {
+            steps.add(new Step(
+                    fill.atMicros(),
+                    Event.FILL,
+                    fill.childId(),
+                    "%d at %s on %s, fee %s"
+                            .formatted(
+                                    fill.size(),
+                                    Dollars.priceText(fill.price()),
+                                    fill.venue(),
+                                    Dollars.moneyText(fill.feeMicros()))));
+        }
+        if (order.isFinal()) {
+            Stop stop = order.stop();
+            String why = stop == null || order.status() == Status.FILLED ? "" : ": " + describe(stop);
+            steps.add(new Step(
+                    order.updatedAtMicros(),
+                    Event.FINISHED,
+                    "",
+                    "%s with %d of %d%s"
+                            .formatted(
+                                    Words.of(order.status()),
+                                    order.filled(),
+                                    order.terms().size(),
+                                    why)));
+        }
+        steps.sort(Comparator.comparingLong(Step::atMicros).thenComparing(Step::event));
+        return steps;
+    }
+
+    private static void addChild(List<Step> steps, Child child) {
+        Intent intent = child.intent();
+        steps.add(new Step(
+                child.createdAtMicros(),
+                Event.ROUTED,
+                child.id(),
+                "%s %d at %s on %s"
+                        .formatted(
+                                intent.resting() ? "rest" : "take",
+                                intent.size(),
+                                Dollars.priceText(intent.price()),
+                                child.venue())));
+        if (child.acknowledgedAtMicros() != 0) {
+            steps.add(
+                    new Step(child.acknowledgedAtMicros(), Event.ACKNOWLEDGED, child.id(), child.venue() + " has it"));
+        }
+        if (child.state().ended()) {
+            String reason = child.reason().isEmpty() ? "" : " (" + child.reason() + ")";
+            String asking = child.queries() == 0 ? "" : "; status queries: " + child.queries();
+            steps.add(new Step(
+                    child.endedAtMicros(),
+                    Event.ENDED,
+                    child.id(),
+                    "%s with %d of %d%s%s"
+                            .formatted(Words.of(child.state()), child.filled(), intent.size(), reason, asking)));
+        }
+    }
+
+    private static String describe(Stop stop) {
+        return switch (stop) {
+            case TRADER -> "a cancel was asked for";
+            case NO_LIQUIDITY -> "no venue showed more free size within the limit";
+            case NO_VENUE -> "no venue could be reached";
+            case CHILD_CAP -> "it reached its cap on children";
+            case KILL_SWITCH -> "a kill switch was turned on";
+            case EXPIRY -> "its time ran out";
+            case CONTRACT_CLOSED -> "the contract closed";
+        };
+    }
+}

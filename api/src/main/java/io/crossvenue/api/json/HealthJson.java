@@ -1,0 +1,67 @@
+package io.crossvenue.api.json;
+
+import io.crossvenue.api.metrics.LatencySeries;
+import io.crossvenue.core.lead.ShardHealth;
+import io.crossvenue.replication.ReplicaStatus;
+import io.crossvenue.router.front.Front;
+import java.io.IOException;
+
+/** Replicas, shards and venues, as operators see them. */
+public final class HealthJson {
+    private HealthJson() {}
+
+    public static void replica(JsonOut out, Front.ReplicaView replica) throws IOException {
+        ReplicaStatus status = replica.status();
+        out.number("shard", replica.shard())
+                .number("router", replica.router())
+                .text("role", status.role())
+                .number("term", status.term())
+                .number("leader", status.leader())
+                .number("appliedIndex", status.appliedIndex())
+                .flag("ready", status.ready())
+                .text("waitingFor", status.waitingFor());
+    }
+
+    public static void shard(JsonOut out, ShardHealth shard) throws IOException {
+        out.number("shard", shard.shard())
+                .number("leader", shard.leader())
+                .number("openOrders", shard.openOrders())
+                .number("pausedOrders", shard.pausedOrders())
+                .number("unknownChildren", shard.unknownChildren())
+                .list("venues", shard.venues(), HealthJson::venue)
+                .list("oldestUnknown", shard.oldestUnknown(), HealthJson::unknown)
+                .list(
+                        "alerts",
+                        shard.alerts(),
+                        (alert, note) -> alert.time("at", note.atMicros())
+                                .text("by", note.by())
+                                .text("text", note.text()));
+    }
+
+    public static void latency(JsonOut out, LatencySeries.Point point) throws IOException {
+        out.time("at", point.atMicros())
+                .number("orders", point.orders())
+                .millis("p50Ms", point.p50Micros())
+                .millis("p99Ms", point.p99Micros())
+                .millis("maxMs", point.maxMicros());
+    }
+
+    private static void venue(JsonOut out, ShardHealth.Venue venue) throws IOException {
+        out.text("name", venue.name())
+                .flag("loggedOn", venue.loggedOn())
+                .flag("feedLive", venue.feedLive())
+                .text("halt", venue.halt())
+                .millis("roundTripMs", venue.roundTripMicros())
+                .number("openChildren", venue.openChildren());
+    }
+
+    private static void unknown(JsonOut out, ShardHealth.UnknownChild child) throws IOException {
+        out.text("childId", child.childId())
+                .text("trader", child.trader())
+                .text("contract", child.contract())
+                .text("venue", child.venue())
+                .number("size", child.size())
+                .number("ageMs", child.ageMillis())
+                .number("queries", child.queries());
+    }
+}

@@ -1,0 +1,75 @@
+package io.crossvenue.api.json;
+
+import io.crossvenue.core.order.Arrival;
+import io.crossvenue.core.order.Level;
+import io.crossvenue.core.order.Outcome;
+import io.crossvenue.core.order.Side;
+import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.plan.MergedBook;
+import io.crossvenue.core.plan.Quote;
+import java.io.IOException;
+
+/** Books and quotes. */
+public final class MarketJson {
+    private MarketJson() {}
+
+    public static JsonOut.Shape<MergedBook> book(String contract, Outcome outcome) {
+        return (out, book) -> out.text("contract", contract)
+                .word("outcome", outcome)
+                .list("bids", book.bids(), MarketJson::level)
+                .list("asks", book.asks(), MarketJson::level);
+    }
+
+    public static JsonOut.Shape<Quote> quote(String contract, Terms terms) {
+        return (out, quote) -> {
+            long filled = quote.legs().stream().mapToLong(Quote.Leg::size).sum();
+            long fees = quote.legs().stream().mapToLong(Quote.Leg::feeMicros).sum();
+            long total = quote.legs().stream()
+                    .mapToLong(leg -> net(terms.side(), leg))
+                    .sum();
+            long surplus =
+                    quote.legs().stream().mapToLong(Quote.Leg::surplusMicros).sum();
+            OrderJson.asked(out, contract, terms);
+            OrderJson.result(out, filled, fees, average(total, filled));
+            out.money("total", total)
+                    .list(
+                            "children",
+                            quote.legs(),
+                            (child, leg) -> child.text("venue", leg.venue())
+                                    .price("price", leg.price())
+                                    .number("size", leg.size())
+                                    .money("fee", leg.feeMicros())
+                                    .money("netPrice", average(net(terms.side(), leg), leg.size())));
+            comparison(out, quote.arrival(), surplus - quote.arrival().bestSurplusMicros());
+        };
+    }
+
+    static void level(JsonOut out, Level level) throws IOException {
+        out.text("venue", level.venue())
+                .price("price", level.price())
+                .money("netPrice", level.netMicros())
+                .number("size", level.size());
+    }
+
+    static void comparison(JsonOut out, Arrival arrival, long savingMicros) throws IOException {
+        if (arrival.bestVenue().isEmpty()) {
+            out.nothing("bestSingleVenue");
+        } else {
+            out.object(
+                    "bestSingleVenue",
+                    arrival,
+                    (best, seen) -> best.text("venue", seen.bestVenue())
+                            .number("size", seen.bestSize())
+                            .money("surplus", seen.bestSurplusMicros()));
+        }
+        out.money("saving", savingMicros);
+    }
+
+    private static long net(Side side, Quote.Leg leg) {
+        return leg.grossMicros() + side.cost(leg.feeMicros());
+    }
+
+    private static long average(long micros, long size) {
+        return size == 0 ? 0 : Math.floorDiv(micros + size / 2, size);
+    }
+}

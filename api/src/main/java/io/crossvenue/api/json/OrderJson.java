@@ -1,0 +1,105 @@
+package io.crossvenue.api.json;
+
+import io.crossvenue.core.money.Dollars;
+import io.crossvenue.core.order.Child;
+import io.crossvenue.core.order.Fill;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.Outcome;
+import io.crossvenue.core.order.Side;
+import io.crossvenue.core.order.Status;
+import io.crossvenue.core.order.Stop;
+import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.order.TimeInForce;
+import io.crossvenue.router.front.Cursor;
+import io.crossvenue.router.front.Front;
+import java.io.IOException;
+import java.util.List;
+
+/** Orders, as traders send and see them. */
+public final class OrderJson {
+    public static final List<String> ORDER_FIELDS =
+            List.of("clientOrderId", "contract", "side", "outcome", "size", "limit", "timeInForce", "expireAt");
+
+    private OrderJson() {}
+
+    public static Terms terms(Fields body, TimeInForce timeInForce) {
+        return new Terms(
+                body.choice("side", Side.class),
+                body.choice("outcome", Outcome.YES),
+                body.size("size"),
+                body.price("limit"),
+                timeInForce,
+                body.has("expireAt") ? body.time("expireAt") : 0);
+    }
+
+    public static void order(JsonOut out, Order order) throws IOException {
+        out.text("orderId", order.id())
+                .text("clientOrderId", order.key().clientOrderId())
+                .text("trader", order.key().trader());
+        asked(out, order.key().contract(), order.terms());
+        out.word("timeInForce", order.terms().timeInForce())
+                .time("expireAt", order.terms().expireAtMicros())
+                .word("status", order.status());
+        Stop stop = order.stop();
+        if (stop != null && order.status() != Status.FILLED) {
+            out.word("reason", stop);
+        }
+        Terms amending = order.amending();
+        if (amending != null) {
+            out.object(
+                    "amending",
+                    amending,
+                    (next, terms) -> next.number("size", terms.size()).price("limit", terms.limit()));
+        }
+        result(out, order.filled(), order.feesMicros(), order.averageNetMicros());
+        out.number("version", order.version())
+                .time("createdAt", order.createdAtMicros())
+                .time("updatedAt", order.updatedAtMicros())
+                .list("children", order.children(), OrderJson::child)
+                .list("fills", order.fills(), OrderJson::fill);
+    }
+
+    public static void page(JsonOut out, Front.Page page) throws IOException {
+        Cursor next = page.next();
+        out.list("orders", page.orders(), OrderJson::order).text("nextCursor", next == null ? null : next.text());
+    }
+
+    static void asked(JsonOut out, String contract, Terms terms) throws IOException {
+        out.text("contract", contract)
+                .word("side", terms.side())
+                .word("outcome", terms.outcome())
+                .number("size", terms.size())
+                .price("limit", terms.limit());
+    }
+
+    static void result(JsonOut out, long filled, long feesMicros, long averageNetMicros) throws IOException {
+        out.number("filled", filled)
+                .money("fees", feesMicros)
+                .text("averageNetPrice", filled == 0 ? null : Dollars.moneyText(averageNetMicros));
+    }
+
+    private static void child(JsonOut out, Child child) throws IOException {
+        out.text("id", child.id())
+                .text("venue", child.venue())
+                .price("price", child.intent().price())
+                .number("size", child.intent().size())
+                .number("filled", child.filled())
+                .word("state", child.state())
+                .flag("resting", child.intent().resting())
+                .time("createdAt", child.createdAtMicros())
+                .time("acknowledgedAt", child.acknowledgedAtMicros())
+                .time("endedAt", child.endedAtMicros())
+                .number("queries", child.queries())
+                .textIfAny("reason", child.reason());
+    }
+
+    private static void fill(JsonOut out, Fill fill) throws IOException {
+        out.text("childId", fill.childId())
+                .text("execId", fill.execId())
+                .text("venue", fill.venue())
+                .price("price", fill.price())
+                .number("size", fill.size())
+                .money("fee", fill.feeMicros())
+                .time("at", fill.atMicros());
+    }
+}

@@ -1,0 +1,71 @@
+package io.crossvenue.api.json;
+
+import io.crossvenue.core.Refusal;
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Stream;
+
+/** How enum constants and times are spelled in JSON, CSV and queries. */
+public final class Words {
+    private static final int QUOTED_MAX = 64;
+    private static final DateTimeFormatter TIME =
+            new DateTimeFormatterBuilder().appendInstant(6).toFormatter(Locale.ROOT);
+    private static final ClassValue<List<String>> SPELLINGS = new ClassValue<>() {
+        @Override
+        protected List<String> computeValue(Class<?> type) {
+            return Stream.of(type.getEnumConstants())
+                    .map(constant ->
+                            ((Enum<?>) constant).name().toLowerCase(Locale.ROOT).replace('_', '-'))
+                    .toList();
+        }
+    };
+
+    private Words() {}
+
+    @SuppressWarnings("EnumOrdinal") // The list is in the order of the constants.
+    public static String of(Enum<?> constant) {
+        return SPELLINGS.get(constant.getDeclaringClass()).get(constant.ordinal());
+    }
+
+    /** The constant spelled so. A {@link Refusal} names the field otherwise. */
+    public static <E extends Enum<E>> E choice(String field, String word, Class<E> type) {
+        List<String> spellings = SPELLINGS.get(type);
+        int index = spellings.indexOf(word);
+        if (index < 0) {
+            throw invalid(field + " must be one of " + String.join(", ", spellings) + ", not " + quoted(word));
+        }
+        return type.getEnumConstants()[index];
+    }
+
+    public static String time(long micros) {
+        return TIME.format(Instant.EPOCH.plus(micros, ChronoUnit.MICROS));
+    }
+
+    /** Reads RFC 3339, to microseconds since the epoch. The result is above 0, which stands for no time. */
+    public static long micros(String field, String time) {
+        OffsetDateTime parsed;
+        try {
+            parsed = OffsetDateTime.parse(time);
+        } catch (DateTimeException e) {
+            throw invalid(field + " must be an RFC 3339 time, such as 2030-01-31T16:00:00Z, not " + quoted(time));
+        }
+        Refusal.require(parsed.toEpochSecond() > 0, field + " is too far in the past");
+        Refusal.require(parsed.getYear() < 9999, field + " is too far in the future");
+        return parsed.toEpochSecond() * 1_000_000 + parsed.getNano() / 1_000;
+    }
+
+    /** A client's text, cut short for a message. */
+    public static String quoted(String text) {
+        return "'" + (text.length() <= QUOTED_MAX ? text : text.substring(0, QUOTED_MAX) + "...") + "'";
+    }
+
+    public static Refusal invalid(String detail) {
+        return new Refusal(Refusal.Kind.INVALID, detail);
+    }
+}

@@ -1,0 +1,111 @@
+package io.crossvenue.api.http;
+
+import static io.crossvenue.api.http.ScriptedFront.ALICE;
+import static io.crossvenue.api.http.ScriptedFront.OPERATOR;
+import static io.crossvenue.api.http.TestServer.json;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.crossvenue.core.desk.Desk;
+import io.crossvenue.router.config.Keys;
+import java.io.IOException;
+import java.net.http.HttpResponse;
+import java.util.Locale;
+import java.util.function.Function;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class AccessTest {
+    @AutoClose
+    private final TestServer server = new TestServer();
+
+    @Test
+    void everyCallNeedsTheKeyThatItsDescriptionNames() throws IOException {
+        JsonNode paths = json(server.get("/v1/openapi.json", null)).path("paths");
+        assertThat(paths.size()).isGreaterThan(30);
+        paths.forEachEntry((template, operations) -> operations.forEachEntry((method, operation) -> {
+            String who = operation.at("/tags/0").asText();
+            Function<String, Integer> status =
+                    key -> server.call(method.toUpperCase(Locale.ROOT), template.replaceAll("\\{.*?}", "C0"), key, "{}")
+                            .statusCode();
+            assertThat(status.apply(null)).as(template).isEqualTo(who.equals("public") ? 200 : 401);
+            assertThat(status.apply("wrong")).as(template).isEqualTo(who.equals("public") ? 200 : 401);
+            assertThat(status.apply(ALICE) == 403).as(template).isEqualTo(who.equals("operator"));
+        }));
+    }
+
+    @Test
+    void anIssuedKeyWorksUntilItIsRevokedAndIsNeverShownAgain() throws IOException {
+        JsonNode issued = json(server.call("POST", "/v1/admin/traders/bob/keys", OPERATOR, ""));
+        String key = issued.path("key").asText();
+        assertThat(json(server.get("/v1/me", key)).path("name").asText()).isEqualTo("bob");
+
+        String revoke = "/v1/admin/traders/bob/keys/" + issued.path("keyId").asText();
+        assertThat(server.call("DELETE", revoke, OPERATOR, "").statusCode()).isEqualTo(200);
+        assertThat(server.call("DELETE", revoke, OPERATOR, "").statusCode())
+                .as("a repeat")
+                .isEqualTo(200);
+
+        assertThat(server.get("/v1/me", key).statusCode()).isEqualTo(401);
+        assertThat(server.get("/v1/me", ScriptedFront.BOB).statusCode()).isEqualTo(200);
+        assertThat(server.get("/v1/admin/history", OPERATOR).body())
+                .contains("issued key", "revoked key")
+                .doesNotContain(key, Keys.hash(key));
+    }
+
+    @Test
+    void aTraderIsNotToldOfAnothersKillSwitch() throws IOException {
+        server.call("PUT", "/v1/admin/kills", OPERATOR, "{\"scope\":\"trader\",\"name\":\"bob\",\"on\":true}");
+
+        assertThat(json(server.get("/v1/me", ALICE)).path("kills")).isEmpty();
+        assertThat(json(server.get("/v1/me", ScriptedFront.BOB)).path("kills")).hasSize(1);
+    }
+
+    @Test
+    void withNoLeaderKeysAreNotJudgedAndOnlyTheRescueKeyCanVouch() {
+        assertThat(server.call("POST", "/v1/admin/vouch", TestServer.RESCUE_KEY, "{\"router\":1}")
+                        .statusCode())
+                .as("while there is a leader")
+                .isEqualTo(401);
+        server.front.desk = Desk.EMPTY;
+
+        assertThat(server.get("/v1/me", ALICE).statusCode()).isEqualTo(503);
+        assertThat(server.get("/v1/admin/traders", OPERATOR).statusCode()).isEqualTo(503);
+        assertThat(server.call("POST", "/v1/admin/vouch", OPERATOR, "{\"router\":1}")
+                        .statusCode())
+                .isEqualTo(401);
+        assertThat(server.vouchedWithout).isEmpty();
+        assertThat(server.call("POST", "/v1/admin/vouch", TestServer.RESCUE_KEY, "{\"router\":1}")
+                        .statusCode())
+                .isEqualTo(202);
+        assertThat(server.vouchedWithout).containsExactly(1);
+    }
+
+    @Test
+    void faultHooksDoNotExistUnlessConfigured() {
+        assertThat(server.call("PUT", "/v1/admin/faults/isolate", OPERATOR, "{\"on\":true}")
+                        .statusCode())
+                .isEqualTo(404);
+        assertThat(server.call("PUT", "/v1/admin/faults/clock", OPERATOR, "{\"skewMs\":5}")
+                        .statusCode())
+                .isEqualTo(404);
+    }
+
+    @Test
+    void onlyTheClustersOwnPagesMayReadAnswers() {
+        Function<String, HttpResponse<String>> preflight = origin -> server.send(
+                        server.request("OPTIONS", "/v1/orders", null, "").header("Origin", origin))
+                .join();
+
+        assertThat(preflight.apply(TestServer.PEER).headers().firstValue("access-control-allow-origin"))
+                .hasValue(TestServer.PEER);
+        assertThat(preflight.apply("https://elsewhere.example").headers().firstValue("access-control-allow-origin"))
+                .isEmpty();
+        assertThat(server.get("/", null)
+                        .headers()
+                        .firstValue("content-security-policy")
+                        .orElseThrow())
+                .contains("default-src 'none'", "script-src 'self';", "ws://127.0.0.1:8101")
+                .doesNotContain("unsafe", "*");
+    }
+}

@@ -1,0 +1,127 @@
+package io.crossvenue.api.http;
+
+import static io.crossvenue.api.http.ScriptedFront.ALICE;
+import static io.crossvenue.api.http.TestServer.ORDER;
+import static io.crossvenue.api.http.TestServer.json;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossvenue.core.order.Terms;
+import java.io.IOException;
+import java.net.Socket;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class BadInputTest {
+    @AutoClose
+    private static final TestServer SERVER = new TestServer();
+
+    @BeforeEach
+    void forgetEarlierOrders() {
+        SERVER.front.submitted.clear();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            100      | "100"                                      | size must be a whole number from 1 to 10000000, not a string
+            100      | 0                                          | size must be a whole number from 1
+            100      | 1.5                                        | size must be a whole number
+            100      | 10000001                                   | size must be a whole number from 1 to 10000000
+            100      | 18446744073709551716                       | size must be a whole number
+            100      | 1e999999999                                | size is out of range
+            100      | null                                       | size is required
+            100      | 100,"size":5                               | Duplicate field 'size'
+            100      | 100,"sise":5                               | unknown field 'sise'
+            100      | [[[[[[[[[1]]]]]]]]]                        | nested more than 8 deep
+            "0.53"   | "1"                                        | limit must be above 0 and below 1
+            "0.53"   | -0.5                                       | limit must be above 0 and below 1
+            "0.53"   | 0.530000000000000000001                    | limit may have at most 4 decimals
+            "0.53"   | 1e-999999999                               | limit is out of range
+            "0.53"   | 1e-99999999999                             | not valid JSON
+            "0.53"   | "53 cents"                                 | limit must be a decimal
+            "0.53"   | true                                       | limit must be a decimal
+            "0.53"   | NaN                                        | not valid JSON
+            "buy"    | "BUY"                                      | side must be one of buy, sell
+            "C0"     | 7                                          | contract must be a string
+            "a"      | ""                                         | clientOrderId must have 1 to 64
+            "a"      | "a\\u0001b"                                | clientOrderId must be text without control characters
+            "ioc"    | "gtd"                                      | expireAt is required for gtd
+            "ioc"    | "gtd","expireAt":"tomorrow"                | expireAt must be an RFC 3339 time
+            "ioc"    | "gtd","expireAt":"1970-01-01T00:00:00Z"    | expireAt is too far in the past
+            "ioc"    | "gtd","expireAt":"+999999-01-01T00:00:00Z" | expireAt is too far in the future
+            "ioc"    | "ioc","expireAt":"2099-01-01T00:00:00Z"    | expireAt is only for gtd
+            "ioc"}   | "ioc"} {}                                  | nothing after it
+            "ioc"}   | "ioc"                                      | not valid JSON
+            """)
+    void aBadOrderIsRefusedWithItsCauseAndGoesNoFurther(String good, String bad, String cause) throws IOException {
+        assertProblem(SERVER.call("POST", "/v1/orders", ALICE, ORDER.replace(good, bad)), 400, cause);
+        assertThat(SERVER.front.submitted).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "[]", "null", "7"})
+    void aBodyMustBeAnObject(String body) throws IOException {
+        assertProblem(SERVER.call("POST", "/v1/orders", ALICE, body), 400, "the body must be a JSON object");
+    }
+
+    @Test
+    void anOversizedBodyIsRefusedEvenIfItIsAGoodOrder() throws IOException {
+        assertProblem(SERVER.call("POST", "/v1/orders", ALICE, ORDER + " ".repeat(5 << 20)), 413, "65536 bytes");
+        assertThat(SERVER.front.submitted).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"0.0029", "\"0.0029\"", "29e-4", "0.00290000000000000000000"})
+    void aPriceIsReadExactlyHoweverItIsWritten(String limit) {
+        assertThat(SERVER.call("POST", "/v1/orders", ALICE, ORDER.replace("\"0.53\"", limit))
+                        .statusCode())
+                .isEqualTo(201);
+        assertThat(SERVER.front.submitted).extracting(Terms::limit).containsExactly(29);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            GET | /v1/orders?limit=1001        | 400 | limit must be a whole number from 1 to 1000
+            GET | /v1/orders?limit=1&limit=2   | 400 | limit is given more than once
+            GET | /v1/orders?cursor=!          | 400 | cursor is not one
+            GET | /v1/books/C0?outcom=no       | 400 | unknown parameter
+            GET | /v1/books/C9                 | 404 | unknown contract
+            GET | /v1/fills?from=monday        | 400 | from must be an RFC 3339 time
+            GET | /v1/stream                   | 400 | is a WebSocket
+            GET | /v2/orders                   | 404 | nothing at this path
+            GET | /%2e%2e/openapi.json         | 404 | nothing at this path
+            PUT | /v1/orders                   | 405 | does not take this method
+            """)
+    void aBadUrlIsRefusedWithItsCause(String method, String path, int status, String cause) throws IOException {
+        assertProblem(SERVER.call(method, path, ALICE, ""), status, cause);
+    }
+
+    @Test
+    void anOverlongUrlIsRefused() throws IOException {
+        assertProblem(SERVER.get("/v1/orders/" + "K".repeat(5_000), ALICE), 414, "4096 bytes");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"/v1/orders/%zz", "/v1/orders?cursor=%zz"})
+    void aBrokenEscapeIsTheClientsMistake(String path) throws IOException {
+        try (Socket socket = SERVER.raw("GET " + path
+                + " HTTP/1.1\r\nHost: a\r\nConnection: close\r\nAuthorization: Bearer " + ALICE + "\r\n\r\n")) {
+            assertThat(new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
+                    .startsWith("HTTP/1.1 400")
+                    .contains("problem+json");
+        }
+    }
+
+    private static void assertProblem(HttpResponse<String> answer, int status, String cause) throws IOException {
+        assertThat(json(answer).path("detail").asText()).contains(cause);
+        assertThat(answer.statusCode())
+                .isEqualTo(status)
+                .isEqualTo(json(answer).path("status").asInt());
+        assertThat(answer.headers().firstValue("content-type")).hasValue("application/problem+json");
+    }
+}

@@ -1,0 +1,119 @@
+package io.crossvenue.api.http;
+
+import static io.crossvenue.api.http.ScriptedFront.ALICE;
+import static io.crossvenue.api.http.ScriptedFront.OPERATOR;
+import static io.crossvenue.api.http.ScriptedFront.order;
+import static io.crossvenue.api.http.ScriptedFront.page;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.crossvenue.core.Refusal;
+import io.crossvenue.router.front.Cursor;
+import io.crossvenue.router.front.Front;
+import java.io.IOException;
+import java.net.Socket;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.commons.csv.CSVFormat;
+import org.apache.commons.csv.CSVParser;
+import org.apache.commons.csv.CSVRecord;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+@Timeout(60)
+class FillExportTest {
+    @AutoClose
+    private final TestServer server = new TestServer();
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            =1+1      | '=1+1
+            @SUM(A1)  | '@SUM(A1)
+            ` -2`     | `' -2`
+            a;=1+1    | a;'=1+1
+            'quoted   | ''quoted
+            a,"b"-c   | a,"b"-c
+            """)
+    void aTradersTextStaysTextInASpreadsheet(String id, String cell) throws IOException {
+        server.front.onPage = from -> page(null, order(1, id, 1));
+
+        CSVRecord row = rows("/v1/fills", ALICE).get(0);
+
+        assertThat(row.get("clientOrderId")).isEqualTo(cell);
+        assertThat(FillRows.original(cell)).isEqualTo(id);
+        assertThat(row.get("fee")).as("a rebate stays a number").isEqualTo("-0.01");
+    }
+
+    @Test
+    void anOrderThatIsMetTwiceGivesEachFillOnce() throws IOException {
+        server.front.onOpenPage = from -> page(null, order(1, "a", 2));
+        server.front.onPage = from -> page(null, order(1, "a", 3));
+
+        assertThat(rows("/v1/admin/fills", OPERATOR))
+                .extracting(row -> row.get("execId"))
+                .containsExactly("e1", "e2", "e3");
+    }
+
+    @Test
+    void aSpanIncludesItsStartAndNotItsEnd() throws IOException {
+        server.front.onPage = from -> page(null, order(1, "a", 4));
+
+        assertThat(rows("/v1/fills?from=1970-01-01T00:00:02Z&to=1970-01-01T01:00:04+01:00", ALICE))
+                .extracting(row -> row.get("execId"))
+                .containsExactly("e2", "e3");
+    }
+
+    @Test
+    void anExportOutlastsAFailover() throws IOException {
+        Iterator<CompletableFuture<Front.Page>> answers = List.of(
+                        page(1L, order(2, "b", 1)),
+                        ScriptedFront.<Front.Page>refuse(Refusal.Kind.UNAVAILABLE),
+                        page(null, order(1, "a", 1)))
+                .iterator();
+        server.front.onPage = from -> answers.next();
+
+        assertThat(rows("/v1/fills", ALICE))
+                .extracting(row -> row.get("orderId"))
+                .containsExactly("K2", "K1");
+    }
+
+    @Test
+    void anExportThatCannotFinishDoesNotPassForAWholeFile() {
+        server.front.onPage = from ->
+                from.equals(Cursor.START) ? page(1L, order(2, "b", 1)) : ScriptedFront.refuse(Refusal.Kind.UNAVAILABLE);
+
+        assertThatThrownBy(() -> server.get("/v1/fills", ALICE))
+                .hasCauseInstanceOf(IOException.class)
+                .rootCause()
+                .hasMessageContaining("EOF");
+    }
+
+    @Test
+    void anEndlessExportGoesOnlyAsFarAsItsReaderAndEndsWithIt() throws Exception {
+        AtomicInteger pages = new AtomicInteger();
+
+        server.front.onPage = from -> page((long) pages.incrementAndGet(), order(pages.get(), "a", 200_000));
+
+        for (int export = 1; export <= 3; export++) {
+            try (Socket reader =
+                    server.raw("GET /v1/fills HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer " + ALICE + "\r\n\r\n")) {
+                assertThat(reader.getInputStream().readNBytes(100_000))
+                        .asString()
+                        .startsWith("HTTP/1.1 200");
+                assertThat(pages).hasValue(export);
+            }
+        }
+    }
+
+    private List<CSVRecord> rows(String path, String key) throws IOException {
+        return CSVParser.parse(
+                        server.get(path, key).body(),
+                        CSVFormat.RFC4180.builder().setHeader().get())
+                .getRecords();
+    }
+}

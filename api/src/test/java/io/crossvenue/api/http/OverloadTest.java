@@ -1,0 +1,96 @@
+package io.crossvenue.api.http;
+
+import static io.crossvenue.api.http.ScriptedFront.ALICE;
+import static io.crossvenue.api.http.ScriptedFront.BOB;
+import static io.crossvenue.api.http.ScriptedFront.OPERATOR;
+import static io.crossvenue.api.http.TestServer.ORDER;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossvenue.core.Refusal;
+import io.crossvenue.router.front.Front;
+import java.io.IOException;
+import java.net.Socket;
+import java.net.http.HttpResponse;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class OverloadTest {
+    private static TestServer server(int connections) {
+        return new TestServer(new Capacity(
+                connections,
+                new Capacity.Pool("requests in flight", 3, 2),
+                new Capacity.Pool("streams", 1, 1),
+                new Capacity.Pool("exports", 1, 1)));
+    }
+
+    @Test
+    void pastCapacityOrdersAreRefusedAtOnceWhileCancelsAndOperatorsGoOn() throws InterruptedException {
+        try (TestServer server = server(100)) {
+            BlockingQueue<Boolean> arrivals = new LinkedBlockingQueue<>();
+            CompletableFuture<Front.Accepted> commit = new CompletableFuture<>();
+            server.front.onSubmit = () -> {
+                arrivals.add(true);
+                return commit;
+            };
+            List<CompletableFuture<HttpResponse<String>>> held = new ArrayList<>();
+            for (String key : List.of(ALICE, ALICE, BOB)) {
+                held.add(server.send(server.request("POST", "/v1/orders", key, ORDER)));
+                arrivals.take();
+            }
+
+            assertThat(server.call("POST", "/v1/orders", ALICE, ORDER).statusCode())
+                    .isEqualTo(429);
+            assertThat(server.call("POST", "/v1/orders", BOB, ORDER).statusCode())
+                    .isEqualTo(503);
+            assertThat(server.front.submitted).hasSize(3);
+            assertThat(server.call("DELETE", "/v1/orders/K1", ALICE, "").statusCode())
+                    .isEqualTo(202);
+            assertThat(server.call("PUT", "/v1/admin/kills", OPERATOR, "{\"scope\":\"desk\",\"on\":true}")
+                            .statusCode())
+                    .isEqualTo(200);
+
+            server.onLoop(() -> commit.complete(new Front.Accepted(ScriptedFront.order(1, "a", 0), true)));
+            assertThat(held).extracting(answer -> answer.join().statusCode()).containsOnly(201);
+            assertThat(server.call("POST", "/v1/orders", ALICE, ORDER).statusCode())
+                    .isEqualTo(201);
+        }
+    }
+
+    @Test
+    void aConnectionPastTheLimitIsClosed() throws IOException {
+        try (TestServer server = server(1);
+                Socket first = server.raw("GET /v1/health HTTP/1.1\r\nHost: a\r\n\r\n")) {
+            assertThat(first.getInputStream().read()).isEqualTo('H');
+            try (Socket second = server.raw("")) {
+                assertThat(second.getInputStream().read()).isEqualTo(-1);
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "INVALID,400",
+        "NOT_FOUND,404",
+        "CONFLICT,409",
+        "NOT_ALLOWED,422",
+        "TOO_FAST,429",
+        "UNAVAILABLE,503",
+        "OUTCOME_UNKNOWN,504"
+    })
+    void eachRefusalHasItsStatusAndGivesItsPlaceBack(Refusal.Kind kind, int status) {
+        try (TestServer server = server(100)) {
+            server.front.onSubmit = () -> ScriptedFront.refuse(kind);
+            for (int i = 0; i < 4; i++) {
+                HttpResponse<String> answer = server.call("POST", "/v1/orders", ALICE, ORDER);
+                assertThat(answer.statusCode()).isEqualTo(status);
+                assertThat(answer.body()).contains("as scripted");
+            }
+        }
+    }
+}

@@ -1,0 +1,208 @@
+package io.crossvenue.api.http;
+
+import io.crossvenue.core.Refusal;
+import io.crossvenue.core.desk.Contract;
+import io.crossvenue.core.desk.Desk;
+import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.Limits;
+import io.crossvenue.core.desk.Listing;
+import io.crossvenue.core.desk.Revision;
+import io.crossvenue.core.desk.Trader;
+import io.crossvenue.core.lead.ShardHealth;
+import io.crossvenue.core.order.Amendment;
+import io.crossvenue.core.order.Arrival;
+import io.crossvenue.core.order.Child;
+import io.crossvenue.core.order.ChildState;
+import io.crossvenue.core.order.Execution;
+import io.crossvenue.core.order.Fill;
+import io.crossvenue.core.order.Intent;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderKey;
+import io.crossvenue.core.order.OrderRef;
+import io.crossvenue.core.order.Outcome;
+import io.crossvenue.core.order.Side;
+import io.crossvenue.core.order.Status;
+import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.order.TimeInForce;
+import io.crossvenue.core.plan.MergedBook;
+import io.crossvenue.core.plan.Quote;
+import io.crossvenue.router.config.Keys;
+import io.crossvenue.router.front.Cursor;
+import io.crossvenue.router.front.Front;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/** A cluster that answers as a test tells it to, and remembers what it was asked. */
+final class ScriptedFront implements Front {
+    static final String ALICE = "alice-key";
+    static final String BOB = "bob-key";
+    static final String OPERATOR = "operator-key";
+
+    final List<Terms> submitted = new CopyOnWriteArrayList<>();
+    final BlockingQueue<StreamListener> streams = new LinkedBlockingQueue<>();
+    final BlockingQueue<StreamListener> closedStreams = new LinkedBlockingQueue<>();
+    volatile Supplier<CompletableFuture<Accepted>> onSubmit =
+            () -> CompletableFuture.completedFuture(new Accepted(order(1, "first", 0), true));
+    volatile Function<Cursor, CompletableFuture<Page>> onOpenPage = from -> page(null);
+    volatile Function<Cursor, CompletableFuture<Page>> onPage = from -> page(null);
+    volatile Desk desk = Desk.EMPTY.after(new Revision(
+            1,
+            0,
+            "init",
+            1,
+            new DeskChange.Together(List.of(
+                    new DeskChange.PutContracts(List.of(new Contract("C0", "Rain tomorrow", List.of()))),
+                    new DeskChange.PutTraders(List.of(
+                            trader("alice", false, ALICE),
+                            trader("bob", false, BOB),
+                            trader("operator", true, OPERATOR)))))));
+
+    private final List<Runnable> deskListeners = new ArrayList<>();
+
+    private static Trader trader(String name, boolean operator, String key) {
+        return new Trader(name, operator, List.of(Keys.hash(key)), Limits.UNSET);
+    }
+
+    /** An open order of Alice's with one fill of one contract at each of the versions 1 to {@code fills}. */
+    static Order order(long number, String clientOrderId, int fills) {
+        String id = "K" + number;
+        Terms terms = new Terms(Side.BUY, Outcome.YES, 100, 5_300, TimeInForce.GTC, 0);
+        Intent intent = new Intent(new Listing("alder", "C0", Outcome.YES), 5_000, 100, true, 0);
+        return new Order(
+                id,
+                number,
+                new OrderKey("alice", "C0", clientOrderId),
+                terms,
+                terms,
+                List.of(),
+                null,
+                null,
+                false,
+                500,
+                Status.WORKING,
+                List.of(new Child(id + "-1", intent, ChildState.WORKING, fills, fills, 1, 2, 0, 0, "")),
+                IntStream.rangeClosed(1, fills)
+                        .mapToObj(n -> new Fill(id + "-1", "e" + n, "alder", 5_000, 1, -10_000, n * 1_000_000L, n))
+                        .toList(),
+                Arrival.UNSEEN,
+                List.of(),
+                1,
+                2,
+                fills);
+    }
+
+    static CompletableFuture<Page> page(Long next, Order... orders) {
+        return CompletableFuture.completedFuture(
+                new Page(List.of(orders), next == null ? null : new Cursor(List.of(next))));
+    }
+
+    static <T> CompletableFuture<T> refuse(Refusal.Kind kind) {
+        return CompletableFuture.failedFuture(new Refusal(kind, "as scripted"));
+    }
+
+    @Override
+    public Desk desk() {
+        return desk;
+    }
+
+    @Override
+    public void onDeskChange(Runnable task) {
+        deskListeners.add(task);
+    }
+
+    @Override
+    public CompletableFuture<Desk> change(String by, DeskChange change) {
+        desk = desk.after(new Revision(desk.revision() + 1, 0, by, 1, change));
+        deskListeners.forEach(Runnable::run);
+        return CompletableFuture.completedFuture(desk);
+    }
+
+    @Override
+    public CompletableFuture<Accepted> submit(OrderKey key, Terms terms) {
+        submitted.add(terms);
+        return onSubmit.get();
+    }
+
+    @Override
+    public CompletableFuture<Accepted> cancel(Trader viewer, OrderRef order) {
+        return CompletableFuture.completedFuture(new Accepted(order(1, "first", 0), true));
+    }
+
+    @Override
+    public CompletableFuture<Page> orders(String trader, boolean openOnly, Cursor from, int limit) {
+        return onPage.apply(from);
+    }
+
+    @Override
+    public CompletableFuture<Page> allOpenOrders(Cursor from, int limit) {
+        return onOpenPage.apply(from);
+    }
+
+    @Override
+    public CompletableFuture<Page> allFinishedOrders(Cursor from, int limit) {
+        return onPage.apply(from);
+    }
+
+    @Override
+    public Subscription stream(String trader, Cursor from, StreamListener listener) {
+        streams.add(listener);
+        return () -> closedStreams.add(listener);
+    }
+
+    @Override
+    public int shardOf(String contract) {
+        return 0;
+    }
+
+    @Override
+    public List<ReplicaView> replicas() {
+        return List.of();
+    }
+
+    @Override
+    public boolean ready() {
+        return true;
+    }
+
+    @Override
+    public CompletableFuture<Accepted> amend(Trader viewer, OrderRef order, Amendment amendment) {
+        return refuse(Refusal.Kind.UNAVAILABLE);
+    }
+
+    @Override
+    public CompletableFuture<Order> order(Trader viewer, OrderRef order) {
+        return refuse(Refusal.Kind.UNAVAILABLE);
+    }
+
+    @Override
+    public CompletableFuture<MergedBook> book(String contract, Outcome outcome) {
+        return refuse(Refusal.Kind.UNAVAILABLE);
+    }
+
+    @Override
+    public CompletableFuture<Quote> quote(String contract, Terms terms) {
+        return refuse(Refusal.Kind.UNAVAILABLE);
+    }
+
+    @Override
+    public CompletableFuture<Order> settleChild(String by, String childId, List<Execution> fills, String note) {
+        return refuse(Refusal.Kind.UNAVAILABLE);
+    }
+
+    @Override
+    public CompletableFuture<Order> resume(String by, String orderId) {
+        return refuse(Refusal.Kind.UNAVAILABLE);
+    }
+
+    @Override
+    public CompletableFuture<ShardHealth> health(int shard) {
+        return refuse(Refusal.Kind.UNAVAILABLE);
+    }
+}

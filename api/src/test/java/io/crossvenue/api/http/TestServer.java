@@ -1,0 +1,137 @@
+package io.crossvenue.api.http;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.crossvenue.api.Lane;
+import io.crossvenue.api.metrics.Metrics;
+import io.crossvenue.platform.Address;
+import io.crossvenue.platform.real.RealHost;
+import io.crossvenue.router.config.Keys;
+import io.crossvenue.router.front.Front;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/** The real HTTP server on a free port, in front of a scripted cluster. */
+final class TestServer implements LocalRouter, AutoCloseable {
+    static final ObjectMapper JSON = new ObjectMapper();
+    static final String ORDER =
+            "{\"clientOrderId\":\"a\",\"contract\":\"C0\",\"side\":\"buy\",\"size\":100,\"limit\":\"0.53\",\"timeInForce\":\"ioc\"}";
+    static final String RESCUE_KEY = "rescue-key";
+    static final String PEER = "http://127.0.0.1:8101";
+
+    final ScriptedFront front = new ScriptedFront();
+    final HttpClient client = HttpClient.newHttpClient();
+    final List<Integer> vouchedWithout = new CopyOnWriteArrayList<>();
+    private final RealHost host = new RealHost();
+    private final Metrics metrics = new Metrics(host::counts);
+    private final HttpApi api;
+
+    TestServer() {
+        this(Capacity.standard());
+    }
+
+    TestServer(Capacity capacity) {
+        api = new HttpApi(
+                new Address("127.0.0.1", 0),
+                null,
+                1,
+                new HttpApi.Parts(loop -> new Lane(host.adopt(loop), front), this, capacity, metrics));
+    }
+
+    static JsonNode json(HttpResponse<String> answer) throws IOException {
+        return JSON.readTree(answer.body());
+    }
+
+    int port() {
+        return api.port();
+    }
+
+    HttpRequest.Builder request(String method, String path, String key, String body) {
+        HttpRequest.Builder request = HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port() + path))
+                .method(method, HttpRequest.BodyPublishers.ofString(body));
+        return key == null ? request : request.header("Authorization", "Bearer " + key);
+    }
+
+    CompletableFuture<HttpResponse<String>> send(HttpRequest.Builder request) {
+        return client.sendAsync(request.timeout(Duration.ofSeconds(30)).build(), HttpResponse.BodyHandlers.ofString());
+    }
+
+    HttpResponse<String> call(String method, String path, String key, String body) {
+        return send(request(method, path, key, body)).join();
+    }
+
+    HttpResponse<String> get(String path, String key) {
+        return call("GET", path, key, "");
+    }
+
+    /** A connection that has sent this, and reads only when the test does. */
+    Socket raw(String request) throws IOException {
+        Socket socket = new Socket();
+        socket.setReceiveBufferSize(4_096);
+        socket.setSoTimeout(30_000);
+        socket.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), port()));
+        socket.getOutputStream().write(request.getBytes(StandardCharsets.UTF_8));
+        return socket;
+    }
+
+    void onLoop(Runnable task) {
+        CompletableFuture.runAsync(task, api.lanes().get(0).loop()).join();
+    }
+
+    @Override
+    public int id() {
+        return 0;
+    }
+
+    @Override
+    public int shards() {
+        return 1;
+    }
+
+    @Override
+    public Map<Integer, String> urls() {
+        return Map.of(1, PEER);
+    }
+
+    @Override
+    public CompletableFuture<List<Front.ReplicaView>> replicas() {
+        return CompletableFuture.completedFuture(List.of());
+    }
+
+    @Override
+    public String rescueKeyHash() {
+        return Keys.hash(RESCUE_KEY);
+    }
+
+    @Override
+    public void handOver() {}
+
+    @Override
+    public void vouchWithout(int router) {
+        vouchedWithout.add(router);
+    }
+
+    @Override
+    public FaultHooks faultHooks() {
+        return null;
+    }
+
+    @Override
+    public void close() {
+        api.close();
+        metrics.close();
+        host.close();
+    }
+}

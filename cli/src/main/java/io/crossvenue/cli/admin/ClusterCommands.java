@@ -1,0 +1,88 @@
+package io.crossvenue.cli.admin;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.crossvenue.cli.client.ApiClient;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Watching the routers, and acting on one. */
+final class ClusterCommands {
+    private ClusterCommands() {}
+
+    @Command(name = "health", description = "Show replicas, venues, unknown children, alerts and kill switches.")
+    static final class Health extends OperatorCommand {
+        @Override
+        protected void run(ApiClient api) throws IOException, InterruptedException {
+            show(
+                    api.get(admin("health")),
+                    (out, health) -> out.table(
+                                    health.path("shards"), "shard leader openOrders pausedOrders unknownChildren")
+                            .section("Shards with no leader in reach", health.path("unreachable"), "shard detail")
+                            .section(
+                                    "Replicas",
+                                    health.path("replicas"),
+                                    "shard router role term appliedIndex ready waitingFor")
+                            .section(
+                                    "Venues",
+                                    ofEachShard(health, "venues"),
+                                    "shard venue=name loggedOn feedLive roundTripMs openChildren halt")
+                            .section(
+                                    "Unknown children",
+                                    ofEachShard(health, "oldestUnknown"),
+                                    "child=childId trader contract venue size ageMs queries")
+                            .section("Alerts", ofEachShard(health, "alerts"), "shard at by what=text")
+                            .section("Kill switches that are on", health.path("kills"), "scope name"));
+        }
+
+        private static List<JsonNode> ofEachShard(JsonNode health, String list) {
+            List<JsonNode> rows = new ArrayList<>();
+            health.path("shards")
+                    .forEach(shard -> shard.path(list)
+                            .forEach(row -> rows.add(((ObjectNode) row).set("shard", shard.get("shard")))));
+            return rows;
+        }
+    }
+
+    @Command(name = "handover", description = "Pass a router's leaderships to the others.")
+    static final class HandOver extends OperatorCommand {
+        @Parameters(paramLabel = "ROUTER", description = "Its id.")
+        int router;
+
+        @Override
+        protected void run(ApiClient api) throws IOException, InterruptedException {
+            api.only(router).call("POST", admin("handover"), null);
+            show(
+                    body().put("router", router),
+                    (out, asked) -> out.line(asked, "Router {router} is handing over; see 'admin health'."));
+        }
+    }
+
+    @Command(
+            name = "vouch",
+            description =
+                    "Let a recovering router go on without one that is gone for good. Orders that only the lost router had are lost with it.")
+    static final class Vouch extends OperatorCommand {
+        @Parameters(paramLabel = "ROUTER", description = "The id of the router that waits.")
+        int router;
+
+        @Option(
+                names = "--without",
+                required = true,
+                paramLabel = "ROUTER",
+                description = "The id of the one that is gone. Its own id accepts the loss of its own disk.")
+        int gone;
+
+        @Override
+        protected void run(ApiClient api) throws IOException, InterruptedException {
+            api.only(router).call("POST", admin("vouch"), body().put("router", gone));
+            show(
+                    body().put("router", router).put("without", gone),
+                    (out, asked) -> out.line(asked, "Router {router} no longer waits for router {without}."));
+        }
+    }
+}

@@ -1,0 +1,185 @@
+package io.crossvenue.cli.admin;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.crossvenue.cli.client.ApiClient;
+import io.crossvenue.cli.client.Printer;
+import io.crossvenue.core.Refusal;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Venues, their fees, and the contracts that they list. */
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+final class ListingCommands {
+    private ListingCommands() {}
+
+    @Command(name = "venues", description = "Show each venue's terms and fees.")
+    static final class Venues extends OperatorCommand {
+        @Override
+        protected void run(ApiClient api) throws IOException, InterruptedException {
+            show(
+                    api.get("/v1/venues"),
+                    (out, all) -> print(out, all.path("venues").valueStream().toList()));
+        }
+    }
+
+    @Command(name = "venue", description = "Change a venue's terms.")
+    static final class SetVenue extends OperatorCommand {
+        @Parameters(paramLabel = "VENUE", description = "Its name.")
+        String venue;
+
+        @Option(
+                names = "--finality",
+                paramLabel = "ordered|deadline|none",
+                description =
+                        "What makes its \"not found\" final. A promise that it does not keep can overfill an order.")
+        @Nullable
+        String finality;
+
+        @Option(names = "--tick", paramLabel = "DOLLARS", description = "Its price step.")
+        @Nullable
+        String tick;
+
+        @Option(names = "--messages-per-sec", description = "Its limit for the whole desk.")
+        @Nullable
+        Long messagesPerSec;
+
+        @Option(names = "--queries-per-sec", description = "A tighter limit on queries alone, or 0.")
+        @Nullable
+        Long queriesPerSec;
+
+        @Override
+        protected void run(ApiClient api) throws IOException, InterruptedException {
+            JsonNode terms = body().put("finality", finality)
+                    .put("tick", tick)
+                    .put("messagesPerSec", messagesPerSec)
+                    .put("queriesPerSec", queriesPerSec);
+            show(api.call("PATCH", admin("venues", venue), terms), (out, changed) -> print(out, List.of(changed)));
+        }
+    }
+
+    @Command(
+            name = "fee",
+            description =
+                    "Announce a venue's whole fee schedule. A contract at price p costs quadratic * p * (1 - p) + notional * p + flat.")
+    static final class SetFee extends OperatorCommand {
+        @Parameters(paramLabel = "VENUE", description = "Its name.")
+        String venue;
+
+        @Option(
+                names = "--taker",
+                required = true,
+                split = ",",
+                paramLabel = "TERM=RATE",
+                description = "Such as quadratic=0.07,flat=0.001.")
+        Map<String, String> taker;
+
+        @Option(
+                names = "--maker",
+                required = true,
+                split = ",",
+                paramLabel = "TERM=RATE",
+                description = "The same, for resting children; flat=0 if they are free.")
+        Map<String, String> maker;
+
+        @Option(
+                names = "--round-to",
+                required = true,
+                paramLabel = "DOLLARS",
+                description = "The step to which each fill's fee is rounded.")
+        String roundTo;
+
+        @Option(
+                names = "--rounding",
+                required = true,
+                paramLabel = "up|down|half-up|half-even",
+                description = "Which way.")
+        String rounding;
+
+        @Option(names = "--from", paramLabel = "TIME", description = "RFC 3339. Default: at once.")
+        @Nullable
+        String from;
+
+        @Override
+        protected void run(ApiClient api) throws IOException, InterruptedException {
+            JsonNode fee = body().putPOJO("taker", taker)
+                    .putPOJO("maker", maker)
+                    .put("roundTo", roundTo)
+                    .put("rounding", rounding)
+                    .put("from", from);
+            show(api.call("PUT", admin("venues", venue, "fee"), fee), (out, changed) -> print(out, List.of(changed)));
+        }
+    }
+
+    @Command(name = "contract", description = "Add a contract, or replace its title and all of its listings.")
+    static final class PutContract extends OperatorCommand {
+        @Parameters(paramLabel = "CONTRACT", description = "Its name.")
+        String contract;
+
+        @Option(names = "--title", description = "What it pays on.")
+        String title = "";
+
+        @Option(
+                names = "--on",
+                paramLabel = "VENUE=SYMBOL",
+                description = "Its symbol on a venue. With none, it trades everywhere under its name.")
+        Map<String, String> same = Map.of();
+
+        @Option(
+                names = "--opposite-on",
+                paramLabel = "VENUE=SYMBOL",
+                description = "The symbol on a venue whose YES is this contract's NO.")
+        Map<String, String> opposite = Map.of();
+
+        @Override
+        protected void run(ApiClient api) throws IOException, InterruptedException {
+            ObjectNode described = body().put("title", title);
+            ArrayNode listings = described.putArray("listings");
+            same.forEach(
+                    (venue, symbol) -> listings.addObject().put("venue", venue).put("symbol", symbol));
+            opposite.forEach((venue, symbol) -> listings.addObject()
+                    .put("venue", venue)
+                    .put("symbol", symbol)
+                    .put("outcome", "no"));
+            show(
+                    api.call("PUT", admin("contracts", contract), described),
+                    (out, saved) -> out.table(List.of(saved), "name title listings"));
+        }
+    }
+
+    @Command(
+            name = "upload",
+            description = "Add or replace contracts or traders from CSV. One bad row refuses the whole file.")
+    static final class Upload extends OperatorCommand {
+        @Parameters(index = "0", paramLabel = "contracts|traders", description = "What the file holds.")
+        String what;
+
+        @Parameters(index = "1", paramLabel = "FILE", description = "As a spreadsheet saves it.")
+        Path file;
+
+        @Override
+        protected void run(ApiClient api) throws IOException, InterruptedException {
+            Refusal.require(what.matches("contracts|traders"), "upload takes contracts or traders, not '" + what + "'");
+            show(
+                    api.upload(admin(what), file),
+                    (out, result) -> out.line(result, "Rows read: {rows}. New or changed: {changed}."));
+        }
+    }
+
+    private static void print(Printer out, List<JsonNode> venues) {
+        String fee = "taker=%1$s/taker maker=%1$s/maker %1$s/roundTo %1$s/rounding";
+        out.table(venues, "name finality tick messagesPerSec queriesPerSec")
+                .section("Fees (quadratic, notional, flat)", venues, "name " + fee.formatted("fee"))
+                .section(
+                        "Announced",
+                        venues.stream().filter(venue -> venue.has("nextFee")).toList(),
+                        "name " + fee.formatted("nextFee") + " from=nextFeeFrom");
+    }
+}

@@ -1,0 +1,36 @@
+package io.crossvenue.cli.trade;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.crossvenue.cli.client.Printer;
+
+/** An order, for people. */
+public final class OrderView {
+    private OrderView() {}
+
+    public static void print(Printer out, JsonNode order) {
+        summary(out, order)
+                .section("Children", order.path("children"), "id venue price size filled state reason")
+                .section("Fills", order.path("fills"), "child=childId venue price size fee");
+    }
+
+    static Printer summary(Printer out, JsonNode order) {
+        out.line(
+                order,
+                "Order {orderId} ({clientOrderId}): {side} {size} {contract} {outcome}, limit {limit}, {timeInForce}");
+        return out.line(order, "Status {status}" + (order.has("reason") ? " ({reason})" : "") + progress(order));
+    }
+
+    static String progress(JsonNode order) {
+        return ", filled {filled} of {size}"
+                + (order.path("filled").asLong() > 0 ? " at {averageNetPrice} net, fees {fees}" : "")
+                + (order.has("amending") ? ", amending to {amending/size} at {amending/limit}" : "");
+    }
+
+    static void saving(Printer out, JsonNode compared) {
+        if (compared.hasNonNull("bestSingleVenue")) {
+            out.line(
+                    compared,
+                    "Saving against the best single venue ({bestSingleVenue/venue}, which would fill {bestSingleVenue/size}): {saving}");
+        }
+    }
+}
