@@ -78,7 +78,10 @@ public final class Codec {
         @Override
         public @Nullable TypeResolverBuilder<?> findTypeResolver(
                 MapperConfig<?> config, AnnotatedClass type, JavaType base) {
-            return type.getRawType().isInterface() && type.getRawType().isSealed()
+            Class<?> raw = type.getRawType();
+            // A member is asked about when it is written on its own, and must carry its tag then too.
+            return Stream.concat(Stream.of(raw), Stream.of(raw.getInterfaces()))
+                            .anyMatch(each -> each.isInterface() && each.isSealed())
                     ? new StdTypeResolverBuilder()
                             .init(JsonTypeInfo.Id.NAME, null)
                             .inclusion(JsonTypeInfo.As.WRAPPER_ARRAY)
@@ -89,7 +92,7 @@ public final class Codec {
         public List<NamedType> findSubtypes(Annotated type) {
             Class<?>[] members = type.getRawType().getPermittedSubclasses();
             return members == null
-                    ? List.of()
+                    ? List.of(new NamedType(type.getRawType(), type.getRawType().getSimpleName()))
                     : Stream.of(members)
                             .map(member -> new NamedType(member, member.getSimpleName()))
                             .toList();

@@ -1,0 +1,251 @@
+package io.crossvenue.router.archive;
+
+import static io.crossvenue.router.archive.Finished.range;
+import static io.crossvenue.router.archive.Finished.version;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.crossvenue.core.order.Holding;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderKey;
+import io.crossvenue.core.order.Side;
+import io.crossvenue.platform.Tables;
+import io.crossvenue.router.RouterSettings;
+import io.crossvenue.virtual.Delay;
+import io.crossvenue.virtual.Halt;
+import io.crossvenue.virtual.Step;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ShardArchiveTest {
+    /** Enough for three pages. */
+    private static final int MANY = 5_000;
+
+    private Archives cluster;
+    private Archives.Node a;
+    private Archives.Node b;
+    private Archives.Node c;
+
+    @BeforeEach
+    void start() {
+        start(1);
+    }
+
+    private void start(long seed) {
+        cluster = new Archives(seed, 3);
+        a = cluster.nodes.get(0);
+        b = cluster.nodes.get(1);
+        c = cluster.nodes.get(2);
+    }
+
+    @Test
+    void ordersAreSafeOnlyOnceAMajorityHasSyncedThem() {
+        a.add(range(1, 10));
+        cluster.runFor(2);
+        assertThat(a.archive.safeThrough()).isZero();
+
+        b.add(range(1, 6));
+        cluster.world.runUntil(() -> b.archive.storedThrough() > 0, Duration.ofSeconds(1));
+        cluster.world.runFor(Duration.ofMillis(100));
+        assertThat(a.archive.safeThrough()).as("written is not synced").isZero();
+
+        cluster.world.runUntil(() -> a.archive.safeThrough() > 0, Duration.ofSeconds(2));
+        assertThat(a.archive.safeThrough()).isEqualTo(version(6));
+        b.machine.powerOff();
+        b.restart();
+        b.assertHas(1, 6);
+    }
+
+    @Test
+    void aReplicaThatLostItsDiskStopsCounting() {
+        addToAAndB(range(1, 10));
+        assertThat(a.archive.safeThrough()).isEqualTo(version(10));
+
+        b.host.kill();
+        cluster.runFor(1);
+        assertThat(a.archive.safeThrough()).isZero();
+        b.restartEmpty();
+        cluster.runFor(1);
+        assertThat(a.archive.safeThrough()).isZero();
+    }
+
+    @Test
+    void newerOrdersWaitUntilTheGapBeforeThemIsFilled() {
+        a.add(range(1, MANY));
+        cluster.world.partition(a.machine, c.machine);
+        List<String> heard = new ArrayList<>();
+        c.add(range(1, 5));
+        c.restored(MANY);
+        c.add(range(MANY + 1, MANY + 5));
+        c.run(archive -> archive.whenSynced(version(MANY), () -> heard.add("synced")));
+        cluster.runFor(3);
+        assertThat(c.archive.storedThrough()).isLessThanOrEqualTo(version(5));
+        assertThat(heard).isEmpty();
+
+        cluster.world.healAll();
+        cluster.runFor(5);
+        assertThat(heard).containsExactly("synced");
+        c.assertHas(1, MANY + 5);
+    }
+
+    @Test
+    void aCopyGoesOnFromAnotherPeerWhenItsSourceDies() {
+        addToAAndB(range(1, MANY));
+        c.restored(MANY);
+        cluster.world.runUntil(() -> c.archive.storedThrough() > 0, Duration.ofSeconds(1));
+        a.machine.powerOff();
+        cluster.runFor(4);
+
+        assertThat(cluster.count(ArchiveEvent.COPY_INTERRUPTED)).isOne();
+        c.assertHas(1, MANY);
+    }
+
+    @Test
+    void aCopyLeavesAPeerWhoseDiskIsStuck() {
+        addToAAndB(range(1, 10));
+        a.run(archive -> archive.read(orders -> stall(a), stalled -> {}));
+        cluster.runFor(1);
+        c.restored(10);
+        cluster.runFor(7);
+
+        assertThat(cluster.count(ArchiveEvent.COPY_INTERRUPTED)).isOne();
+        c.assertHas(1, 10);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7})
+    void aPowerCutAtAnyWriteOfACopyLeavesNoHoleAndNoWrongHolding(int writes) {
+        start(writes);
+        c.add(range(1, 2));
+        int holders = OrderStore.PAGE_ROWS + 100;
+        List<Order> forgotten = new ArrayList<>(range(1, 2));
+        for (int n = 3; n < holders; n++) {
+            forgotten.add(Finished.order(n, version(n), new OrderKey("T1", "C" + n, "o"), Side.BUY, n));
+        }
+        forgetOnAAndB(forgotten);
+        addToAAndB(range(holders, MANY));
+        c.host.atStep((step, peer) -> step == Step.WRITE || step == Step.SYNC, writes, c.machine::powerOff);
+        c.restored(MANY);
+        cluster.runFor(2);
+        c.restart();
+        c.restored(MANY);
+        cluster.runFor(2);
+
+        List<Order> stored = c.read(orders -> orders.after(version(2), Integer.MAX_VALUE));
+        assertThat(stored).isEqualTo(range(holders, MANY));
+        assertThat(holdings(c, holders)).isEqualTo(holdings(a, holders));
+        assertThat(cluster.count(ArchiveEvent.HOLDINGS_COPIED)).isPositive();
+    }
+
+    @Test
+    void aCopyPrefersThePeerThatHasRemovedNothing() {
+        a.retentionMillis = 1_000;
+        a.restart();
+        addToAAndB(range(1, 10));
+        cluster.runFor(2);
+        c.restored(10);
+        cluster.runFor(1);
+
+        a.assertHas(11, 10);
+        c.assertHas(1, 10);
+    }
+
+    @Test
+    void aWallClockThatJumpsAYearRemovesNothing() {
+        a.add(range(1, 10));
+        cluster.runFor(1);
+        a.host.skewClock(Duration.ofDays(365).toMillis());
+        cluster.runFor(130);
+
+        a.assertHas(1, 10);
+    }
+
+    @Test
+    void aSlowDiskLeavesItsBacklogToThePeersAndCatchesUpLater() {
+        int orders = ShardArchive.BACKLOG_MAX + 10;
+        addToAAndB(range(1, 100));
+        c.add(range(1, orders));
+        cluster.runFor(3);
+
+        assertThat(cluster.count(ArchiveEvent.BACKLOG_LEFT_TO_PEERS)).isOne();
+        c.assertHas(1, orders);
+    }
+
+    @Test
+    void readsPastTheBoundAreRefused() {
+        List<Boolean> taken = new ArrayList<>();
+        a.run(archive -> IntStream.rangeClosed(0, ShardArchive.READS_MAX)
+                .forEach(read -> taken.add(archive.read(orders -> "", done -> {}))));
+        cluster.runFor(5);
+
+        assertThat(taken.indexOf(false)).isEqualTo(ShardArchive.READS_MAX);
+        a.assertHas(1, 0);
+    }
+
+    @Test
+    void damageFoundWhileRunningStopsTheRouterAndItsNextStartCopiesFromAPeer() {
+        List<Halt> halts = new ArrayList<>();
+        cluster.world.onHalt(halts::add);
+        addToAAndB(range(1, 10));
+        b.run(archive -> archive.read(orders -> damaged(), never -> {}));
+        cluster.runFor(1);
+        assertThat(halts).hasSize(1);
+
+        b.restart();
+        assertThat(b.archive.storedThrough()).isZero();
+        assertThat(b.machine.disk().files()).contains(Path.of("/archive.damaged/journal"));
+        b.restored(10);
+        cluster.runFor(1);
+        b.assertHas(1, 10);
+    }
+
+    @Test
+    void theOnlyReplicaNeverGivesUpADamagedStore() {
+        Archives.Node alone = new Archives(1, 1).nodes.get(0);
+        alone.wrap = tables -> damaged();
+
+        assertThatThrownBy(alone::restart).hasMessageContaining("restore a backup");
+        assertThat(alone.machine.disk().files()).contains(Path.of("/archive/journal"));
+    }
+
+    private void addToAAndB(List<Order> orders) {
+        a.add(orders);
+        b.add(orders);
+        cluster.runFor(2);
+    }
+
+    private void forgetOnAAndB(List<Order> orders) {
+        addToAAndB(orders);
+        for (long retentionMillis : List.of(500L, RouterSettings.RETENTION_MILLIS)) {
+            for (Archives.Node node : List.of(a, b)) {
+                node.retentionMillis = retentionMillis;
+                node.restart();
+            }
+            cluster.runFor(2);
+        }
+    }
+
+    private static List<Holding> holdings(Archives.Node node, int contracts) {
+        return node.read(orders -> IntStream.range(0, contracts)
+                .mapToObj(n -> orders.holding("T1", "C" + n))
+                .toList());
+    }
+
+    /** Keeps the calling worker busy for a minute. */
+    private static String stall(Archives.Node node) {
+        node.machine.disk().setSyncDelay(Delay.micros(60_000_000, 60_000_000));
+        node.host.disk().open(Path.of("/stall")).sync();
+        return "";
+    }
+
+    private static <T> T damaged() {
+        throw new Tables.Damaged("a block fails its checksum", null);
+    }
+}
