@@ -32,7 +32,7 @@ final class Sheet {
     private final char separator;
     private final long headingLine;
 
-    /** Refuses a heading that is not among the columns given: a misspelt limit must not pass for no limit. */
+    /** Refuses a column that is neither given here nor for notes: a misspelt limit must not pass for no limit. */
     Sheet(byte[] bytes, List<String> columns) {
         String text = Text.decode(bytes);
         Refusal.require(!text.isBlank(), "the file is empty; its first line must name the columns");
@@ -46,6 +46,10 @@ final class Sheet {
                 .orElse(',');
         read(text.substring(heading.start()), columns);
         Refusal.require(!rows.isEmpty(), "there are no rows under the headings");
+        Row last = rows.get(rows.size() - 1);
+        if (rows.size() > 1 && String.valueOf(last.text("name")).matches("(?i)totals?|sum")) {
+            throw at(last.line, "this looks like a row of totals; delete it, or move it up if that is its name");
+        }
     }
 
     boolean has(String column) {
@@ -100,7 +104,9 @@ final class Sheet {
                         .filter(known -> folded(known).equals(folded(cell)))
                         .findFirst())
                 .orElse("");
-        if (column.isEmpty() && !cell.isEmpty()) {
+        if (column.isEmpty() && cell.matches("(?i)(note|remark|comment)s?")) {
+            column = folded(cell);
+        } else if (column.isEmpty() && !cell.isEmpty()) {
             throw at(headingLine, "unknown column '" + cell + "'; the columns are " + String.join(", ", columns));
         }
         if (!column.isEmpty() && has(column)) {

@@ -245,7 +245,7 @@ class ShardArchiveTest {
         return "";
     }
 
-    private static <T> T damaged() {
+    private static Tables damaged() {
         throw new Tables.Damaged("a block fails its checksum", null);
     }
 }

@@ -54,7 +54,7 @@ class DeskCsvTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "name,role,orderSize,orderValue,distance\nann,operator,10000,2500.5,0.05",
+                "name,role,orderSize,orderValue,distance,Notes\nann,operator,10000,2500.5,0.05,new in May",
                 "Name,Role,Order size,order_value,Distance\nann,Operator,\"10,000\",\"$2,500.50\",.05",
                 "name;role;orderSize;orderValue;distance\nann;OPERATOR;10 000;2.500,50;0,05",
                 "name,role,orderSize,orderValue,distance\nann,operator,1.00E+04,2500.500,5E-2"
@@ -87,6 +87,7 @@ class DeskCsvTest {
             name,ordersise~ann,5            | line 1: unknown column 'ordersise'
             name,role,Role~ann              | line 1: there are two columns 'role'
             name~ann~~bob~ann               | line 5: ann is also on line 2
+            name,orderSize~ann,5~Total,5    | line 3: this looks like a row of totals
             name,role~,trader               | line 2: name is missing
             name,role~ann,boss              | line 2: role must be one of trader, operator
             name,orderSize~ann,10,000       | line 2: cell 3 has no heading
