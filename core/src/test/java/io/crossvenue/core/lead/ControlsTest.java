@@ -1,0 +1,153 @@
+package io.crossvenue.core.lead;
+
+import static io.crossvenue.core.lead.ScriptedVenue.fill;
+import static io.crossvenue.core.order.ChildState.CANCELLED;
+import static io.crossvenue.core.order.ChildState.FILLED;
+import static io.crossvenue.core.order.ChildState.WORKING;
+import static io.crossvenue.core.order.TimeInForce.GTC;
+import static io.crossvenue.core.order.TimeInForce.IOC;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.crossvenue.core.Fees;
+import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.Finality;
+import io.crossvenue.core.desk.Kill;
+import io.crossvenue.core.desk.Limits;
+import io.crossvenue.core.ledger.Command;
+import io.crossvenue.core.order.Amendment;
+import io.crossvenue.core.order.Execution;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.Outcome;
+import io.crossvenue.core.order.Side;
+import io.crossvenue.core.order.Status;
+import io.crossvenue.core.order.Stop;
+import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.settle.Ticket;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Amendments, limits and kill switches. */
+class ControlsTest {
+    private final TestShard shard = new TestShard(Finality.ORDERED);
+
+    @Test
+    void aNewLimitTakesEffectOnlyOnceTheOldChildHasEnded() {
+        long order = shard.restOnA();
+
+        shard.amend(order, new Amendment("r1", 0, 5_000));
+        assertThat(shard.order(order).terms().limit()).isEqualTo(5_200);
+        shard.a.reports(CANCELLED, 30, new Execution("x", 5_200, 30, 0));
+
+        assertThat(shard.order(order).terms().limit()).isEqualTo(5_000);
+        assertThat(List.<Object>of(shard.a.child().price(), shard.a.child().size()))
+                .containsExactly(5_000, 70L);
+        assertThat(shard.ledger.alerts()).isEmpty();
+    }
+
+    @Test
+    void fillsThatBeatASmallerSizeStand() {
+        long order = shard.restOnA();
+
+        shard.amend(order, new Amendment("r1", 40, 0));
+        shard.a.reports(CANCELLED, 70, fill("x", 70));
+
+        assertThat(shard.order(order).terms().size()).isEqualTo(70);
+        assertThat(shard.order(order).status()).isEqualTo(Status.FILLED);
+    }
+
+    @Test
+    void aLateRepeatOfAnAmendmentUndoesNothing() {
+        long order = shard.restOnA();
+
+        shard.amend(order, new Amendment("r1", 150, 0));
+        shard.amend(order, new Amendment("r2", 200, 0));
+        shard.amend(order, new Amendment("r1", 150, 0));
+
+        assertThat(shard.order(order).terms().size()).isEqualTo(200);
+        assertThat(shard.a.cancels).isEmpty();
+    }
+
+    @Test
+    void aPositionLimitCountsUnknownChildrenAndFinishedOrders() {
+        shard.change(new DeskChange.SetLimits("T", new Limits(0, 0, 0, 250, 0, 0)));
+        shard.a.asks(5_000, 1_000);
+        shard.buy(IOC);
+        shard.a.reports(FILLED, 100, fill("x", 100));
+        shard.buy(IOC);
+
+        assertThatThrownBy(() -> shard.buy(IOC)).hasMessageContaining("could reach 300");
+        assertThat(shard.submit(new Terms(Side.SELL, Outcome.YES, 350, 9_000, IOC, 0)))
+                .isEqualTo(3);
+    }
+
+    @Test
+    void eachLimitRefusesByName() {
+        shard.change(new DeskChange.SetLimits("", new Limits(500, 100_000_000, 300, 0, 4, 0)));
+        shard.a.asks(5_000, 1_000);
+
+        assertThatThrownBy(() -> shard.submit(new Terms(Side.BUY, Outcome.YES, 501, 100, IOC, 0)))
+                .hasMessageContaining("size");
+        assertThatThrownBy(() -> shard.submit(new Terms(Side.BUY, Outcome.YES, 201, 5_000, IOC, 0)))
+                .hasMessageContaining("value 100.50");
+        assertThatThrownBy(() -> shard.submit(new Terms(Side.BUY, Outcome.YES, 10, 5_301, IOC, 0)))
+                .hasMessageContaining("market at 0.50");
+        long order = shard.submit(new Terms(Side.BUY, Outcome.YES, 10, 1_000, GTC, 0));
+        assertThatThrownBy(() -> shard.buy(IOC)).hasMessageContaining("message rate");
+        shard.cancel(order);
+
+        assertThat(shard.ledger.orders().all()).extracting(Order::status).containsExactly(Status.CANCELLING);
+    }
+
+    @Test
+    void aRunawayOrderPausesUntilAnOperatorResumesIt() {
+        shard.change(new DeskChange.SetLimits("", new Limits(0, 0, 0, 0, 0, 2)));
+        long order = shard.restOnA();
+        shard.a.reports(CANCELLED, 0);
+        shard.a.reports(CANCELLED, 0);
+        shard.waitMillis(1_000);
+        assertThat(shard.order(order).status()).isEqualTo(Status.PAUSED);
+        assertThat(shard.a.orders).hasSize(2);
+
+        shard.leader.propose(new Command.Resume(order, "ops"));
+        shard.commit();
+
+        assertThat(shard.a.orders).hasSize(3);
+    }
+
+    @Test
+    void aTradersKillSwitchCancelsTheirOrdersAndRefusesNewOnes() {
+        long order = shard.restOnA();
+
+        shard.change(new DeskChange.SetKill(new Kill(Kill.Scope.TRADER, "T"), true));
+        shard.a.reports(CANCELLED, 0);
+
+        assertThat(shard.a.cancels).hasSize(1);
+        assertThat(shard.order(order).stop()).isEqualTo(Stop.KILL_SWITCH);
+        assertThatThrownBy(() -> shard.buy(IOC)).hasMessageContaining("kill switch is on for trader T");
+    }
+
+    @Test
+    void aVenuesKillSwitchMovesItsChildrenElsewhere() {
+        shard.restOnA();
+
+        shard.change(new DeskChange.SetKill(new Kill(Kill.Scope.VENUE, "A"), true));
+        shard.a.reports(CANCELLED, 0);
+
+        assertThat(shard.a.orders).hasSize(1);
+        assertThat(shard.b.orders).extracting(Ticket::size).containsExactly(100L);
+    }
+
+    @Test
+    void anAnnouncedFeePullsTheChildrenThatItCouldPushPastTheirLimit() {
+        shard.restOnA();
+
+        shard.change(new DeskChange.SetFee("A", Fees.KALSHI, shard.time.wallMicros() + 60_000_000));
+        assertThat(shard.a.cancels).hasSize(1);
+        shard.a.reports(CANCELLED, 0);
+        shard.a.reports(WORKING, 0);
+
+        assertThat(shard.a.child().price()).isEqualTo(5_000);
+        assertThat(shard.a.cancels).hasSize(1);
+    }
+}

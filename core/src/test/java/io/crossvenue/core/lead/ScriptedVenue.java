@@ -1,0 +1,103 @@
+package io.crossvenue.core.lead;
+
+import io.crossvenue.core.order.ChildState;
+import io.crossvenue.core.order.Execution;
+import io.crossvenue.core.settle.Ticket;
+import io.crossvenue.core.settle.VenueLine;
+import io.crossvenue.core.settle.VenueReport;
+import io.crossvenue.core.settle.VenueReport.About;
+import io.crossvenue.core.settle.VenueReport.Trouble;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A venue that notes what it is sent, and says only what a test tells it to. */
+final class ScriptedVenue {
+    final String name;
+    final List<Ticket> orders = new ArrayList<>();
+    final List<Ticket> cancels = new ArrayList<>();
+    final List<Long> queries = new ArrayList<>();
+    private final TestShard shard;
+
+    ScriptedVenue(String name, TestShard shard) {
+        this.name = name;
+        this.shard = shard;
+    }
+
+    static Execution fill(String execId, long size) {
+        return new Execution(execId, 5_000, size, 0);
+    }
+
+    void logOn() {
+        shard.leader
+                .gateway(name)
+                .connected(
+                        new VenueLine() {
+                            @Override
+                            public void place(Ticket child) {
+                                orders.add(child);
+                            }
+
+                            @Override
+                            public void cancel(Ticket child) {
+                                cancels.add(child);
+                            }
+
+                            @Override
+                            public void query(Ticket child, long queryId) {
+                                queries.add(queryId);
+                            }
+                        },
+                        now());
+    }
+
+    void drop() {
+        shard.leader.gateway(name).disconnected();
+    }
+
+    void asks(int price, long size) {
+        shows(false, price, size);
+    }
+
+    void shows(boolean bid, int price, long size) {
+        shard.market.feed(name).level(0, bid, price, size);
+    }
+
+    void feedCatchesUp() {
+        shard.market.feed(name).caughtUp(now());
+    }
+
+    Ticket child() {
+        return orders.get(orders.size() - 1);
+    }
+
+    long lastQuery() {
+        return queries.get(queries.size() - 1);
+    }
+
+    void reports(ChildState state, long filled, Execution... fills) {
+        says(new VenueReport.Found(
+                child().childId(), now(), 0, now(), state, filled, List.of(fills), Trouble.NONE, ""));
+    }
+
+    void answers(ChildState state, long filled, Execution... fills) {
+        says(new VenueReport.Found(
+                child().childId(), now(), lastQuery(), now(), state, filled, List.of(fills), Trouble.NONE, ""));
+    }
+
+    void doesNotFind(String childId, long queryId, long lagMillis) {
+        says(new VenueReport.NotFound(childId, now(), queryId, now() - lagMillis * 1_000));
+    }
+
+    void refuses(About about) {
+        says(new VenueReport.Unclear(child().childId(), now(), about, Trouble.NONE));
+    }
+
+    void says(VenueReport report) {
+        shard.leader.gateway(name).received(report);
+        shard.commit();
+    }
+
+    long now() {
+        return shard.time.trueMicros();
+    }
+}

@@ -1,0 +1,108 @@
+package io.crossvenue.core.lead;
+
+import static io.crossvenue.core.order.TimeInForce.IOC;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossvenue.core.desk.Finality;
+import io.crossvenue.core.ledger.Command;
+import io.crossvenue.core.order.Child;
+import io.crossvenue.core.order.ChildState;
+import io.crossvenue.core.order.Note;
+import io.crossvenue.core.order.Status;
+import io.crossvenue.core.settle.Ticket;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Safety rules 2 and 4, beyond the numbered races. */
+class SendOnceTest {
+    @Test
+    void aChildLeavesOnlyOnceItsEntryHasCommitted() {
+        TestShard shard = new TestShard(Finality.ORDERED);
+        shard.a.asks(5_000, 100);
+        shard.logStalled = true;
+
+        shard.buy(IOC);
+        assertThat(shard.a.orders).isEmpty();
+        shard.logStalled = false;
+        shard.commit();
+        shard.leader.gateway("A").committed(shard.a.child().childId());
+
+        assertThat(shard.a.orders).hasSize(1);
+    }
+
+    @Test
+    void aChildIsNeverWrittenOnALaterConnection() {
+        TestShard shard = new TestShard(Finality.ORDERED);
+        shard.a.asks(5_000, 100);
+        shard.logStalled = true;
+        long order = shard.buy(IOC);
+
+        shard.a.drop();
+        shard.a.logOn();
+        shard.logStalled = false;
+        shard.commit();
+
+        assertThat(shard.order(order).children())
+                .extracting(Child::state)
+                .containsExactly(ChildState.ABANDONED, ChildState.PENDING);
+        assertThat(shard.a.orders)
+                .extracting(Ticket::childId)
+                .containsExactly(shard.order(order).id() + "-2");
+    }
+
+    @Test
+    void aDeadlineComesFromTheVenuesClockAndNotOurs() {
+        TestShard shard = new TestShard(Finality.DEADLINE);
+        shard.time.skewMicros = -5_000_000;
+        shard.a.asks(5_000, 100);
+
+        shard.buy(IOC);
+
+        assertThat(shard.a.child().lastEntryMicros() - shard.a.now()).isBetween(1L, 1_000_000L);
+    }
+
+    @Test
+    void notFoundNeverSettlesAChildThatWasAcknowledged() {
+        TestShard shard = new TestShard(Finality.ORDERED);
+        long order = shard.restOnA();
+
+        shard.newLeader();
+        shard.a.doesNotFind(shard.a.child().childId(), shard.a.lastQuery(), 0);
+        shard.waitMillis(1_500);
+
+        assertThat(shard.order(order).free()).isZero();
+        assertThat(shard.order(order).status()).isEqualTo(Status.PAUSED);
+    }
+
+    @Test
+    void anAnswerToTheLastLeadersQueryProvesNothing() {
+        TestShard shard = new TestShard(Finality.ORDERED);
+        shard.a.asks(5_000, 100);
+        long order = shard.buy(IOC);
+        shard.waitMillis(100);
+        long oldQuery = shard.a.lastQuery();
+
+        shard.newLeader();
+        shard.a.doesNotFind(shard.a.child().childId(), oldQuery, 0);
+
+        assertThat(shard.order(order).children()).extracting(Child::state).containsExactly(ChildState.PENDING);
+    }
+
+    @Test
+    void anOperatorSettlesAChildThatAVenueWithoutFinalityNeverFinds() {
+        TestShard shard = new TestShard(Finality.NONE);
+        shard.a.asks(5_000, 100);
+        long order = shard.buy(IOC);
+        shard.waitMillis(2_000);
+        shard.a.asks(5_000, 0);
+        assertThat(shard.order(order).status()).isEqualTo(Status.PAUSED);
+
+        shard.leader.settle(new Command.Settle(
+                order, shard.a.child().childId(), List.of(ScriptedVenue.fill("x", 30)), "ops", "by phone"));
+        shard.commit();
+
+        assertThat(shard.order(order).status()).isEqualTo(Status.CANCELLED);
+        assertThat(shard.order(order).filled()).isEqualTo(30);
+        assertThat(shard.order(order).notes()).extracting(Note::by).containsExactly("ops");
+    }
+}

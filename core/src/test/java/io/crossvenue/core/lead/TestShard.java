@@ -1,0 +1,169 @@
+package io.crossvenue.core.lead;
+
+import io.crossvenue.core.Fees;
+import io.crossvenue.core.RoutingEvent;
+import io.crossvenue.core.desk.Contract;
+import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.Finality;
+import io.crossvenue.core.desk.Limits;
+import io.crossvenue.core.desk.Listing;
+import io.crossvenue.core.desk.Revision;
+import io.crossvenue.core.desk.Trader;
+import io.crossvenue.core.desk.VenueTerms;
+import io.crossvenue.core.ledger.Command;
+import io.crossvenue.core.ledger.Entry;
+import io.crossvenue.core.ledger.Ledger;
+import io.crossvenue.core.market.Book;
+import io.crossvenue.core.market.Market;
+import io.crossvenue.core.order.Amendment;
+import io.crossvenue.core.order.ChildState;
+import io.crossvenue.core.order.Holding;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderIds;
+import io.crossvenue.core.order.OrderKey;
+import io.crossvenue.core.order.Outcome;
+import io.crossvenue.core.order.Side;
+import io.crossvenue.core.order.Stop;
+import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.order.TimeInForce;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+
+/** A leader, its committed ledger and two scripted venues, A and B, with one contract. Commits happen when told. */
+final class TestShard implements Leader.Listener, Ledger.Listener {
+    static final Command.Checked NEW = new Command.Checked(0, Holding.NONE);
+
+    final ManualTime time = new ManualTime();
+    final Market market = new Market(0, 1);
+    final Ledger ledger = new Ledger(new OrderIds("TEST", 0), this);
+    final ScriptedVenue a = new ScriptedVenue("A", this);
+    final ScriptedVenue b = new ScriptedVenue("B", this);
+    final List<RoutingEvent> events = new ArrayList<>();
+    Leader leader;
+
+    /** While set, entries wait in the log uncommitted. */
+    boolean logStalled;
+
+    private final Deque<Entry> uncommitted = new ArrayDeque<>();
+    private final List<Order> accepted = new ArrayList<>();
+    private long term;
+    private int submitted;
+
+    TestShard(Finality finalityOfA) {
+        this(new VenueTerms("A", finalityOfA, 100, 3_000, 0, Fees.FREE), Outcome.YES);
+    }
+
+    TestShard(VenueTerms venueA, Outcome listedOnA) {
+        ledger.apply(
+                new Command.Revise(new Revision(
+                        1,
+                        0,
+                        "test",
+                        0,
+                        new DeskChange.Together(List.of(
+                                new DeskChange.PutVenues(List.of(
+                                        venueA, new VenueTerms("B", Finality.ORDERED, 100, 3_000, 0, Fees.FREE))),
+                                new DeskChange.PutContracts(List.of(new Contract(
+                                        "C",
+                                        "",
+                                        List.of(
+                                                new Listing("A", "C.A", listedOnA),
+                                                new Listing("B", "C", Outcome.YES))))),
+                                new DeskChange.PutTraders(List.of(new Trader("T", false, List.of(), Limits.UNSET))))))),
+                0);
+        market.follow(ledger.desk());
+        market.feed("A").reset(0, Book.State.OPEN);
+        market.feed("B").reset(0, Book.State.OPEN);
+        newLeader();
+    }
+
+    /** What is in the log commits, and nobody is left to send it. */
+    void newLeader() {
+        uncommitted.forEach(entry -> entry.commands().forEach(command -> ledger.apply(command, entry.atMicros())));
+        uncommitted.clear();
+        accepted.clear();
+        logStalled = false;
+        time.dropAlarms();
+        leader = new Leader(ledger, market, 1, ++term, time, Tactics.STANDARD, this);
+        a.logOn();
+        b.logOn();
+        commit();
+    }
+
+    /** Buys 100 at up to 0.52. */
+    long buy(TimeInForce timeInForce) {
+        return submit(new Terms(Side.BUY, Outcome.YES, 100, 5_200, timeInForce, 0));
+    }
+
+    /** Leaves a buy of 100 resting and acknowledged on A. */
+    long restOnA() {
+        a.shows(true, 4_000, 10);
+        b.shows(true, 4_900, 10);
+        long order = buy(TimeInForce.GTC);
+        a.reports(ChildState.WORKING, 0);
+        return order;
+    }
+
+    long submit(Terms terms) {
+        long number = leader.submit(new OrderKey("T", "C", "id" + ++submitted), terms, NEW)
+                .number();
+        commit();
+        return number;
+    }
+
+    void cancel(long order) {
+        leader.propose(new Command.StopOrder(order, Stop.TRADER, "T"));
+        commit();
+    }
+
+    void amend(long order, Amendment amendment) {
+        leader.amend(order(order), amendment, NEW, "T");
+        commit();
+    }
+
+    void change(DeskChange change) {
+        leader.propose(
+                new Command.Revise(new Revision(ledger.desk().revision() + 1, 0, "ops", time.wallMicros(), change)));
+        commit();
+    }
+
+    Order order(long number) {
+        return ledger.orders().byNumber(number);
+    }
+
+    void waitMillis(long millis) {
+        time.advance(millis, this::commit);
+    }
+
+    void commit() {
+        while (true) {
+            Optional.ofNullable(leader.nextEntry()).ifPresent(uncommitted::add);
+            if (logStalled || uncommitted.isEmpty()) {
+                return;
+            }
+            Entry entry = uncommitted.remove();
+            entry.commands().forEach(command -> ledger.apply(command, entry.atMicros()));
+            accepted.forEach(leader::committed);
+            accepted.clear();
+        }
+    }
+
+    @Override
+    public void entryWanted() {}
+
+    @Override
+    public void count(RoutingEvent event) {
+        events.add(event);
+    }
+
+    @Override
+    public void changed(Order order) {}
+
+    @Override
+    public void accepted(Order order) {
+        accepted.add(order);
+    }
+}

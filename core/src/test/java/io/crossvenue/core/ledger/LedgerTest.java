@@ -1,0 +1,140 @@
+package io.crossvenue.core.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.crossvenue.core.Fees;
+import io.crossvenue.core.desk.Contract;
+import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.Finality;
+import io.crossvenue.core.desk.Kill;
+import io.crossvenue.core.desk.Listing;
+import io.crossvenue.core.desk.Revision;
+import io.crossvenue.core.desk.VenueTerms;
+import io.crossvenue.core.order.Arrival;
+import io.crossvenue.core.order.Child;
+import io.crossvenue.core.order.ChildState;
+import io.crossvenue.core.order.Execution;
+import io.crossvenue.core.order.Holding;
+import io.crossvenue.core.order.Intent;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderIds;
+import io.crossvenue.core.order.OrderKey;
+import io.crossvenue.core.order.Outcome;
+import io.crossvenue.core.order.Side;
+import io.crossvenue.core.order.Stop;
+import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.order.TimeInForce;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+/** What the ledger holds to, whatever a planner or a venue gives it. */
+class LedgerTest {
+    private static final Listing ON_A = new Listing("A", "C", Outcome.YES);
+    private static final OrderKey KEY = new OrderKey("T", "C", "1");
+    private static final Terms BUY = new Terms(Side.BUY, Outcome.YES, 100, 5_200, TimeInForce.GTC, 0);
+
+    private static Ledger withOneOrder() {
+        Ledger ledger = new Ledger(new OrderIds("X", 0), order -> {});
+        ledger.apply(
+                new Command.Revise(new Revision(
+                        1,
+                        0,
+                        "test",
+                        0,
+                        new DeskChange.Together(List.of(
+                                new DeskChange.PutVenues(
+                                        List.of(new VenueTerms("A", Finality.ORDERED, 100, 100, 0, Fees.KALSHI))),
+                                new DeskChange.PutContracts(List.of(new Contract("C", "", List.of()))))))),
+                0);
+        ledger.apply(submit(0), 0);
+        return ledger;
+    }
+
+    private static Command submit(long checkedThrough) {
+        return new Command.Submit(KEY, BUY, new Command.Checked(checkedThrough, Holding.NONE), Arrival.UNSEEN);
+    }
+
+    private static Command route(int price, long size) {
+        return new Command.Route(1, new Intent(ON_A, price, size, true, 0));
+    }
+
+    private static Command report(ChildState state, long filled, List<Execution> fills) {
+        return new Command.Report(1, "X001-1", state, filled, fills, 0, "");
+    }
+
+    @Test
+    void anIntentThatCouldOverfillOrBreakTheLimitIsRefused() {
+        Ledger ledger = withOneOrder();
+        ledger.apply(route(5_000, 60), 0);
+
+        assertThatThrownBy(() -> ledger.apply(route(5_000, 41), 0)).hasMessageContaining("overfill");
+        assertThatThrownBy(() -> ledger.apply(route(5_100, 40), 0)).hasMessageContaining("limit");
+        assertThat(ledger.orders().byNumber(1).children()).extracting(Child::id).containsExactly("X001-1");
+    }
+
+    @Test
+    void aSubmitCheckedBeforeAnEvictionIsRefused() {
+        Ledger ledger = withOneOrder();
+        assertThat(ledger.apply(submit(0), 0)).isFalse();
+        ledger.apply(new Command.StopOrder(1, Stop.TRADER, "T"), 0);
+
+        ledger.apply(new Command.Evict(ledger.version()), 0);
+
+        assertThat(ledger.orders().all()).isEmpty();
+        assertThatThrownBy(() -> ledger.apply(submit(0), 0)).hasMessageContaining("out of date");
+    }
+
+    @Test
+    void aFillPastTheLimitIsKeptAndHaltsTheVenueUntilAnOperatorLiftsIt() {
+        Ledger ledger = withOneOrder();
+        ledger.apply(route(5_000, 60), 0);
+
+        ledger.apply(report(ChildState.WORKING, 1, List.of(new Execution("x", 5_000, 1, 30_000))), 0);
+        assertThat(ledger.orders().byNumber(1).filled()).isEqualTo(1);
+        assertThatThrownBy(() -> ledger.apply(route(5_000, 40), 0)).hasMessageContaining("stopped");
+        ledger.apply(
+                new Command.Revise(
+                        new Revision(2, 0, "ops", 0, new DeskChange.SetKill(new Kill(Kill.Scope.VENUE, "A"), false))),
+                0);
+
+        assertThat(ledger.apply(route(5_000, 40), 0)).isTrue();
+    }
+
+    @Property(seed = "4", tries = 500)
+    void reportsInAnyOrderAndAnyNumberGiveOneResult(@ForAll long seed) {
+        Random random = new Random(seed);
+        List<Command> reports = new ArrayList<>(List.of(report(ChildState.WORKING, 0, List.of())));
+        List<Execution> fills = new ArrayList<>();
+        long filled = 0;
+        while (filled < 100 && random.nextInt(5) > 0) {
+            Execution fill = new Execution("x" + filled, 5_000, 1 + random.nextInt(100 - (int) filled), 10_000);
+            filled += fill.size();
+            fills.add(fill);
+            ChildState state = filled == 100 ? ChildState.FILLED : ChildState.WORKING;
+            reports.add(report(state, filled, List.of(fill)));
+            reports.add(report(state, filled, List.copyOf(fills.subList(0, random.nextInt(fills.size() + 1)))));
+        }
+        reports.add(report(filled == 100 ? ChildState.FILLED : ChildState.CANCELLED, filled, List.of()));
+        reports.addAll(List.copyOf(reports.subList(random.nextInt(reports.size()), reports.size())));
+        Collections.shuffle(reports, random);
+        Ledger ledger = withOneOrder();
+        ledger.apply(route(5_000, 100), 0);
+
+        for (Command report : reports) {
+            ledger.apply(report, 0);
+            assertThat(ledger.orders().byNumber(1).free()).isLessThanOrEqualTo(100 - filled);
+        }
+
+        Order order = ledger.orders().byNumber(1);
+        assertThat(order.filled()).isEqualTo(filled);
+        assertThat(order.free()).isEqualTo(100 - filled);
+        assertThat(order.childrenSettled()).isTrue();
+        assertThat(ledger.alerts()).isEmpty();
+    }
+}

@@ -1,0 +1,146 @@
+package io.crossvenue.core.plan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossvenue.core.Fees;
+import io.crossvenue.core.desk.Contract;
+import io.crossvenue.core.desk.Desk;
+import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.Finality;
+import io.crossvenue.core.desk.Listing;
+import io.crossvenue.core.desk.Revision;
+import io.crossvenue.core.desk.VenueTerms;
+import io.crossvenue.core.desk.WorstFill;
+import io.crossvenue.core.market.Claims;
+import io.crossvenue.core.market.Market;
+import io.crossvenue.core.money.Dollars;
+import io.crossvenue.core.money.FeeSchedule;
+import io.crossvenue.core.order.Outcome;
+import io.crossvenue.core.order.Side;
+import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.order.TimeInForce;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+
+/** The planner and the worst-fill rule against searches that try everything. */
+class PlannerTest {
+    @Property(seed = "2", tries = 1_500)
+    void aChildIsAdmittedExactlyWhenNoPieceOfItCouldBreakTheLimit(@ForAll long seed) {
+        Random random = new Random(seed);
+        VenueTerms venue = venue("A", random);
+        Listing listing = new Listing("A", "C", Fees.any(random, Outcome.values()));
+        int price = 100 * (5 + random.nextInt(90));
+        Terms terms = terms(random, price, 1 + random.nextInt(60));
+        boolean resting = random.nextBoolean();
+
+        long admitted = new WorstFill(venue, listing, terms, 0).sizeAt(price, resting, terms.size());
+
+        assertThat(admitted).isEqualTo(largestSafe(venue, listing, terms, price, resting));
+    }
+
+    @Property(seed = "3", tries = 400)
+    void noSplitFillsMoreOrCostsLess(@ForAll long seed) {
+        Random random = new Random(seed);
+        List<VenueTerms> venues =
+                Stream.of("A", "B", "C").map(name -> venue(name, random)).toList();
+        List<Listing> listings = venues.stream()
+                .map(venue -> new Listing(venue.name(), "C", Fees.any(random, Outcome.values())))
+                .toList();
+        Market market = new Market(0, 1);
+        market.follow(Desk.EMPTY.after(new Revision(
+                1,
+                0,
+                "test",
+                0,
+                new DeskChange.Together(List.of(
+                        new DeskChange.PutVenues(venues),
+                        new DeskChange.PutContracts(List.of(new Contract("C", "", listings))))))));
+        int middle = 100 * (20 + random.nextInt(60));
+        Terms terms = terms(random, middle, 1 + random.nextInt(14));
+        List<Offer> offers = new ArrayList<>();
+        List<List<Long>> costs = new ArrayList<>();
+        for (int v = 0; v < venues.size(); v++) {
+            VenueTerms venue = venues.get(v);
+            Outcome listed = listings.get(v).outcome();
+            List<Long> costOfFirst = new ArrayList<>(List.of(0L));
+            boolean safe = true;
+            for (int step = -3; step <= 2; step++) {
+                int price = middle + (int) terms.side().cost(100L * step);
+                int size = random.nextInt(4);
+                int own = terms.outcome().price(price, listed);
+                market.feed(venue.name()).level(0, terms.outcome().side(terms.side(), listed) == Side.SELL, own, size);
+                for (int i = 0; i < size && safe; i++) {
+                    safe = largestSafe(venue, listings.get(v), terms, price, false) >= costOfFirst.size();
+                    if (safe) {
+                        costOfFirst.add(costOfFirst.get(costOfFirst.size() - 1)
+                                + terms.side().cost(100L * price)
+                                + venue.fee().expectedMicros(venue.fee().taker(), own));
+                    }
+                }
+            }
+            costs.add(costOfFirst);
+            Optional.ofNullable(Offer.of(market.books("C").get(v), venue, new Claims(), terms, terms.size(), 0))
+                    .ifPresent(offers::add);
+        }
+
+        List<Offer> legs = Planner.split(offers, terms.side(), terms.size());
+
+        long size = Math.min(
+                terms.size(), costs.stream().mapToInt(each -> each.size() - 1).sum());
+        assertThat(legs.stream().mapToLong(Offer::size).sum()).isEqualTo(size);
+        assertThat(legs.stream()
+                        .flatMap(leg -> leg.levels().stream())
+                        .mapToLong(level -> terms.side().cost(level.netMicros()) * level.size())
+                        .sum())
+                .isEqualTo(cheapest(costs, (int) size));
+        assertThat(legs.stream().map(Offer::venue)).doesNotHaveDuplicates();
+    }
+
+    private static long cheapest(List<List<Long>> costs, int size) {
+        if (costs.isEmpty()) {
+            return size == 0 ? 0 : Long.MAX_VALUE / 2;
+        }
+        return IntStream.range(0, Math.min(size + 1, costs.get(0).size()))
+                .mapToLong(here -> costs.get(0).get(here) + cheapest(costs.subList(1, costs.size()), size - here))
+                .min()
+                .orElseThrow();
+    }
+
+    /** Tries every piece at every price that the child could trade at. */
+    private static long largestSafe(VenueTerms venue, Listing listing, Terms terms, int price, boolean resting) {
+        FeeSchedule fee = venue.fee();
+        for (long piece = 1; piece <= terms.size(); piece++) {
+            for (int step = 0; step * venue.tick() < 1_500; step++) {
+                int at = price - (int) terms.side().cost((long) step * venue.tick());
+                int own = terms.outcome().price(at, listing.outcome());
+                boolean breaks = at > 0
+                        && at < Dollars.ONE
+                        && (terms.surplusMicros(at, piece, Fees.plainFee(fee, fee.taker(), own, piece)) < 0
+                                || (resting
+                                        && step == 0
+                                        && terms.surplusMicros(at, piece, Fees.plainFee(fee, fee.maker(), own, piece))
+                                                < 0));
+                if (breaks) {
+                    return piece - 1;
+                }
+            }
+        }
+        return terms.size();
+    }
+
+    private static VenueTerms venue(String name, Random random) {
+        return new VenueTerms(name, Finality.ORDERED, random.nextInt(4) == 0 ? 10 : 100, 100, 0, Fees.random(random));
+    }
+
+    private static Terms terms(Random random, int near, int size) {
+        Side side = Fees.any(random, Side.values());
+        int limit = near + (int) side.cost(random.nextInt(300));
+        return new Terms(side, Fees.any(random, Outcome.values()), size, limit, TimeInForce.IOC, 0);
+    }
+}
