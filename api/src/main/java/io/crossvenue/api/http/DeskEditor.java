@@ -2,6 +2,7 @@ package io.crossvenue.api.http;
 
 import io.crossvenue.api.json.ChangeSummary;
 import io.crossvenue.api.json.Words;
+import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Revision;
@@ -48,6 +49,20 @@ final class DeskEditor {
     }
 
     /**
+     * For a change that repeats what it leaves alone. Were it saved after another operator's, it would undo theirs.
+     *
+     * @param basis the desk that it was worked out from
+     */
+    CompletableFuture<Desk> amend(Call call, Desk basis, DeskChange change) {
+        return change(call, new DeskChange.Together(List.of(new DeskChange.IfStillAt(basis.revision()), change)))
+                .exceptionally(failure -> {
+                    throw failure.getCause() instanceof Refusal refusal && refusal.kind() == Refusal.Kind.CONFLICT
+                            ? new Problem(503, refusal.detail() + "; repeat this one")
+                            : Problem.of(failure);
+                });
+    }
+
+    /**
      * Reads a file off the loop, and sends only its rows that would change something.
      *
      * @param unchanged whether the desk already has a row
@@ -68,7 +83,7 @@ final class DeskEditor {
                 })
                 .thenCompose(upload -> upload.changed().isEmpty()
                         ? upload.answer(before).now()
-                        : change(call, put.apply(upload.changed())).thenApply(upload::answer));
+                        : amend(call, before, put.apply(upload.changed())).thenApply(upload::answer));
     }
 
     CompletableFuture<Answer> history(Call call) {

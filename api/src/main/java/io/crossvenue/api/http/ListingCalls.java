@@ -58,20 +58,19 @@ final class ListingCalls {
                 old.fee(),
                 old.nextFee(),
                 old.nextFeeFromMicros());
-        return changeVenue(call, new DeskChange.PutVenues(List.of(terms)));
+        return editor.amend(call, editor.desk(), new DeskChange.PutVenues(List.of(terms)))
+                .thenApply(desk -> venue(call, desk));
     }
 
     CompletableFuture<Answer> setFee(Call call) {
         Fields body = call.body("taker", "maker", "roundTo", "rounding", "from");
-        return changeVenue(
-                call,
-                new DeskChange.SetFee(
-                        call.path("venue"), DeskJson.feeSchedule(body), body.has("from") ? body.time("from") : 0));
+        long fromMicros = body.has("from") ? body.time("from") : 0;
+        return editor.change(call, new DeskChange.SetFee(call.path("venue"), DeskJson.feeSchedule(body), fromMicros))
+                .thenApply(desk -> venue(call, desk));
     }
 
-    private CompletableFuture<Answer> changeVenue(Call call, DeskChange change) {
-        return editor.change(call, change)
-                .thenApply(desk -> Answer.ok(named(call, desk), DeskJson.venue(loop.wallMicros())));
+    private Answer venue(Call call, Desk desk) {
+        return Answer.ok(named(call, desk), DeskJson.venue(loop.wallMicros()));
     }
 
     private static VenueTerms named(Call call, Desk desk) {

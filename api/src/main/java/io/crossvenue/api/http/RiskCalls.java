@@ -32,8 +32,10 @@ final class RiskCalls {
     }
 
     private CompletableFuture<Desk> setLimits(Call call, String trader, Limits old) {
-        return editor.change(
-                call, new DeskChange.SetLimits(trader, DeskJson.changedLimits(call.body(DeskJson.LIMIT_FIELDS), old)));
+        return editor.amend(
+                call,
+                editor.desk(),
+                new DeskChange.SetLimits(trader, DeskJson.changedLimits(call.body(DeskJson.LIMIT_FIELDS), old)));
     }
 
     CompletableFuture<Answer> kills(Call call) {

@@ -41,7 +41,8 @@ final class TraderCalls {
         boolean operator = call.body("role").choice("role", DeskJson.Role.class) == DeskJson.Role.OPERATOR;
         Trader old = editor.desk().trader(call.path("trader"));
         Trader trader = new Trader(call.path("trader"), operator, List.of(), old == null ? Limits.UNSET : old.limits());
-        return change(call, new DeskChange.PutTraders(List.of(trader)));
+        return editor.amend(call, editor.desk(), new DeskChange.PutTraders(List.of(trader)))
+                .thenApply(desk -> answer(call, desk));
     }
 
     CompletableFuture<Answer> upload(Call call) {

@@ -47,7 +47,10 @@ public final class ChangeSummary {
                     + set.kill().describe();
         }
         return ((DeskChange.Together) change)
-                .changes().stream().map(ChangeSummary::of).collect(Collectors.joining("; "));
+                .changes().stream()
+                        .filter(part -> !(part instanceof DeskChange.IfStillAt))
+                        .map(ChangeSummary::of)
+                        .collect(Collectors.joining("; "));
     }
 
     private static String venue(VenueTerms venue) {

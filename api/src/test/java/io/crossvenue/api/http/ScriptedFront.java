@@ -64,6 +64,9 @@ final class ScriptedFront implements Front {
                             trader("bob", false, BOB),
                             trader("operator", true, OPERATOR)))))));
 
+    /** A change from elsewhere that gets in just before the next one. */
+    volatile DeskChange savedFirst;
+
     private final List<Runnable> deskListeners = new ArrayList<>();
 
     private static Trader trader(String name, boolean operator, String key) {
@@ -119,7 +122,14 @@ final class ScriptedFront implements Front {
 
     @Override
     public CompletableFuture<Desk> change(String by, DeskChange change) {
-        desk = desk.after(new Revision(desk.revision() + 1, 0, by, 1, change));
+        try {
+            for (DeskChange next : savedFirst == null ? List.of(change) : List.of(savedFirst, change)) {
+                savedFirst = null;
+                desk = desk.after(new Revision(desk.revision() + 1, 0, by, 1, next));
+            }
+        } catch (Refusal refusal) {
+            return CompletableFuture.failedFuture(refusal);
+        }
         deskListeners.forEach(Runnable::run);
         return CompletableFuture.completedFuture(desk);
     }

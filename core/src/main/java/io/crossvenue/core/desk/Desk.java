@@ -148,6 +148,10 @@ public final class Desk {
             venues = with(venues, List.of(venue), VenueTerms::name);
         } else if (change instanceof DeskChange.SetKill set) {
             setKill(set.kill(), set.on());
+        } else if (change instanceof DeskChange.IfStillAt guard) {
+            if (guard.revision() != revision() - 1) {
+                throw new Refusal(Refusal.Kind.CONFLICT, "another change to the desk came first");
+            }
         } else {
             ((DeskChange.Together) change).changes().forEach(part -> apply(part, atMicros));
         }

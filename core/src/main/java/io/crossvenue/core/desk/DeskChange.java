@@ -29,6 +29,9 @@ public sealed interface DeskChange {
     /** Turning a venue's switch off also lifts a halt that the venue brought on itself. */
     record SetKill(Kill kill, boolean on) implements DeskChange {}
 
+    /** Goes {@link Together} with a change that was worked out from this revision, and refuses it if another came first. */
+    record IfStillAt(int revision) implements DeskChange {}
+
     /** Several changes that take effect together. */
     record Together(List<DeskChange> changes) implements DeskChange {}
 }

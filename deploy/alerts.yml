@@ -1,0 +1,89 @@
+# Prometheus alerting rules for a cluster whose routers are scraped as the job "crossvenue". See docs/monitoring.md.
+groups:
+  - name: crossvenue
+    rules:
+      - alert: RouterDown
+        expr: up{job="crossvenue"} == 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer. Restart it with its data folder as it is."
+
+      - alert: NoLeaderInReach
+        expr: crossvenue_serving == 0
+        for: 10s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} refuses orders for some shard. See 'crossvenue admin health'."
+
+      - alert: ReplicaNotReady
+        expr: crossvenue_replica_ready == 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "Shard {{ $labels.shard }} on {{ $labels.instance }} does not vote. Its /v1/status says what it waits for."
+
+      - alert: FrequentElections
+        expr: max by (shard) (delta(crossvenue_replica_term[10m])) > 3
+        labels: {severity: warn}
+        annotations:
+          summary: "Shard {{ $labels.shard }} keeps changing leader. Look for pauses, a slow disk or a lossy link."
+
+      - alert: ChildUnknownTooLong
+        expr: max by (shard) (crossvenue_children_unknown_oldest_seconds) > 30
+        labels: {severity: page}
+        annotations:
+          summary: "A child on shard {{ $labels.shard }} has had no answer for 30 s. Ask its venue before you settle it."
+
+      - alert: OrdersPaused
+        expr: max by (shard) (crossvenue_orders_paused) > 0
+        for: 1m
+        labels: {severity: warn}
+        annotations:
+          summary: "Orders on shard {{ $labels.shard }} wait for a venue or an operator. See 'crossvenue admin orders'."
+
+      - alert: VenueHalted
+        expr: max by (venue) (crossvenue_venue_halted) == 1
+        labels: {severity: page}
+        annotations:
+          summary: "Routing to {{ $labels.venue }} has stopped. 'crossvenue admin health' says why."
+
+      - alert: VenueUnreachable
+        expr: min by (venue) (crossvenue_venue_logged_on * crossvenue_venue_feed_live) == 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.venue }} has no order session or no live feed, so orders go to the others."
+
+      - alert: KillSwitchOn
+        expr: max by (scope) (crossvenue_kill_switches) > 0
+        labels: {severity: info}
+        annotations:
+          summary: "A {{ $labels.scope }} kill switch is on. 'crossvenue admin history' says who turned it on."
+
+      - alert: OrdersSlow
+        expr: histogram_quantile(0.99, sum by (le) (rate(crossvenue_time_to_done_seconds_bucket[5m]))) > 0.25
+        for: 5m
+        labels: {severity: warn}
+        annotations:
+          summary: "More than 1% of ioc orders take over 250 ms. Compare the venues' round trips."
+
+      - alert: OrdersTurnedAway
+        expr: sum by (instance) (rate(crossvenue_http_requests_seconds_count{operation="submitOrder", status=~"5.."}[1m])) > 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} keeps answering orders with 5xx."
+
+      - alert: LedgerRefusedAChild
+        expr: crossvenue_events_total{event="RoutingEvent.INTENT_REFUSED"} > 0
+        labels: {severity: warn}
+        annotations:
+          summary: "The ledger on {{ $labels.instance }} stopped a child that the planner proposed. Report it as a bug."
+
+      - alert: HeapNearlyFull
+        expr: jvm_gc_live_data_size_bytes{job="crossvenue"} / jvm_gc_max_data_size_bytes{job="crossvenue"} > 0.85
+        for: 5m
+        labels: {severity: warn}
+        annotations:
+          summary: "{{ $labels.instance }} keeps over 85% of its heap after collection."
