@@ -1,20 +1,25 @@
 package io.crossvenue.replication;
 
+import io.crossvenue.platform.Address;
 import io.crossvenue.platform.Disk;
 import io.crossvenue.replication.log.WholeFiles;
 import io.crossvenue.replication.peer.Identity;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** A router's data folder, held against other processes, and the file that says whose it is. */
 final class DataFolder implements AutoCloseable {
     private static final String IDENTITY = "identity";
     private static final String VERSION_LINE = "crossvenue data folder, version 1\n";
-    private static final Pattern CONTENTS =
-            Pattern.compile(VERSION_LINE + "cluster (" + Identity.PATTERN + ")\n(.*)\nseat ([0-9]{1,9})\n");
+    private static final Pattern REPLACEMENT =
+            Pattern.compile("replaced router ([0-9]{1,2}): seat ([0-9]{1,9}) at (.+)\n");
+    private static final Pattern CONTENTS = Pattern.compile(
+            VERSION_LINE + "cluster (" + Identity.PATTERN + ")\n(.*)\nseat ([0-9]{1,9})\n(?:" + REPLACEMENT + ")*");
 
     private final Disk disk;
     private final Path path;
@@ -51,12 +56,22 @@ final class DataFolder implements AutoCloseable {
             throw new IllegalStateException(
                     path + " belongs to " + contents.group(2) + ", but the configuration says " + place);
         }
-        return Optional.of(new Identity(contents.group(1), Integer.parseInt(contents.group(3))));
+        List<Identity.Replacement> replacements = REPLACEMENT
+                .matcher(contents.group())
+                .results()
+                .map(line -> new Identity.Replacement(
+                        Integer.parseInt(line.group(1)), Integer.parseInt(line.group(2)), Address.parse(line.group(3))))
+                .toList();
+        return Optional.of(new Identity(contents.group(1), Integer.parseInt(contents.group(3)), replacements));
     }
 
     void write(Identity identity) {
         String contents =
-                VERSION_LINE + "cluster " + identity.cluster() + "\n" + place + "\nseat " + identity.seat() + "\n";
+                VERSION_LINE + "cluster " + identity.cluster() + "\n" + place + "\nseat " + identity.seat() + "\n"
+                        + identity.replacements().stream()
+                                .map(other -> "replaced router " + other.router() + ": seat " + other.seat() + " at "
+                                        + other.address() + "\n")
+                                .collect(Collectors.joining());
         WholeFiles.replace(disk, path, IDENTITY, contents.getBytes(StandardCharsets.UTF_8));
     }
 

@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -36,11 +37,12 @@ public final class Replication implements AutoCloseable {
     private final Path witnessDir;
     private final Options options;
     private final DataFolder folder;
-    private final Loop portLoop;
+    private final Chores chores;
     private final PeerPort port;
     private final List<ShardReplica> replicas = new CopyOnWriteArrayList<>();
     private final List<Consumer<String>> awaitingIdentity = new ArrayList<>();
     private volatile @Nullable String cluster;
+    private volatile @Nullable Identity latest;
 
     /**
      * Takes the data folder and binds the peer port. Call it from outside any loop.
@@ -65,8 +67,9 @@ public final class Replication implements AutoCloseable {
         this.witnessDir = witnessDir;
         this.options = options;
         folder = new DataFolder(host.disk(), dataDir, membership);
-        portLoop = host.newLoop("peers");
-        port = new PeerPort(host, portLoop, network, membership, this::learned);
+        Loop portLoop = host.newLoop("peers");
+        chores = new Chores(host, portLoop, "identity");
+        port = new PeerPort(host, portLoop, network, membership, this::store);
         try {
             folder.readIdentity()
                     .ifPresentOrElse(
@@ -94,7 +97,7 @@ public final class Replication implements AutoCloseable {
      * @throws IllegalStateException if the folder already holds a router's data
      */
     public static void create(Disk disk, Path dataDir, String identity, Membership membership) {
-        Identity first = new Identity(identity, 0);
+        Identity first = new Identity(identity, 0, List.of());
         try (DataFolder folder = new DataFolder(disk, dataDir, membership)) {
             if (folder.holdsData()) {
                 throw new IllegalStateException(dataDir + " already holds a router's data");
@@ -169,11 +172,15 @@ public final class Replication implements AutoCloseable {
         folder.close();
     }
 
-    private void learned(Identity identity) {
-        new Chores(host, portLoop, "identity").run(() -> folder.write(identity), () -> {
-            LOG.info("Joining cluster {} with an empty disk", identity.cluster());
-            host.count(ReplicationEvent.IDENTITY_LEARNED);
-            identify(identity);
+    private void store(Identity identity) {
+        latest = identity;
+        // The latest is read on the worker, so that a write that had to be tried again cannot undo a later one.
+        chores.run(() -> folder.write(Objects.requireNonNull(latest)), () -> {
+            if (cluster == null) {
+                LOG.info("Joining cluster {} with an empty disk", identity.cluster());
+                host.count(ReplicationEvent.IDENTITY_LEARNED);
+                identify(identity);
+            }
         });
     }
 

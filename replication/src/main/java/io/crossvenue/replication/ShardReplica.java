@@ -13,6 +13,7 @@ import io.crossvenue.replication.log.Witness;
 import io.crossvenue.replication.peer.PeerPort;
 import io.crossvenue.replication.raft.RaftReplica;
 import io.crossvenue.replication.recovery.Informant;
+import io.crossvenue.replication.recovery.Question;
 import io.crossvenue.replication.recovery.Recovery;
 import io.crossvenue.replication.recovery.Standing;
 import java.util.Objects;
@@ -178,11 +179,12 @@ final class ShardReplica implements Replica, AutoCloseable {
         Informant.serve(group, port, this::answer);
     }
 
-    private void answer(int router, long claim, Consumer<Standing> reply) {
+    private void answer(int router, Question question, Consumer<Standing> reply) {
         if (recovery != null) {
-            recovery.answer(router, claim, reply);
+            recovery.answer(router, question, reply);
         } else if (raft != null && log != null) {
-            raft.fence(router, claim);
+            raft.fence(router, question.claim());
+            raft.fence(group.self(), question.yours());
             Standing standing = Standing.of(log);
             log.whenDurable(() -> reply.accept(standing));
         }

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -30,9 +31,11 @@ final class Cluster {
     final World world;
     final List<Referee> referees = new ArrayList<>();
     /** Every process ever started, replaced ones included. */
-    final List<Run> processes = new ArrayList<>();
+    final List<Run> runs = new ArrayList<>();
 
-    private final List<Address> addresses = new ArrayList<>();
+    /** A machine is configured once, with the addresses that the routers had then. */
+    private final Map<Machine, List<Address>> configurations = new HashMap<>();
+
     private final List<Machine> machines = new ArrayList<>();
     private final Map<Integer, Run> current = new TreeMap<>();
     private final int replicas;
@@ -51,7 +54,7 @@ final class Cluster {
         this.options = options;
         IntStream.range(0, shards).forEach(shard -> referees.add(new Referee()));
         for (int router = 0; router < routers; router++) {
-            addresses.add(new Address("n" + router, 7000));
+
             machines.add(world.machine("n" + router));
         }
         for (int router = 0; router < routers; router++) {
@@ -77,21 +80,21 @@ final class Cluster {
         return machines.get(router);
     }
 
-    Run process(int router) {
+    Run run(int router) {
         return current.get(router);
     }
 
     VirtualHost host(int router) {
-        return process(router).host;
+        return run(router).host;
     }
 
     Ledger ledger(int router) {
-        return process(router).ledgers.get(0);
+        return run(router).ledgers.get(0);
     }
 
     ReplicaStatus status(int router) {
         Ledger ledger = ledger(router);
-        return ledger == null ? process(router).replication.unidentifiedStatus() : ledger.replica.status();
+        return ledger == null ? run(router).replication.unidentifiedStatus() : ledger.replica.status();
     }
 
     long count(ReplicationEvent event) {
@@ -100,12 +103,15 @@ final class Cluster {
 
     /** The others keep their configuration, with the old address. */
     void replaceMachine(int router) {
-        machines.set(router, world.machine("n" + router + "-" + processes.size()));
+        machines.set(router, world.machine("n" + router + "-" + runs.size()));
     }
 
     Membership membership(int router, Machine on) {
-        List<Address> known = new ArrayList<>(addresses);
-        known.set(router, new Address(on.name(), 7000));
+        List<Address> known = configurations.computeIfAbsent(
+                on,
+                unused -> machines.stream()
+                        .map(machine -> new Address(machine.name(), 7000))
+                        .toList());
         return new Membership(router, known, referees.size(), replicas);
     }
 
@@ -120,7 +126,7 @@ final class Cluster {
 
     Run startOn(int router, Machine machine) {
         Run process = new Run();
-        processes.add(process);
+        runs.add(process);
         process.host = machine.start();
         Membership membership = membership(router, machine);
         process.host.boot(() -> {
@@ -143,7 +149,7 @@ final class Cluster {
 
     /** Of a shard's replicas in processes that are alive, those that believe that they lead. */
     List<Ledger> leaders(int shard) {
-        return processes.stream()
+        return runs.stream()
                 .filter(process -> process.host.alive())
                 .map(process -> process.ledgers.get(shard))
                 .filter(ledger -> ledger != null && ledger.leads())
@@ -207,6 +213,18 @@ final class Cluster {
             assertThat(world.nowNs()).as(this::describe).isLessThan(deadlineNs);
             world.runFor(Duration.ofMillis(1));
         }
+    }
+
+    boolean hasRecovered(int router) {
+        Run run = run(router);
+        long held = IntStream.range(0, referees.size())
+                .filter(membership(router, machine(router))::holds)
+                .count();
+        return run.host.alive()
+                && run.ledgers.values().stream()
+                                .filter(ledger -> ledger.replica.status().ready())
+                                .count()
+                        == held;
     }
 
     /** Lets the longer timeouts of a cold start run out. */

@@ -41,13 +41,14 @@ final class Dial implements Link.Handler {
             return;
         }
         Welcome welcome = Welcome.decode(frame);
-        if (welcome.equals(Welcome.ACCEPTED)) {
+        directory.answered(router, welcome);
+        if (welcome.accepts()) {
             accepted = true;
             link.establish(router, address);
             handler.opened(link);
         } else {
             refused = true;
-            directory.refusedBy(router, welcome);
+
             link.close();
         }
     }

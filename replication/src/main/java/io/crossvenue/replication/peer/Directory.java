@@ -4,7 +4,7 @@ import io.crossvenue.platform.Address;
 import io.crossvenue.platform.Host;
 import io.crossvenue.replication.Membership;
 import io.crossvenue.replication.ReplicationEvent;
-import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -16,31 +16,28 @@ import org.slf4j.LoggerFactory;
 /** Who may link to this router, and where the others are. Any thread may use it. */
 final class Directory {
     private static final Logger LOG = LoggerFactory.getLogger(Directory.class);
+    private static final List<String> WILDCARDS = List.of("0.0.0.0", "::", "[::]");
 
     private final Host host;
     private final Membership membership;
-    private final Consumer<Identity> onLearned;
-    private final Address[] addresses;
-    private final int[] seats;
-    private final String[] problems;
-    private final String[] refusals;
-    private final Map<Integer, Welcome> told = new TreeMap<>();
+    private final Consumer<Identity> onNews;
+    private final Map<Integer, Identity.Replacement> replacements = new TreeMap<>();
+    private final Map<Integer, String> problems = new TreeMap<>();
+    private final Map<Integer, String> loggedRefusals = new TreeMap<>();
+    private final Map<Integer, String> toldIdentities = new TreeMap<>();
     private @Nullable Identity identity;
+    private int highestOwnSeat;
     private boolean learned;
     private volatile boolean isolated;
 
-    Directory(Host host, Membership membership, Consumer<Identity> onLearned) {
+    Directory(Host host, Membership membership, Consumer<Identity> onNews) {
         this.host = host;
         this.membership = membership;
-        this.onLearned = onLearned;
-        addresses = membership.routers().toArray(Address[]::new);
-        seats = new int[addresses.length];
-        problems = new String[addresses.length];
-        refusals = new String[addresses.length];
-        Arrays.fill(problems, "no answer");
+        this.onNews = onNews;
     }
 
     synchronized void identify(Identity own) {
+        own.replacements().forEach(other -> replacements.putIfAbsent(other.router(), other));
         identity = own;
     }
 
@@ -53,79 +50,105 @@ final class Directory {
     }
 
     synchronized Address addressOf(int router) {
-        return addresses[router];
+        Identity.Replacement replacement = replacements.get(router);
+        return replacement == null ? membership.routers().get(router) : replacement.address();
     }
 
     synchronized Hello hello(int to, String service) {
         int self = membership.self();
         return identity == null
-                ? new Hello("", membership.shape(), self, to, 0, addresses[self], service)
+                ? new Hello("", membership.shape(), self, to, 0, addressOf(self), service)
                 : new Hello(
-                        identity.cluster(), membership.shape(), self, to, identity.seat(), addresses[self], service);
+                        identity.cluster(), membership.shape(), self, to, identity.seat(), addressOf(self), service);
     }
 
     synchronized Welcome admit(Hello hello) {
         int from = hello.from();
         if (!hello.shape().equals(membership.shape())) {
             return refuse("its cluster has " + membership.shape());
-        } else if (hello.to() != membership.self() || from == membership.self() || from >= addresses.length) {
+        } else if (hello.to() != membership.self() || !membership.others().contains(from)) {
             return refuse("that address is router " + membership.self() + "'s");
         } else if (identity == null) {
+            // With its disk, this router has lost the addresses of replaced routers, which it must ask for the
+            // identity.
+            hear(new Identity.Replacement(from, hello.seat(), listeningAt(hello)));
             return Welcome.refused("its disk is empty");
         } else if (hello.identity().isEmpty()) {
-            return new Welcome("this router's disk is empty", identity.cluster(), seats[from]);
+            return new Welcome("this router's disk is empty", identity.cluster(), List.copyOf(replacements.values()));
         } else if (!hello.identity().equals(identity.cluster())) {
             return refuse("it belongs to another cluster");
         }
-        boolean elsewhere = !hello.address().equals(addresses[from]) && !isWildcard(hello.address());
-        if (elsewhere && hello.seat() < seats[from]) {
-            return refuse("router " + from + " has been replaced by the one at " + addresses[from]);
+        Address address = listeningAt(hello);
+        if (hello.seat() < seatOf(from) && !address.equals(addressOf(from))) {
+            return refuse("router " + from + " has been replaced by the one at " + addressOf(from));
         }
-        if (elsewhere && hello.seat() > 0) {
-            LOG.warn("Router {} has moved from {} to {}", from, addresses[from], hello.address());
-            host.count(ReplicationEvent.PEER_MOVED);
-            addresses[from] = hello.address();
+        if (hello.seat() > 0 && hello.seat() >= seatOf(from)) {
+            note(new Identity.Replacement(from, hello.seat(), address));
         }
-        seats[from] = Math.max(seats[from], hello.seat());
-        return Welcome.ACCEPTED;
+        return new Welcome("", "", List.copyOf(replacements.values()));
     }
 
-    /** Notes a refusal. An empty disk takes the identity that half of the other routers, or more, have told it. */
-    synchronized void refusedBy(int router, Welcome welcome) {
-        problems[router] = welcome.refusal();
-        if (!welcome.identity().matches(Identity.PATTERN)) {
-            if (!welcome.refusal().equals(refusals[router])
-                    && !welcome.refusal().equals(Reception.NOT_SERVING)) {
-                refusals[router] = welcome.refusal();
-                LOG.warn("No link to {}", problemWith(router));
-            }
-        } else if (identity == null && !learned) {
-            told.put(router, welcome);
-            List<Welcome> agreeing = told.values().stream()
-                    .filter(other -> other.identity().equals(welcome.identity()))
-                    .toList();
-            if (agreeing.size() >= addresses.length / 2) {
-                learned = true;
-                int seat = 1 + agreeing.stream().mapToInt(Welcome::seat).max().orElseThrow();
-                onLearned.accept(new Identity(welcome.identity(), seat));
-            }
+    synchronized void answered(int router, Welcome welcome) {
+        problems.put(router, welcome.accepts() ? Reception.NOT_SERVING : welcome.refusal());
+        welcome.replacements().forEach(this::hear);
+        if (welcome.identity().matches(Identity.PATTERN)) {
+            told(router, welcome.identity());
+        } else if (!Reception.NOT_SERVING.equals(problems.get(router))
+                && !welcome.refusal().equals(loggedRefusals.put(router, welcome.refusal()))) {
+            LOG.warn("No link to {}", problemWith(router));
         }
     }
 
     synchronized void lost(int router, String why) {
-        problems[router] = why;
+        problems.put(router, why);
     }
 
     synchronized String problemWith(int router) {
-        return "router " + router + " at " + addresses[router] + " (" + problems[router] + ")";
+        return "router " + router + " at " + addressOf(router) + " (" + problems.getOrDefault(router, "no answer")
+                + ")";
+    }
+
+    /** An empty disk takes the identity that half of the other routers, or more, have told it. */
+    private void told(int router, String cluster) {
+        toldIdentities.put(router, cluster);
+        if (identity == null
+                && !learned
+                && Collections.frequency(toldIdentities.values(), cluster)
+                        >= membership.routers().size() / 2) {
+            learned = true;
+            onNews.accept(new Identity(cluster, highestOwnSeat + 1, List.copyOf(replacements.values())));
+        }
+    }
+
+    private Address listeningAt(Hello hello) {
+        return WILDCARDS.contains(hello.address().host()) ? addressOf(hello.from()) : hello.address();
+    }
+
+    private void hear(Identity.Replacement other) {
+        if (other.router() == membership.self()) {
+            highestOwnSeat = Math.max(highestOwnSeat, other.seat());
+        } else if (other.router() < membership.routers().size() && other.seat() > seatOf(other.router())) {
+            note(other);
+        }
+    }
+
+    private void note(Identity.Replacement other) {
+        if (!other.address().equals(addressOf(other.router()))) {
+            LOG.warn("Router {} has moved from {} to {}", other.router(), addressOf(other.router()), other.address());
+            host.count(ReplicationEvent.PEER_MOVED);
+        }
+        if (!other.equals(replacements.put(other.router(), other)) && identity != null) {
+            onNews.accept(new Identity(identity.cluster(), identity.seat(), List.copyOf(replacements.values())));
+        }
+    }
+
+    private int seatOf(int router) {
+        Identity.Replacement replacement = replacements.get(router);
+        return replacement == null ? 0 : replacement.seat();
     }
 
     private Welcome refuse(String why) {
         host.count(ReplicationEvent.PEER_REFUSED);
         return Welcome.refused(why);
-    }
-
-    private static boolean isWildcard(Address address) {
-        return List.of("0.0.0.0", "::", "[::]").contains(address.host());
     }
 }

@@ -24,10 +24,20 @@ record Hello(String identity, String shape, int from, int to, int seat, Address 
             Fields.putText(bytes, identity);
             Fields.putText(bytes, shape);
             bytes.putInt(from).putInt(to).putInt(seat);
-            Fields.putText(bytes, address.host());
-            bytes.putChar((char) address.port());
+            putAddress(bytes, address);
             Fields.putText(bytes, service);
         });
+    }
+
+    static void putAddress(ByteBuffer bytes, Address address) {
+        Fields.putText(bytes, address.host());
+        bytes.putChar((char) address.port());
+    }
+
+    static Address address(ByteBuffer bytes) {
+        Address address = new Address(Fields.text(bytes), bytes.getChar());
+        Fields.require(address.host().matches("[!-~]{1,255}"), "an address has no valid host");
+        return address;
     }
 
     static Hello decode(byte[] frame) {
@@ -41,7 +51,7 @@ record Hello(String identity, String shape, int from, int to, int seat, Address 
                     Fields.natural(bytes),
                     Fields.natural(bytes),
                     Fields.natural(bytes),
-                    new Address(Fields.text(bytes), bytes.getChar()),
+                    address(bytes),
                     Fields.text(bytes));
         });
     }

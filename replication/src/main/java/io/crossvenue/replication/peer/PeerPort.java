@@ -34,13 +34,13 @@ public final class PeerPort implements Peers {
     private final Directory directory;
     private final Map<String, Service> services = new ConcurrentHashMap<>();
 
-    /** @param onLearned told once, on any thread, if peers tell the identity before {@link #identify} does */
-    public PeerPort(Host host, Loop portLoop, Network network, Membership membership, Consumer<Identity> onLearned) {
+    /** @param onNews told, on any thread, what to store: an identity that peers have told, or news of a replacement */
+    public PeerPort(Host host, Loop portLoop, Network network, Membership membership, Consumer<Identity> onNews) {
         this.host = host;
         this.network = network;
         this.membership = membership;
         this.portLoop = portLoop;
-        this.directory = new Directory(host, membership, onLearned);
+        this.directory = new Directory(host, membership, onNews);
     }
 
     /** Binds the port. Call it from outside any loop. */

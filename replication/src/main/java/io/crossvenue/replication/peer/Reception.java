@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes the handshake of each accepted connection, on the peer port's loop, and moves it to its service's loop. */
 final class Reception {
-    static final String NOT_SERVING = "it is starting";
+    static final String NOT_SERVING = "it is starting or recovering";
     private static final int HANDSHAKES_MAX = 1024;
 
     private final Host host;
@@ -59,14 +59,14 @@ final class Reception {
         private void answer(Hello hello) {
             Welcome welcome = directory.admit(hello);
             Service service = services.get(hello.service());
-            if (!welcome.equals(Welcome.ACCEPTED)) {
+            if (!welcome.accepts()) {
                 refuse(welcome);
             } else if (service == null) {
                 refuse(Welcome.refused(NOT_SERVING));
             } else {
                 handshakes--;
                 FramedLink moved = new FramedLink(
-                        host, service.loop(), directory, FramedLink.FRAME_BYTES_MAX, new Arrival(service));
+                        host, service.loop(), directory, FramedLink.FRAME_BYTES_MAX, new Arrival(service, welcome));
                 moved.establish(hello.from(), directory.addressOf(hello.from()));
                 link.moveTo(service.loop(), moved);
             }
@@ -81,15 +81,17 @@ final class Reception {
     /** Sends the welcome from the service's loop, so that no frame can arrive while the connection moves. */
     private static final class Arrival implements Link.Handler {
         private final Service service;
+        private final Welcome welcome;
         private Link.@Nullable Handler handler;
 
-        Arrival(Service service) {
+        Arrival(Service service, Welcome welcome) {
+            this.welcome = welcome;
             this.service = service;
         }
 
         @Override
         public void opened(Link link) {
-            link.send(Welcome.ACCEPTED.encode());
+            link.send(welcome.encode());
             handler = service.handlers().get();
             handler.opened(link);
         }

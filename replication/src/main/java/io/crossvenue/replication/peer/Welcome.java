@@ -2,32 +2,44 @@ package io.crossvenue.replication.peer;
 
 import io.crossvenue.replication.format.Fields;
 import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.stream.Stream;
 
 /**
- * The answer to a {@link Hello}. Its layout never changes, so that a refusal can be read across versions.
+ * The answer to a {@link Hello}. A refusal's layout never changes, so that it can be read across versions.
  *
  * @param refusal empty if the link is open
  * @param identity told only to a router that asked for it
- * @param seat the highest seat that has been seen for that router's number
+ * @param replacements those that the answering router knows of, by which two new machines find each other
  */
-record Welcome(String refusal, String identity, int seat) {
-    static final Welcome ACCEPTED = refused("");
-
+record Welcome(String refusal, String identity, List<Identity.Replacement> replacements) {
     static Welcome refused(String why) {
-        return new Welcome(why, "", 0);
+        return new Welcome(why, "", List.of());
+    }
+
+    boolean accepts() {
+        return refusal.isEmpty();
     }
 
     byte[] encode() {
-        return Fields.write(4 * Hello.BYTES_MAX, bytes -> {
+        return Fields.write((2 + replacements.size()) * Hello.BYTES_MAX, bytes -> {
             Fields.putText(bytes, refusal);
             Fields.putText(bytes, identity);
-            bytes.putInt(seat);
+            bytes.putInt(replacements.size());
+            replacements.forEach(
+                    other -> Hello.putAddress(bytes.putInt(other.router()).putInt(other.seat()), other.address()));
         });
     }
 
     static Welcome decode(byte[] frame) {
         return Fields.parse(
                 ByteBuffer.wrap(frame),
-                bytes -> new Welcome(Fields.text(bytes), Fields.text(bytes), Fields.natural(bytes)));
+                bytes -> new Welcome(
+                        Fields.text(bytes),
+                        Fields.text(bytes),
+                        Stream.generate(() -> new Identity.Replacement(
+                                        Fields.natural(bytes), Fields.natural(bytes), Hello.address(bytes)))
+                                .limit(Fields.natural(bytes))
+                                .toList()));
     }
 }

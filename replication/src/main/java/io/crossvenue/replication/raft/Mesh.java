@@ -61,12 +61,18 @@ final class Mesh {
         }
     }
 
-    /** From now on, hears nothing from an earlier generation of the router. */
+    /** From now on, hears nothing from an earlier generation of the router. If that means this process, it halts. */
     void fence(int router, long generation) {
-        int rank = group.rankOf(router);
-        if (generation > log.promises().generation(rank)) {
-            log.promise(log.promises().withGeneration(rank, generation));
-            drop(router);
+        if (generation <= generationOf(router)) {
+            return;
+        }
+        log.promise(log.promises().withGeneration(group.rankOf(router), generation));
+        drop(router);
+        if (router == group.self()) {
+            // Once this is synced the witness no longer vouches for the disk, so a restart has to recover.
+            String why = "another process has taken the place of router " + router + " in shard " + group.shard()
+                    + ". If this machine was replaced, leave it stopped.";
+            log.whenDurable(() -> group.host().halt(why, null));
         }
     }
 
@@ -84,16 +90,8 @@ final class Mesh {
 
     private void greeted(Link link, Message.Greeting greeting) {
         int router = link.router();
-        if (greeting.yours() > generationOf(group.self())) {
-            // Once this is synced the witness no longer vouches for the disk, so a restart has to recover.
-            fence(group.self(), greeting.yours());
-            log.whenDurable(() -> group.host()
-                    .halt(
-                            "another process has taken the place of router " + group.self() + " in shard "
-                                    + group.shard() + ". If this machine was replaced, leave it stopped.",
-                            null));
-            link.close();
-        } else if (greeting.mine() < generationOf(router)) {
+        fence(group.self(), greeting.yours());
+        if (greeting.mine() < generationOf(router)) {
             group.count(ReplicationEvent.OLD_GENERATION_REFUSED);
             link.close();
         } else {

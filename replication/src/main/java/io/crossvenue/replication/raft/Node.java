@@ -39,12 +39,15 @@ final class Node {
     private final RaftGroupMembersView members;
     private final LeaderClock clock = new LeaderClock();
     private final DurableLog log;
+    /** When two snapshots come close together, MicroRaft moves the start of its log back over entries that it has dropped. */
+    private long compactedIndex;
 
     /** @param outbox told of messages in the middle of MicroRaft's work, so it must only queue them */
     Node(Group group, Batch restored, DurableLog log, Applier applier, BiConsumer<Integer, Message> outbox) {
         List<RaftEndpoint> endpoints =
                 group.routers().stream().<RaftEndpoint>map(Member::new).toList();
         this.log = log;
+        compactedIndex = restored.base().index();
         members = Translator.MODELS
                 .createRaftGroupMembersViewBuilder()
                 .setMembers(endpoints)
@@ -57,7 +60,7 @@ final class Node {
                 .setExecutor(new InlineExecutor())
                 .setClock(clock)
                 .setRandom(new Random(0)) // Feeds only timers that never run.
-                .setStore(new StoreAdapter(log, this::last))
+                .setStore(new StoreAdapter(log, this::last, index -> compactedIndex = Math.max(compactedIndex, index)))
                 .setStateMachine(applier)
                 .setTransport(transport(outbox))
                 .build();
@@ -110,7 +113,7 @@ final class Node {
     /** Null if a snapshot has replaced that part of the log. */
     @Nullable
     Position positionAt(long index) {
-        if (state.log().containsLogEntry(index)) {
+        if (index > compactedIndex && state.log().containsLogEntry(index)) {
             return positionOf(state.log().getLogEntry(index));
         }
         return index == state.log().snapshotIndex() ? snapshot() : null;

@@ -11,13 +11,14 @@ import io.microraft.model.persistence.RaftTermPersistentState;
 import io.microraft.persistence.RaftStore;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
 /**
  * Passes MicroRaft's writes to the log without waiting for the disk. MicroRaft takes them to be synced, so {@link
  * Outbox} holds back every vote and acknowledgement until they are.
  */
-record StoreAdapter(DurableLog log, Supplier<Position> lastInMemory) implements RaftStore {
+record StoreAdapter(DurableLog log, Supplier<Position> lastInMemory, LongConsumer onCompacted) implements RaftStore {
     @Override
     public void persistAndFlushTerm(RaftTermPersistentState state) {
         log.promise(log.promises().withVote(state.getTerm(), Member.routerOf(state.getVotedFor())));
@@ -37,7 +38,9 @@ record StoreAdapter(DurableLog log, Supplier<Position> lastInMemory) implements 
 
     /** Segments go when a snapshot has been synced, which is later. */
     @Override
-    public void truncateLogEntriesUntil(long index) {}
+    public void truncateLogEntriesUntil(long index) {
+        onCompacted.accept(index);
+    }
 
     @Override
     public void flush() {}

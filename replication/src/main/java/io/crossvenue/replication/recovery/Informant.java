@@ -20,7 +20,7 @@ public final class Informant {
     /** Where answers come from. */
     public interface Source {
         /** Shuts out the router's generations below the claim, and replies once all in the reply is synced. */
-        void answer(int router, long claim, Consumer<Standing> reply);
+        void answer(int router, Question question, Consumer<Standing> reply);
     }
 
     private Informant(Group group, Source source) {
@@ -51,9 +51,7 @@ public final class Informant {
             Link from = Objects.requireNonNull(link);
             Question question = Question.decode(frame);
             source.answer(
-                    from.router(),
-                    question.claim(),
-                    standing -> from.send(new Answer(question.round(), standing).encode()));
+                    from.router(), question, standing -> from.send(new Answer(question.round(), standing).encode()));
         }
 
         @Override

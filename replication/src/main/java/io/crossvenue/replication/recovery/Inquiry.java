@@ -1,6 +1,7 @@
 package io.crossvenue.replication.recovery;
 
 import io.crossvenue.replication.Group;
+import io.crossvenue.replication.log.Promises;
 import io.crossvenue.replication.peer.Link;
 import io.crossvenue.replication.peer.PeerPort;
 import io.crossvenue.replication.peer.Redial;
@@ -20,13 +21,16 @@ final class Inquiry {
     private final List<Redial> redials = new ArrayList<>();
     private final Map<Integer, Link> links = new TreeMap<>();
     private final NavigableMap<Integer, Standing> answers = new TreeMap<>();
-    private Question question = new Question(0, 0);
+    private long round;
+    private long claim;
+    private Promises known;
     private boolean asking;
     private long breaks;
 
     /** @param excused routers that are not waited for unless they can be reached */
     Inquiry(Group group, Set<Integer> excused, Consumer<NavigableMap<Integer, Standing>> onAnswers) {
         this.group = group;
+        this.known = Promises.none(group.routers().size());
         this.excused = excused;
         this.onAnswers = onAnswers;
     }
@@ -41,11 +45,13 @@ final class Inquiry {
         redials.forEach(Redial::stop);
     }
 
-    void ask(long claim) {
-        question = new Question(question.round() + 1, claim);
+    void ask(long ownClaim, Promises heard) {
+        round++;
+        claim = ownClaim;
+        known = heard;
         asking = true;
         answers.clear();
-        links.values().forEach(link -> link.send(question.encode()));
+        links.values().forEach(this::ask);
         check();
     }
 
@@ -74,6 +80,10 @@ final class Inquiry {
         }
     }
 
+    private void ask(Link link) {
+        link.send(new Question(round, claim, known.generation(group.rankOf(link.router()))).encode());
+    }
+
     private final class End implements Link.Handler {
         private final int router;
 
@@ -85,13 +95,13 @@ final class Inquiry {
         public void opened(Link link) {
             breaks++;
             links.put(router, link);
-            link.send(question.encode());
+            ask(link);
         }
 
         @Override
         public void received(byte[] frame) {
             Answer answer = Answer.decode(frame, group.routers().size());
-            if (answer.round() == question.round()) {
+            if (answer.round() == round) {
                 answers.put(router, answer.standing());
                 check();
             }

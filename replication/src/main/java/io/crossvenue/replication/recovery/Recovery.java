@@ -35,7 +35,7 @@ import org.slf4j.LoggerFactory;
 public final class Recovery implements Informant.Source {
     private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
     /** A generation is a counter above this many random bits, so that two claimants never choose the same. */
-    private static final int RANDOM_BITS = 32;
+    private static final int RANDOM_BITS = 18;
 
     private final Group group;
     private final PeerPort port;
@@ -78,7 +78,7 @@ public final class Recovery implements Informant.Source {
 
     public void start() {
         inquiry.open(port);
-        inquiry.ask(claim);
+        inquiry.ask(claim, promises);
     }
 
     public void vouchWithout(int router) {
@@ -102,8 +102,8 @@ public final class Recovery implements Informant.Source {
 
     /** A claim is kept only in memory: if this process dies, the next one recovers too, and hears it from the others. */
     @Override
-    public void answer(int router, long peerClaim, Consumer<Standing> reply) {
-        promises = promises.withGeneration(group.rankOf(router), peerClaim);
+    public void answer(int router, Question question, Consumer<Standing> reply) {
+        promises = promises.withGeneration(group.rankOf(router), question.claim());
         reply.accept(standing());
     }
 
@@ -121,20 +121,29 @@ public final class Recovery implements Informant.Source {
                 .map(Map.Entry::getKey)
                 .toList();
         if (claim == 0 || newestOwn > claim) {
-            claim = (((newestOwn >> RANDOM_BITS) + 1) << RANDOM_BITS) | random.nextLong(1L << RANDOM_BITS);
+            claim = generationAbove(newestOwn);
             promises = promises.withGeneration(group.rank(), claim);
             breaksWhenFenced = -1;
-            inquiry.ask(claim);
+            inquiry.ask(claim, promises);
         } else if (!outdated.isEmpty()) {
             breaksWhenFenced = -1;
             askLater("routers " + outdated + " to begin their own recovery, or to be replaced");
         } else if (breaksWhenFenced != inquiry.breaks()) {
             breaksWhenFenced = inquiry.breaks();
-            inquiry.ask(claim);
+            inquiry.ask(claim, promises);
         } else {
             answers.put(group.self(), standing());
             act(Verdict.of(group.self(), group.majority(), answers, vouched));
         }
+    }
+
+    /**
+     * The clock puts it above the claim of a process that died before most peers heard of it. If the clock is wrong, such
+     * a claim may surface later, and cost another recovery.
+     */
+    private long generationAbove(long known) {
+        long counter = Math.max((known >> RANDOM_BITS) + 1, group.loop().wallMicros() / 1000);
+        return (counter << RANDOM_BITS) | random.nextLong(1L << RANDOM_BITS);
     }
 
     private void hear(Standing standing) {
@@ -187,6 +196,6 @@ public final class Recovery implements Informant.Source {
             LOG.warn("Shard {}: recovery waits for {}", group.shard(), reason);
         }
         waitingFor = reason;
-        group.loop().schedule(group.timeoutNs(), () -> inquiry.ask(claim));
+        group.loop().schedule(group.timeoutNs(), () -> inquiry.ask(claim, promises));
     }
 }

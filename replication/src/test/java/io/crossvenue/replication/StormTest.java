@@ -1,0 +1,70 @@
+package io.crossvenue.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import ch.qos.logback.classic.Logger;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.core.read.ListAppender;
+import io.crossvenue.platform.Host;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.slf4j.LoggerFactory;
+
+/** For a longer campaign, pass {@code -Dseeds=5000}, and {@code -DfirstSeed=N} to start elsewhere or replay one. */
+class StormTest {
+    private final Logger microRaft = (Logger) LoggerFactory.getLogger("io.microraft");
+    /** MicroRaft logs what its handlers throw, its own assertions included, and carries on. */
+    private final ListAppender<ILoggingEvent> swallowed = new ListAppender<>();
+
+    @BeforeEach
+    void listen() {
+        swallowed.start();
+        microRaft.addAppender(swallowed);
+    }
+
+    @AfterEach
+    void stopListening() {
+        microRaft.detachAppender(swallowed);
+    }
+
+    @Test
+    void noFaultLosesACommittedEntryAndAllAgreeOnceTheFaultsStop() {
+        long first = Long.getLong("firstSeed", 0);
+        Map<String, Long> counts = new TreeMap<>();
+        LongStream.range(first, first + Long.getLong("seeds", 60)).forEach(seed -> {
+            assertThatCode(() -> new Storm(seed)
+                            .run()
+                            .counts()
+                            .forEach((event, count) -> counts.merge(event, count, Long::sum)))
+                    .as("seed %d", seed)
+                    .doesNotThrowAnyException();
+            assertThat(swallowed.list).as("seed %d", seed).isEmpty();
+        });
+
+        assertThat(counts)
+                .containsKeys(Stream.of(
+                                ReplicationEvent.TORN_TAIL_CUT,
+                                ReplicationEvent.LOG_DAMAGED,
+                                ReplicationEvent.DISK_BEHIND_WITNESS,
+                                ReplicationEvent.RECOVERED_PEER_LOG,
+                                ReplicationEvent.SNAPSHOT_FETCHED,
+                                ReplicationEvent.FOLLOWER_REWOUND,
+                                ReplicationEvent.PEER_MOVED,
+                                ReplicationEvent.DISK_FAILED,
+                                ReplicationEvent.HANDED_OVER)
+                        .map(Host::nameOf)
+                        .toArray(String[]::new));
+    }
+
+    @Test
+    void aSeedReplaysExactly() {
+        assertThat(new Storm(3).run().fingerprint())
+                .isEqualTo(new Storm(3).run().fingerprint());
+    }
+}
