@@ -33,9 +33,7 @@ public final class DiskTables implements Tables {
     public DiskTables(Disk disk, Path folder) {
         TABLES.forEach(table -> rows.put(table, new TreeMap<>(Arrays::compareUnsigned)));
         journal = disk.open(folder.resolve("journal"));
-        for (Path made = folder; made != null; made = made.getParent()) {
-            disk.syncFolder(made);
-        }
+        disk.syncFolder(folder);
         replay();
     }
 

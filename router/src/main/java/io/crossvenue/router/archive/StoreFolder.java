@@ -5,6 +5,7 @@ import io.crossvenue.platform.Tables;
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.concurrent.Executor;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,7 +28,7 @@ final class StoreFolder {
             if (host.disk().exists(condemned)) {
                 throw new Tables.Damaged("an earlier run found damage in " + folder, null);
             }
-            return stores.open(folder);
+            return openDurably(stores);
         } catch (Tables.Damaged e) {
             if (!hasPeers) {
                 throw new IllegalStateException(
@@ -38,10 +39,17 @@ final class StoreFolder {
             host.count(ArchiveEvent.DAMAGED_STORE_SET_ASIDE);
             host.disk().delete(aside);
             host.disk().rename(folder, aside);
-            host.disk()
-                    .syncFolder(Objects.requireNonNull(folder.toAbsolutePath().getParent()));
-            return stores.open(folder);
+            return openDurably(stores);
         }
+    }
+
+    /** A store syncs its own folder, but not the entries that lead to it, which may be new too. */
+    private OrderStore openDurably(OrderStore.Factory stores) {
+        OrderStore store = stores.open(folder);
+        Stream.iterate(folder.getParent(), Objects::nonNull, Path::getParent)
+                .limit(2)
+                .forEach(host.disk()::syncFolder);
+        return store;
     }
 
     /** A worker whose tasks, on finding damage, leave word for the next start: opening does not read every block. */

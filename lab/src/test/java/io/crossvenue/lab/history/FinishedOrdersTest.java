@@ -1,0 +1,186 @@
+package io.crossvenue.lab.history;
+
+import static io.crossvenue.lab.history.Routers.ANN;
+import static io.crossvenue.lab.history.Routers.buy;
+import static io.crossvenue.lab.history.Routers.key;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.Limits;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderRef;
+import io.crossvenue.core.order.Status;
+import io.crossvenue.router.RouterEvent;
+import io.crossvenue.router.archive.ArchiveEvent;
+import io.crossvenue.router.front.Cursor;
+import io.crossvenue.router.front.Front;
+import io.crossvenue.virtual.Storage;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An order that has left memory is still the same order, whoever is asked and whatever happened to the disks. */
+class FinishedOrdersTest {
+    private final List<Order> traded = new ArrayList<>();
+    private Routers routers;
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void aSubmitRepeatedAsItsOrderLeavesMemoryIsTheSameOrder(long seed) {
+        routers = Routers.trading(seed);
+        List<CompletableFuture<Front.Accepted>> answers = new ArrayList<>();
+        for (int millis = 0; millis < 1_500; millis++) {
+            answers.add(routers.nodes.get(millis % 3).send(front -> front.submit(key("once"), buy(100))));
+            routers.runFor(1);
+        }
+
+        List<Front.Accepted> accepted = answers.stream().map(routers::result).toList();
+        assertThat(accepted.stream().map(answer -> answer.order().id()).distinct())
+                .hasSize(1);
+        assertThat(accepted).filteredOn(Front.Accepted::changed).hasSize(1);
+        assertThat(routers.childrenAtVenue()).isOne();
+        assertThat(routers.count(RouterEvent.REPEAT_FOUND_IN_MEMORY)).isPositive();
+        assertThat(routers.count(RouterEvent.REPEAT_FOUND_IN_ARCHIVE)).isPositive();
+    }
+
+    @Test
+    void aLeaderWhoseArchiveLagsItsSnapshotRefusesARepeatRatherThanTradeItAgain() {
+        routers = Routers.trading(1);
+        Routers.Node late = routers.nodes.get(2);
+        late.host.kill();
+        trade(40);
+        late.archiveStalled = true;
+        late.start();
+        routers.awaitReady();
+        makeLeader(late);
+
+        assertThatThrownBy(() -> routers.ask(front -> front.submit(key("o1"), buy(1))))
+                .hasMessageContaining("archive of finished orders is behind");
+        assertThat(routers.childrenAtVenue()).isEqualTo(40);
+
+        late.releaseArchive();
+        routers.runFor(1_000);
+        assertThat(routers.leader()).isSameAs(late);
+        assertNothingIsForgotten();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void aRouterWithAnEmptyDiskRemembersEverythingWhenItLeads(long seed) {
+        routers = Routers.trading(seed);
+        trade(40);
+        Routers.Node replaced = routers.leader();
+        replaced.machine.powerOff();
+        replaced.machine.disk().erase();
+        routers.awaitReady();
+        trade(10);
+        replaced.start();
+        routers.awaitReady();
+
+        assertThat(routers.count(ArchiveEvent.ORDERS_COPIED)).isPositive();
+        makeLeader(replaced);
+        assertNothingIsForgotten();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void aRouterWithAnOldDiskRemembersEverythingWhenItLeads(long seed) {
+        routers = Routers.trading(seed);
+        trade(10);
+        Routers.Node restored = routers.follower();
+        Storage.Image backup = restored.machine.disk().copy();
+        trade(40);
+        restored.host.kill();
+        restored.machine.disk().restore(backup);
+        restored.start();
+        routers.awaitReady();
+
+        assertThat(routers.count(ArchiveEvent.ORDERS_COPIED)).isPositive();
+        makeLeader(restored);
+        assertNothingIsForgotten();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void aPowerCutOfAllThatAlsoCostsADiskForgetsNothing(long seed) {
+        routers = Routers.trading(seed);
+        trade(40);
+        traded.add(routers.trade("not yet stored", 41));
+        Routers.Node leader = routers.leader();
+        routers.nodes.forEach(node -> node.machine.powerOff());
+        leader.machine.disk().erase();
+        routers.nodes.forEach(Routers.Node::start);
+        routers.awaitReady();
+
+        makeLeader(leader);
+        assertNothingIsForgotten();
+    }
+
+    @Test
+    void pagesStayWholeWhileOrdersLeaveMemoryAndTheLeaderDies() {
+        routers = Routers.trading(1);
+        trade(20);
+        IntStream.range(0, 20).forEach(n -> traded.add(routers.trade("recent" + n, 1)));
+        Front.Page first = routers.ask(front -> front.allFinishedOrders(Cursor.START, 25));
+        routers.leader().host.kill();
+        routers.runFor(2_000);
+        Front.Page second = routers.ask(front -> front.allFinishedOrders(first.next(), 25));
+
+        assertThat(Stream.concat(first.orders().stream(), second.orders().stream()))
+                .isEqualTo(traded);
+    }
+
+    /** Trades, and waits until the orders have left memory. */
+    private void trade(int orders) {
+        for (int i = 0; i < orders; i++) {
+            int n = traded.size() + 1;
+            traded.add(routers.trade("o" + n, n));
+            routers.runFor(50);
+        }
+        routers.runFor(1_500);
+        assertThat(traded).allMatch(order -> order.status() == Status.FILLED);
+    }
+
+    /** With the third router away, a handover has only one place to go. */
+    private void makeLeader(Routers.Node chosen) {
+        Routers.Node leader = routers.leader();
+        if (leader != chosen) {
+            Routers.Node third = routers.nodes.get(3 - leader.id - chosen.id);
+            third.host.kill();
+            routers.runFor(1_000);
+            leader.router.handOver();
+            routers.await(chosen::leads);
+            third.start();
+            routers.awaitReady();
+        }
+        assertThat(routers.leader()).isSameAs(chosen);
+    }
+
+    private void assertNothingIsForgotten() {
+        for (Order order : traded) {
+            Front.Accepted repeat = routers.ask(front -> front.submit(order.key(), order.submitted()));
+            Order byId = routers.ask(front -> front.order(ANN, new OrderRef.ById(order.id())));
+            assertThat(repeat).isEqualTo(new Front.Accepted(order, false));
+            assertThat(byId).isEqualTo(order);
+        }
+        assertThat(routers.childrenAtVenue()).isEqualTo(traded.size());
+        assertThat(routers.allPages((front, from) -> front.allFinishedOrders(from, 7)))
+                .isEqualTo(traded);
+        List<Order> oldestFirst = routers.allPages((front, from) -> front.orders(ANN.name(), false, from, 7));
+        Collections.reverse(oldestFirst);
+        assertThat(oldestFirst).isEqualTo(traded);
+
+        Limits full =
+                new Limits(0, 0, 0, traded.stream().mapToLong(Order::filled).sum() + 1, 0, 0);
+        routers.ask(front -> front.change("risk", new DeskChange.SetLimits(ANN.name(), full)));
+        assertThatThrownBy(() -> routers.trade("too much", 2)).hasMessageContaining("position");
+        assertThat(routers.trade("just enough", 1).filled()).isOne();
+    }
+}

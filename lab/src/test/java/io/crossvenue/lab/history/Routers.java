@@ -1,0 +1,275 @@
+package io.crossvenue.lab.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossvenue.core.desk.Contract;
+import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.Finality;
+import io.crossvenue.core.desk.Limits;
+import io.crossvenue.core.desk.Trader;
+import io.crossvenue.core.desk.VenueTerms;
+import io.crossvenue.core.money.FeeRates;
+import io.crossvenue.core.money.FeeSchedule;
+import io.crossvenue.core.money.Rounding;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderKey;
+import io.crossvenue.core.order.OrderRef;
+import io.crossvenue.core.order.Outcome;
+import io.crossvenue.core.order.Side;
+import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.order.TimeInForce;
+import io.crossvenue.platform.Address;
+import io.crossvenue.platform.Host;
+import io.crossvenue.platform.Loop;
+import io.crossvenue.replication.Membership;
+import io.crossvenue.replication.Options;
+import io.crossvenue.replication.ReplicaStatus;
+import io.crossvenue.replication.Replication;
+import io.crossvenue.router.Policy;
+import io.crossvenue.router.Router;
+import io.crossvenue.router.RouterSettings;
+import io.crossvenue.router.archive.OrderStore;
+import io.crossvenue.router.front.Cursor;
+import io.crossvenue.router.front.Front;
+import io.crossvenue.venue.Venue;
+import io.crossvenue.venue.config.OtherOrders;
+import io.crossvenue.venue.config.VenueConfig;
+import io.crossvenue.venue.config.VenueSettings;
+import io.crossvenue.virtual.DiskTables;
+import io.crossvenue.virtual.Machine;
+import io.crossvenue.virtual.VirtualHost;
+import io.crossvenue.virtual.World;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.math.BigDecimal;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.stream.Stream;
+
+/** Real routers and one real venue on virtual machines. The venue always has plenty of C0 to sell at 0.50. */
+final class Routers {
+    static final Trader ANN = new Trader("ann", false, List.of(), Limits.UNSET);
+
+    private static final Address ORDERS = new Address("alder", 1);
+    private static final Address FEED = new Address("alder", 2);
+    private static final Duration PATIENCE = Duration.ofSeconds(30);
+
+    final World world;
+    final List<Node> nodes = new ArrayList<>();
+
+    private final IntFunction<RouterSettings> settings;
+    private final Function<Host, OrderStore.Factory> stores;
+    private Venue venue;
+
+    /** Nothing runs until it is started. */
+    Routers(long seed, IntFunction<RouterSettings> settings, Function<Host, OrderStore.Factory> stores) {
+        world = new World(seed);
+        this.settings = settings;
+        this.stores = stores;
+        settings.apply(0).membership().routers().forEach(peer -> nodes.add(new Node(nodes.size(), peer.host())));
+    }
+
+    /** Three routers that take a snapshot every 20 entries and evict a finished order as soon as they may. */
+    static Routers trading(long seed) {
+        Routers routers = new Routers(
+                seed, Routers::forgetful, host -> folder -> new OrderStore(new DiskTables(host.disk(), folder)));
+        routers.startVenue();
+        for (Node node : routers.nodes) {
+            RouterSettings own = forgetful(node.id);
+            Replication.create(node.machine.start().disk(), own.dataDir(), "K7Q2M9XA", own.membership());
+            node.start();
+        }
+        routers.awaitReady();
+        return routers;
+    }
+
+    static OrderKey key(String clientOrderId) {
+        return new OrderKey(ANN.name(), "C0", clientOrderId);
+    }
+
+    static Terms buy(long size) {
+        return new Terms(Side.BUY, Outcome.YES, size, 5_000, TimeInForce.IOC, 0);
+    }
+
+    void startVenue() {
+        VenueSettings free = new VenueSettings(null, null, null, null, 0, 0, null, null, null, false, 0, null);
+        venue = new Venue(
+                world.machine("alder").start(),
+                new VenueConfig(
+                        "alder", 1, 0, ORDERS, FEED, null, null, Path.of("/r"), 1, null, 1, 0, null, free, null));
+        OtherOrders.Order plenty = new OtherOrders.Order(new BigDecimal("0.50"), 1_000_000);
+        venue.loop().execute(() -> venue.setBook("C0", new OtherOrders(List.of(), List.of(plenty))));
+    }
+
+    long childrenAtVenue() {
+        return venue.stats().orders();
+    }
+
+    void runFor(long millis) {
+        world.runFor(Duration.ofMillis(millis));
+    }
+
+    /** Until each running router is caught up and voting, and has had time to hear from the venue. */
+    void awaitReady() {
+        await(() ->
+                running().allMatch(node -> node.front.ready() && node.status().ready()));
+        runFor(500);
+    }
+
+    void await(BooleanSupplier condition) {
+        for (long waited = 0; !condition.getAsBoolean(); waited += 10) {
+            assertThat(Duration.ofMillis(waited)).as("time waited").isLessThan(PATIENCE);
+            runFor(10);
+        }
+    }
+
+    Node leader() {
+        await(() -> running().anyMatch(Node::leads));
+        return running().filter(Node::leads).findFirst().orElseThrow();
+    }
+
+    Node follower() {
+        Node leader = leader();
+        return running().filter(node -> node != leader).findFirst().orElseThrow();
+    }
+
+    /** Asks a running router, and waits for its answer. */
+    <T> T ask(Function<Front, CompletableFuture<T>> call) {
+        return result(running().findFirst().orElseThrow().send(call));
+    }
+
+    <T> T result(CompletableFuture<T> answer) {
+        assertThat(world.runUntil(answer::isDone, PATIENCE)).isTrue();
+        return answer.join();
+    }
+
+    Order order(String clientOrderId) {
+        return ask(front -> front.order(ANN, new OrderRef.ByKey(key(clientOrderId))));
+    }
+
+    /** Submits an order, and returns it once it has ended. */
+    Order trade(String clientOrderId, long size) {
+        ask(front -> front.submit(key(clientOrderId), buy(size)));
+        await(() -> order(clientOrderId).isFinal());
+        return order(clientOrderId);
+    }
+
+    /** Follows a list's cursors to its end. */
+    List<Order> allPages(BiFunction<Front, Cursor, CompletableFuture<Front.Page>> list) {
+        List<Order> orders = new ArrayList<>();
+        for (Cursor next = Cursor.START; next != null; ) {
+            Cursor from = next;
+            Front.Page page = ask(front -> list.apply(front, from));
+            orders.addAll(page.orders());
+            next = page.next();
+        }
+        return orders;
+    }
+
+    long count(Enum<?> event) {
+        return world.counts().getOrDefault(event.getDeclaringClass().getSimpleName() + "." + event.name(), 0L);
+    }
+
+    private Stream<Node> running() {
+        return nodes.stream().filter(node -> node.host != null && node.host.alive());
+    }
+
+    private static RouterSettings forgetful(int id) {
+        FeeSchedule free = new FeeSchedule(FeeRates.FREE, FeeRates.FREE, 1, Rounding.UP);
+        VenueTerms alder = new VenueTerms("alder", Finality.ORDERED, 100, 100_000, 0, free);
+        DeskChange desk = new DeskChange.Together(List.of(
+                new DeskChange.PutContracts(List.of(new Contract("C0", "", List.of()))),
+                new DeskChange.PutTraders(List.of(ANN))));
+        return new RouterSettings(
+                new Membership(
+                        id,
+                        Stream.of("r0", "r1", "r2")
+                                .map(host -> new Address(host, 1))
+                                .toList(),
+                        1,
+                        3),
+                Path.of("/data"),
+                Path.of("/shm"),
+                null,
+                Options.DEFAULT.withSnapshotEntries(20).withSegmentBytes(16 << 10),
+                List.of(new RouterSettings.VenueEndpoint(alder, ORDERS, FEED, null)),
+                () -> desk,
+                0,
+                RouterSettings.RETENTION_MILLIS);
+    }
+
+    /** A router's machine, and the process on it. */
+    final class Node {
+        final int id;
+        final Machine machine;
+        VirtualHost host;
+        Router router;
+        /** While this is set, the archive's writer does nothing. */
+        boolean archiveStalled;
+
+        private Runnable release;
+        private Loop loop;
+        private Front front;
+
+        private Node(int id, String name) {
+            this.id = id;
+            machine = world.machine(name);
+        }
+
+        void start() {
+            host = machine.start();
+            router = new Router(withStallableArchive(), settings.apply(id), Policy.STANDARD, stores.apply(host));
+            loop = host.newLoop("api");
+            front = router.front(loop);
+        }
+
+        private Host withStallableArchive() {
+            InvocationHandler calls = (proxy, method, arguments) -> {
+                Object result = method.invoke(host, arguments);
+                boolean writer = method.getName().equals("newWorker") && arguments[0].equals("archive-write-0");
+                return writer ? stallable((Executor) result) : result;
+            };
+            return (Host) Proxy.newProxyInstance(Host.class.getClassLoader(), new Class<?>[] {Host.class}, calls);
+        }
+
+        private Executor stallable(Executor worker) {
+            Deque<Runnable> waiting = new ArrayDeque<>();
+            release = () -> {
+                while (!archiveStalled && !waiting.isEmpty()) {
+                    worker.execute(waiting.remove());
+                }
+            };
+            return task -> {
+                waiting.add(task);
+                release.run();
+            };
+        }
+
+        void releaseArchive() {
+            archiveStalled = false;
+            release.run();
+        }
+
+        <T> CompletableFuture<T> send(Function<Front, CompletableFuture<T>> call) {
+            return CompletableFuture.supplyAsync(() -> call.apply(front), loop).thenCompose(answer -> answer);
+        }
+
+        ReplicaStatus status() {
+            return result(router.localReplicas()).get(0).status();
+        }
+
+        boolean leads() {
+            return status().role().equals("leader");
+        }
+    }
+}

@@ -1,0 +1,217 @@
+package io.crossvenue.lab.history;
+
+import static io.crossvenue.lab.history.Routers.buy;
+import static io.crossvenue.lab.history.Routers.key;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.crossvenue.core.desk.Contract;
+import io.crossvenue.core.desk.Desk;
+import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.Kill;
+import io.crossvenue.core.desk.Limits;
+import io.crossvenue.core.desk.Listing;
+import io.crossvenue.core.desk.Revision;
+import io.crossvenue.core.desk.Trader;
+import io.crossvenue.core.money.FeeRates;
+import io.crossvenue.core.money.FeeSchedule;
+import io.crossvenue.core.money.Rounding;
+import io.crossvenue.core.order.Amendment;
+import io.crossvenue.core.order.Child;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderRef;
+import io.crossvenue.core.order.Outcome;
+import io.crossvenue.core.order.Side;
+import io.crossvenue.core.order.Status;
+import io.crossvenue.core.order.Stop;
+import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.order.TimeInForce;
+import io.crossvenue.platform.Disk;
+import io.crossvenue.router.RouterEvent;
+import io.crossvenue.router.archive.OrderStore;
+import io.crossvenue.router.config.ClusterInit;
+import io.crossvenue.router.config.RouterConfig;
+import io.crossvenue.virtual.Machine;
+import io.crossvenue.virtual.World;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Opens the data folder that each release left in {@code data-folders}. A failure means that an upgrade would not read
+ * a desk's data: fix the code, not the folder. {@code -Dfolder=VERSION} adds one for a new release.
+ */
+class StoredFormatsTest {
+    private static final Path RELEASES = Path.of("src/test/resources/data-folders");
+    private static final String CONFIG = """
+            routers: [{peer: r0:1, http: r0:2, fix: r0:3, dataDir: data}]
+            venues: {alder: {orders: alder:1, feed: alder:2, finality: ordered, fee: {}}}
+            contracts: [C0]
+            traders: [{name: ann}]
+            snapshotEntries: 40
+            tls: false
+            """;
+    private static final int FINISHED = 25;
+    private static final Terms RESTING = new Terms(Side.BUY, Outcome.YES, 100, 4_000, TimeInForce.GTC, 0);
+    private static final FeeSchedule FEE =
+            new FeeSchedule(new FeeRates(70_000, 1, 2), new FeeRates(-3, 4, 5), 10_000, Rounding.HALF_EVEN);
+    private static final Contract SNOW = new Contract("SNOW", "Snö", List.of(new Listing("alder", "DRY", Outcome.NO)));
+    private static final List<DeskChange> CHANGES = List.of(
+            new DeskChange.PutContracts(List.of(SNOW)),
+            new DeskChange.PutTraders(List.of(new Trader("bob", true, List.of("a".repeat(64)), Limits.UNSET))),
+            new DeskChange.AddKey("ann", "b".repeat(64)),
+            new DeskChange.RevokeKey("bob", ""),
+            new DeskChange.SetFee("alder", FEE, World.EPOCH_MICROS * 2),
+            new DeskChange.SetKill(new Kill(Kill.Scope.CONTRACT, "SNOW"), true),
+            new DeskChange.SetLimits("ann", new Limits(1_000, 900_000_000, 5_000, 1_000, 50, 60)));
+
+    @TempDir
+    Path folder;
+
+    private final List<OrderStore> stores = new ArrayList<>();
+
+    @AfterEach
+    void closeStores() {
+        stores.forEach(OrderStore::close);
+        stores.clear();
+    }
+
+    @Test
+    void theFolderOfEachReleaseOpensWhole() throws IOException {
+        String adding = System.getProperty("folder");
+        if (adding != null) {
+            write(folder.resolve("new"), RELEASES.resolve(adding + ".zip"));
+        }
+        assertThat(filesIn(RELEASES)).isNotEmpty();
+        for (Path zip : filesIn(RELEASES)) {
+            check(zip, folder.resolve(zip.getFileName()));
+        }
+    }
+
+    /** Leaves orders in the archive, the snapshot and the log. The last ones are finished, and not yet archived. */
+    private void write(Path home, Path zip) throws IOException {
+        RouterConfig config = config(home);
+        ClusterInit.inPlace(config);
+        Routers routers = start(config);
+        routers.startVenue();
+        routers.awaitReady();
+        routers.ask(front -> front.submit(key("cancelled"), RESTING));
+        routers.ask(front -> front.amend(Routers.ANN, ref("cancelled"), new Amendment("smaller", 60, 0)));
+        routers.runFor(100);
+        routers.ask(front -> front.cancel(Routers.ANN, ref("cancelled")));
+        routers.ask(front -> front.submit(key("open"), RESTING));
+        for (int n = 1; n <= FINISHED; n++) {
+            routers.runFor(n < FINISHED - 2 ? 400 : 0);
+            routers.trade("o" + n, n);
+        }
+        routers.ask(front -> front.amend(Routers.ANN, ref("open"), new Amendment("larger", 150, 0)));
+        CHANGES.forEach(change -> routers.ask(front -> front.change("operator", change)));
+        Machine machine = routers.nodes.get(0).machine;
+        routers.nodes.get(0).host.kill();
+        closeStores();
+
+        Disk disk = machine.start().disk();
+        Files.createDirectories(RELEASES);
+        Files.deleteIfExists(zip);
+        try (FileSystem into = FileSystems.newFileSystem(zip, Map.of("create", true))) {
+            Path data = config.dataDir(0);
+            for (Path file : filesIn(data)) {
+                // RocksDB's own log and settings name this machine's paths, and it needs neither.
+                if (!file.getFileName().toString().matches("LOG.*|OPTIONS.*")) {
+                    put(into.getPath(data.relativize(file).toString()), Files.readAllBytes(file));
+                }
+            }
+            for (Path file : machine.disk().files()) {
+                try (Disk.File stored = disk.open(file)) {
+                    ByteBuffer bytes = ByteBuffer.allocate((int) stored.size());
+                    stored.read(bytes, 0);
+                    put(into.getPath(data.relativize(file).toString()), bytes.array());
+                }
+            }
+        }
+    }
+
+    private void check(Path zip, Path home) throws IOException {
+        RouterConfig config = config(home);
+        try (FileSystem from = FileSystems.newFileSystem(zip)) {
+            for (Path file : filesIn(from.getPath(""))) {
+                put(config.dataDir(0).resolve(file.toString()), Files.readAllBytes(file));
+            }
+        }
+        assertThat(config.dataDir(0).resolve("shard-0/raft/snapshot")).exists();
+        Routers routers = start(config);
+        routers.startVenue();
+        routers.awaitReady();
+
+        Desk desk = routers.ask(front -> CompletableFuture.completedFuture(front.desk()));
+        assertThat(desk.history().stream().skip(1).map(Revision::change)).isEqualTo(CHANGES);
+        assertThat(((DeskChange.Together) desk.history().get(0).change()).changes())
+                .contains(config.settings(0).firstDesk().get());
+        assertThat(routers.allPages((front, from) -> front.allFinishedOrders(from, 10)))
+                .hasSize(FINISHED + 1);
+        for (int n = 1; n <= FINISHED; n++) {
+            Order order = routers.trade("o" + n, n);
+            assertThat(order.status()).isEqualTo(Status.FILLED);
+            assertThat(order.terms()).isEqualTo(buy(n));
+            assertThat(order.averageNetMicros()).isEqualTo(500_000);
+            assertThat(order.children()).singleElement().matches(Child::settled);
+            assertThat(order.arrival().bestVenue()).isEqualTo("alder");
+        }
+        assertThat(routers.count(RouterEvent.REPEAT_FOUND_IN_ARCHIVE)).isPositive();
+        assertThat(routers.order("smaller"))
+                .extracting(Order::key, Order::submitted, Order::terms, Order::stop, Order::status)
+                .containsExactly(key("cancelled"), RESTING, RESTING.with(60, 4_000), Stop.TRADER, Status.CANCELLED);
+        assertThat(routers.order("larger"))
+                .extracting(Order::key, Order::terms, Order::isFinal)
+                .containsExactly(key("open"), RESTING.with(150, 4_000), false);
+        long room = 1_000 - 150 - FINISHED * (FINISHED + 1) / 2;
+        assertThatThrownBy(() -> routers.trade("too much", room + 1)).hasMessageContaining("position");
+        assertThat(routers.trade("just enough", room).number()).isEqualTo(FINISHED + 3);
+    }
+
+    /** RocksDB works in the real data folder, and all else in a copy of it on the virtual disk. */
+    private Routers start(RouterConfig config) throws IOException {
+        Routers routers = new Routers(1, config::settings, host -> archive -> {
+            stores.add(OrderStore.ROCKSDB.open(archive));
+            return stores.get(stores.size() - 1);
+        });
+        Disk disk = routers.nodes.get(0).machine.start().disk();
+        for (Path file : filesIn(config.dataDir(0))) {
+            try (Disk.File copy = disk.open(file)) {
+                copy.write(ByteBuffer.wrap(Files.readAllBytes(file)), 0);
+            }
+        }
+        routers.nodes.get(0).start();
+        return routers;
+    }
+
+    private static RouterConfig config(Path home) throws IOException {
+        return RouterConfig.read(Files.writeString(Files.createDirectories(home).resolve("cluster.yaml"), CONFIG));
+    }
+
+    private static OrderRef ref(String clientOrderId) {
+        return new OrderRef.ByKey(key(clientOrderId));
+    }
+
+    private static void put(Path file, byte[] bytes) throws IOException {
+        Files.createDirectories(file.toAbsolutePath().getParent());
+        Files.write(file, bytes);
+    }
+
+    private static List<Path> filesIn(Path folder) throws IOException {
+        try (Stream<Path> all = Files.walk(folder)) {
+            return all.filter(Files::isRegularFile).sorted().toList();
+        }
+    }
+}
