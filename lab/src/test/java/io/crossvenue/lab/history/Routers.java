@@ -261,7 +261,7 @@ final class Routers {
         }
 
         <T> CompletableFuture<T> send(Function<Front, CompletableFuture<T>> call) {
-            return CompletableFuture.supplyAsync(() -> call.apply(front), loop).thenCompose(answer -> answer);
+            return CompletableFuture.completedFuture(front).thenComposeAsync(call, loop);
         }
 
         ReplicaStatus status() {
