@@ -162,6 +162,16 @@
         <artifactId>commons-csv</artifactId>
         <version>1.14.1</version>
       </dependency>
+      <dependency>
+        <groupId>org.quickfixj</groupId>
+        <artifactId>quickfixj-core</artifactId>
+        <version>2.3.1</version>
+      </dependency>
+      <dependency>
+        <groupId>org.quickfixj</groupId>
+        <artifactId>quickfixj-messages-fix44</artifactId>
+        <version>2.3.1</version>
+      </dependency>
     </dependencies>
   </dependencyManagement>
 

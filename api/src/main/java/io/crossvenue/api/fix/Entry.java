@@ -26,7 +26,10 @@ final class Entry {
         this.seat = seat;
         this.request = request;
         this.key = key;
-        this.done = done;
+        this.done = () -> {
+            seat.reporter().entering(key, false);
+            done.run();
+        };
         this.inDoubt = request.origin().resent();
     }
 
@@ -43,6 +46,7 @@ final class Entry {
             lookUp(refusal, () -> rejectMessage(Answers.NOT_ACCEPTED, refusal.detail()));
             return;
         }
+        seat.reporter().entering(key, !inDoubt);
         submit(terms);
     }
 

@@ -13,6 +13,7 @@ import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.router.front.Cursor;
 import io.crossvenue.router.front.Front;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** A session that has logged on: it follows its trader's orders, and starts each request in its turn. */
@@ -20,21 +21,27 @@ final class Trading implements Front.StreamListener {
     static final int REQUESTS_MAX = 2_000;
     /** Higher, so that a trader who has been told to wait can still cancel. */
     private static final int REQUESTS_AND_CANCELS_MAX = 10_000;
+    /** Finished orders that one logon may replay. Their stories stay in memory until the replay ends. */
+    private static final int OPENING_ORDERS_MAX = 20_000;
     /** The name under which long answers take turns. */
     private static final String LISTING = "listing";
 
     private final Tasks tasks;
     private final Turns turns;
     private final Seat seat;
+    private final Cursor from;
     private final Front.Subscription subscription;
+    private boolean live;
+    private int openingOrders;
 
     /** Throws a {@link Refusal} for a cursor that does not fit this cluster. */
     Trading(Tasks tasks, Front front, Trader trader, Cursor from, String sessionId) {
         this.tasks = tasks;
+        this.from = from;
         turns = new Turns(tasks::soon);
         Answers answers = new Answers(tasks.session(), sessionId);
         Stories stories = new Stories();
-        Reporter reporter = new Reporter(tasks.session(), answers, stories, from, front::shardOf, turns::isTaken);
+        Reporter reporter = new Reporter(tasks.session(), answers, stories, from, front::shardOf);
         seat = new Seat(
                 new Trader(trader.name(), false, List.of(), trader.limits()),
                 tasks.host(),
@@ -49,12 +56,27 @@ final class Trading implements Front.StreamListener {
 
     @Override
     public void changed(Order order, Cursor after) {
-        tasks.run(() -> seat.reporter().streamed(order, after));
+        tasks.run(() -> {
+            if (!live && order.isFinal() && ++openingOrders > OPENING_ORDERS_MAX) {
+                tasks.session()
+                        .logout("over " + OPENING_ORDERS_MAX + " orders have ended since this cursor; "
+                                + "log on without it, and ask for fills with a TradeCaptureReportRequest");
+            } else {
+                seat.reporter().streamed(order, after);
+            }
+        });
     }
 
     @Override
     public void live(Cursor at) {
-        tasks.run(() -> seat.reporter().live(at));
+        live = true;
+        // A cursor from the future has made us hold back reports that the trader never had.
+        if (IntStream.range(0, from.positions().size())
+                .allMatch(shard -> at.covers(shard, from.positions().get(shard)))) {
+            tasks.run(() -> seat.reporter().live(at));
+        } else {
+            tasks.session().logout("the cursor in RawData(96) is not from this cluster");
+        }
     }
 
     void close() {

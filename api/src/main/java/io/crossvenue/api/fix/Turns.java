@@ -24,10 +24,6 @@ final class Turns {
         return unfinished;
     }
 
-    boolean isTaken(Object name) {
-        return last.containsKey(name);
-    }
-
     /** The work is given a task, which it runs once it has finished. */
     void take(List<?> names, Consumer<Runnable> work) {
         unfinished++;

@@ -10,9 +10,10 @@ import io.crossvenue.core.order.Status;
 import io.crossvenue.router.front.Cursor;
 import io.crossvenue.wire.fix.Tag;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
+import java.util.Set;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -30,28 +31,21 @@ public final class Reporter {
     private final Answers answers;
     private final Stories stories;
     private final ToIntFunction<String> shardOf;
-    private final Predicate<OrderKey> beingEntered;
     private final boolean resumed;
     /** Cancels whose orders have not ended yet. */
     private final Map<OrderRef, Request.Cancel> cancels = new HashMap<>();
+    /** Orders that this session is submitting for the first time. */
+    private final Set<OrderKey> entering = new HashSet<>();
     /** What the trader has been told, in this session or an earlier one. */
     private Cursor told;
 
     private boolean live;
 
-    /** {@code beingEntered} says whether this session is now submitting an order. */
-    public Reporter(
-            Outbox outbox,
-            Answers answers,
-            Stories stories,
-            Cursor from,
-            ToIntFunction<String> shardOf,
-            Predicate<OrderKey> beingEntered) {
+    public Reporter(Outbox outbox, Answers answers, Stories stories, Cursor from, ToIntFunction<String> shardOf) {
         this.outbox = outbox;
         this.answers = answers;
         this.stories = stories;
         this.shardOf = shardOf;
-        this.beingEntered = beingEntered;
         this.told = from;
         this.resumed = !from.equals(Cursor.START);
     }
@@ -71,6 +65,15 @@ public final class Reporter {
         live = true;
         told = at;
         forget();
+    }
+
+    /** Says that a submit, not marked as resent, is on its way or is no longer. */
+    public void entering(OrderKey key, boolean now) {
+        if (now) {
+            entering.add(key);
+        } else {
+            entering.remove(key);
+        }
     }
 
     /** An order that a request of this session has just created. */
@@ -125,7 +128,7 @@ public final class Reporter {
 
     /** After the opening orders, only a resumed session can meet an order that an earlier session told of. */
     private boolean mayBeKnown(Order order) {
-        return !live || (resumed && !beingEntered.test(order.key()));
+        return !live || (resumed && !entering.contains(order.key()));
     }
 
     private Story tell(Order order, boolean mayBeKnown, String cursor) {

@@ -46,14 +46,16 @@ public final class Story {
      * @param cancelId the ClOrdID of a cancel that awaits its answer
      */
     List<Report> begin(LongPredicate known, @Nullable String cancelId) {
+        while (fills < order.fills().size()
+                && known.test(order.fills().get(fills).version())) {
+            countNextFill();
+        }
         List<Report> reports = new ArrayList<>();
-        if (order.fills().isEmpty() || !known.test(order.fills().get(0).version())) {
+        if (fills == 0) {
             reports.add(event(ExecType.NEW, "new", clOrdId(0), null, null));
         }
         catchUp(reports, cancelId);
-        reports.removeIf(
-                report -> known.test(report.fill() != null ? report.fill().version() : order.version()));
-        return reports;
+        return known.test(order.version()) ? List.of() : reports;
     }
 
     /** The reports from the last state seen to this newer one. */
@@ -106,9 +108,7 @@ public final class Story {
             tellReplaced(reports, effective);
         }
         while (fills < order.fills().size()) {
-            Fill fill = order.fills().get(fills++);
-            filled += fill.size();
-            grossMicros += fill.price() * Dollars.MICROS_PER_PRICE_UNIT * fill.size();
+            Fill fill = countNextFill();
             endIfFilled(effective);
             reports.add(report(ExecType.TRADE, Report.execId(fill), clOrdId(replaced), null, fill, null));
         }
@@ -118,6 +118,13 @@ public final class Story {
         } else if (!ended) {
             tellEnd(reports, cancelId);
         }
+    }
+
+    private Fill countNextFill() {
+        Fill fill = order.fills().get(fills++);
+        filled += fill.size();
+        grossMicros += fill.price() * Dollars.MICROS_PER_PRICE_UNIT * fill.size();
+        return fill;
     }
 
     private int effectiveAmendments() {

@@ -1,0 +1,68 @@
+package io.crossvenue.api.fix;
+
+import io.crossvenue.api.Lane;
+import io.crossvenue.core.Refusal;
+import io.crossvenue.platform.Address;
+import io.crossvenue.platform.Host;
+import io.crossvenue.platform.Loop;
+import io.crossvenue.virtual.VirtualHost;
+import io.crossvenue.virtual.World;
+import java.time.Duration;
+import java.util.List;
+
+/** An acceptor on virtual time. */
+final class Bench {
+    static final String BUY_100 = "55=RAIN|54=1|38=100|40=2|44=0.55|59=1";
+
+    private static final Address ADDRESS = new Address("router", 1);
+
+    final World world = new World(1);
+    final LedgerFront cluster;
+    final FixAcceptor acceptor;
+
+    private final VirtualHost traders = world.machine("traders").start();
+    private final Loop tradersLoop = traders.newLoop("traders");
+
+    Bench() {
+        VirtualHost router = world.machine("router").start();
+        Loop loop = router.newLoop("api");
+        cluster = new LedgerFront(loop);
+        acceptor = FixAcceptor.start(router, List.of(new Lane(loop, cluster)), ADDRESS, null);
+    }
+
+    RawTrader connect(String name) {
+        RawTrader trader = new RawTrader(this, tradersLoop, name);
+        traders.network(null).connect(tradersLoop, ADDRESS, trader);
+        settle();
+        return trader;
+    }
+
+    RawTrader logOn(String name) {
+        return logOn(name, "");
+    }
+
+    RawTrader logOn(String name, String cursor) {
+        RawTrader trader = connect(name);
+        String resume = cursor.isEmpty() ? "" : "95=" + cursor.length() + "|96=" + cursor + "|";
+        trader.send("A", "98=0|108=30|" + resume + "141=Y|554=" + name + "-key");
+        return trader;
+    }
+
+    void failNext(int calls, Refusal.Kind kind, boolean saved) {
+        for (int i = 0; i < calls; i++) {
+            cluster.failures.add(new LedgerFront.Failure(kind, saved));
+        }
+    }
+
+    void settle() {
+        world.runFor(Duration.ofMillis(20));
+    }
+
+    void pass(int seconds) {
+        world.runFor(Duration.ofSeconds(seconds));
+    }
+
+    long count(FixEvent event) {
+        return world.counts().getOrDefault(Host.nameOf(event), 0L);
+    }
+}

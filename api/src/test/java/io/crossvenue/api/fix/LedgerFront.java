@@ -1,0 +1,329 @@
+package io.crossvenue.api.fix;
+
+import io.crossvenue.core.Refusal;
+import io.crossvenue.core.desk.Contract;
+import io.crossvenue.core.desk.Desk;
+import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.Finality;
+import io.crossvenue.core.desk.Limits;
+import io.crossvenue.core.desk.Listing;
+import io.crossvenue.core.desk.Revision;
+import io.crossvenue.core.desk.Trader;
+import io.crossvenue.core.desk.VenueTerms;
+import io.crossvenue.core.lead.ShardHealth;
+import io.crossvenue.core.ledger.Command;
+import io.crossvenue.core.ledger.Ledger;
+import io.crossvenue.core.money.FeeRates;
+import io.crossvenue.core.money.FeeSchedule;
+import io.crossvenue.core.money.Rounding;
+import io.crossvenue.core.order.Amendment;
+import io.crossvenue.core.order.Arrival;
+import io.crossvenue.core.order.Child;
+import io.crossvenue.core.order.ChildState;
+import io.crossvenue.core.order.Execution;
+import io.crossvenue.core.order.Holding;
+import io.crossvenue.core.order.Intent;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderIds;
+import io.crossvenue.core.order.OrderKey;
+import io.crossvenue.core.order.OrderRef;
+import io.crossvenue.core.order.Outcome;
+import io.crossvenue.core.order.Stop;
+import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.plan.MergedBook;
+import io.crossvenue.core.plan.Quote;
+import io.crossvenue.platform.Loop;
+import io.crossvenue.router.config.Keys;
+import io.crossvenue.router.front.Cursor;
+import io.crossvenue.router.front.Front;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** A cluster of one real ledger. The test plays its venues, and decides what is late, lost or refused. */
+final class LedgerFront implements Front {
+    private static final Command.Checked CHECKED = new Command.Checked(0, Holding.NONE);
+
+    final Gate answers = new Gate();
+    final Gate stream = new Gate();
+    /** How the next calls fail. */
+    final Deque<Failure> failures = new ArrayDeque<>();
+
+    private final Loop loop;
+    private final Ledger ledger = new Ledger(new OrderIds("K", 0), this::publish);
+    private final List<Follower> followers = new ArrayList<>();
+    private final List<Runnable> deskListeners = new ArrayList<>();
+    private int executions;
+
+    record Failure(Refusal.Kind kind, boolean saved) {}
+
+    private record Follower(String trader, StreamListener listener) {}
+
+    /** Lets deliveries through at once, or holds them in order. */
+    final class Gate {
+        private final Deque<Runnable> held = new ArrayDeque<>();
+        private boolean shut;
+
+        void shut() {
+            shut = true;
+        }
+
+        void open() {
+            shut = false;
+            loop.execute(this::drain);
+        }
+
+        private void pass(Runnable delivery) {
+            held.add(delivery);
+            loop.execute(this::drain);
+        }
+
+        private void drain() {
+            while (!shut && !held.isEmpty()) {
+                held.remove().run();
+            }
+        }
+    }
+
+    LedgerFront(Loop loop) {
+        this.loop = loop;
+        FeeSchedule free = new FeeSchedule(FeeRates.FREE, FeeRates.FREE, 1, Rounding.UP);
+        revise(new DeskChange.Together(List.of(
+                new DeskChange.PutVenues(Stream.of("alder", "birch")
+                        .map(name -> new VenueTerms(name, Finality.ORDERED, 1, 1_000, 0, free))
+                        .toList()),
+                new DeskChange.PutContracts(
+                        List.of(new Contract("RAIN", "", List.of()), new Contract("SNOW", "", List.of()))),
+                new DeskChange.PutTraders(Stream.of("alice", "bob", "olga")
+                        .map(name ->
+                                new Trader(name, name.equals("olga"), List.of(Keys.hash(name + "-key")), Limits.UNSET))
+                        .toList()))));
+    }
+
+    List<Order> all() {
+        return List.copyOf(ledger.orders().all());
+    }
+
+    int followers() {
+        return followers.size();
+    }
+
+    Order named(String clientOrderId) {
+        return ledger.orders().all().stream()
+                .filter(order -> order.key().clientOrderId().equals(clientOrderId))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    void revise(DeskChange change) {
+        apply(new Command.Revise(new Revision(desk().revision() + 1, desk().revision(), "olga", 0, change)));
+        deskListeners.forEach(loop::execute);
+    }
+
+    /** An order of Alice's that came by another way. */
+    void enter(String clientOrderId, Terms terms) {
+        apply(new Command.Submit(new OrderKey("alice", "RAIN", clientOrderId), terms, CHECKED, Arrival.UNSEEN));
+    }
+
+    void route(String clientOrderId, String venue, int price, long size) {
+        Order order = named(clientOrderId);
+        Listing listing = new Listing(venue, order.key().contract(), Outcome.YES);
+        apply(new Command.Route(order.number(), new Intent(listing, price, size, false, 0)));
+    }
+
+    /** Tells of the newest child, and of one more fill unless the size is 0. */
+    void report(String clientOrderId, ChildState state, long size, long feeMicros) {
+        Order order = named(clientOrderId);
+        Child child = order.children().get(order.children().size() - 1);
+        List<Execution> fills = size == 0
+                ? List.of()
+                : List.of(new Execution("e" + ++executions, child.intent().price(), size, feeMicros));
+        apply(new Command.Report(order.number(), child.id(), state, child.filled() + size, fills, 0, ""));
+    }
+
+    void fill(String clientOrderId, String venue, int price, long size, long feeMicros) {
+        route(clientOrderId, venue, price, size);
+        report(clientOrderId, ChildState.FILLED, size, feeMicros);
+    }
+
+    void stop(String clientOrderId, Stop why) {
+        apply(new Command.StopOrder(named(clientOrderId).number(), why, ""));
+    }
+
+    boolean apply(Command command) {
+        return ledger.apply(command, loop.wallMicros());
+    }
+
+    private void publish(Order order) {
+        for (Follower follower : followers) {
+            if (follower.trader().equals(order.key().trader())) {
+                stream.pass(() -> follower.listener().changed(order, at(order.version())));
+            }
+        }
+    }
+
+    private static Cursor at(long version) {
+        return new Cursor(List.of(version));
+    }
+
+    private <T> CompletableFuture<T> call(Supplier<T> work) {
+        CompletableFuture<T> future = new CompletableFuture<>();
+        Failure failure = failures.poll();
+        try {
+            T answer = failure == null || failure.saved() ? work.get() : null;
+            if (failure != null) {
+                throw new Refusal(failure.kind(), "the shard has no leader");
+            }
+            answers.pass(() -> future.complete(answer));
+        } catch (Refusal refusal) {
+            answers.pass(() -> future.completeExceptionally(refusal));
+        }
+        return future;
+    }
+
+    private Order find(Trader viewer, OrderRef ref) {
+        Order order = ref instanceof OrderRef.ById byId
+                ? ledger.orders().byNumber(ledger.ids().number(byId.orderId()))
+                : ledger.orders().byKey(((OrderRef.ByKey) ref).key());
+        if (order == null || !(viewer.operator() || order.key().trader().equals(viewer.name()))) {
+            throw new Refusal(Refusal.Kind.NOT_FOUND, "unknown order");
+        }
+        return order;
+    }
+
+    @Override
+    public Desk desk() {
+        return ledger.desk();
+    }
+
+    @Override
+    public void onDeskChange(Runnable task) {
+        deskListeners.add(task);
+    }
+
+    @Override
+    public int shardOf(String contract) {
+        return 0;
+    }
+
+    @Override
+    public CompletableFuture<Accepted> submit(OrderKey key, Terms terms) {
+        return call(() -> {
+            boolean changed = apply(new Command.Submit(key, terms, CHECKED, Arrival.UNSEEN));
+            Order order = ledger.orders().byKey(key);
+            if (!order.submitted().equals(terms) || !order.key().equals(key)) {
+                throw new Refusal(Refusal.Kind.CONFLICT, "clientOrderId is already used, with other terms");
+            }
+            return new Accepted(order, changed);
+        });
+    }
+
+    @Override
+    public CompletableFuture<Accepted> cancel(Trader viewer, OrderRef ref) {
+        return call(() -> {
+            Order order = find(viewer, ref);
+            apply(new Command.StopOrder(order.number(), Stop.TRADER, ""));
+            return new Accepted(find(viewer, ref), !order.isFinal());
+        });
+    }
+
+    @Override
+    public CompletableFuture<Accepted> amend(Trader viewer, OrderRef ref, Amendment amendment) {
+        return call(() -> {
+            boolean changed = apply(new Command.Amend(find(viewer, ref).number(), amendment, CHECKED, ""));
+            return new Accepted(find(viewer, ref), changed);
+        });
+    }
+
+    @Override
+    public CompletableFuture<Order> order(Trader viewer, OrderRef ref) {
+        return call(() -> find(viewer, ref));
+    }
+
+    @Override
+    public CompletableFuture<Page> orders(String trader, boolean openOnly, Cursor from, int limit) {
+        return call(() -> {
+            List<Order> page = ledger.orders()
+                    .of(trader)
+                    .filter(order -> from.positions().isEmpty()
+                            || order.number() < from.positions().get(0))
+                    .filter(order -> !openOnly || !order.isFinal())
+                    .sorted(Comparator.comparingLong(Order::number).reversed())
+                    .limit(limit)
+                    .toList();
+            return new Page(
+                    page, page.size() < limit ? null : at(page.get(limit - 1).number()));
+        });
+    }
+
+    @Override
+    public Subscription stream(String trader, Cursor from, StreamListener listener) {
+        Refusal.require(from.positions().size() <= 1, "cursor is not from this cluster");
+        boolean fresh = from.equals(Cursor.START);
+        ledger.orders()
+                .of(trader)
+                .filter(order -> fresh ? !order.isFinal() : !from.covers(0, order.version()))
+                .sorted(Comparator.comparingLong(Order::version))
+                .forEach(order -> stream.pass(() -> listener.changed(order, fresh ? at(-1) : from)));
+        Cursor now = at(ledger.version());
+        stream.pass(() -> listener.live(now));
+        Follower follower = new Follower(trader, listener);
+        followers.add(follower);
+        return () -> followers.remove(follower);
+    }
+
+    @Override
+    public boolean ready() {
+        return true;
+    }
+
+    @Override
+    public CompletableFuture<Page> allOpenOrders(Cursor from, int limit) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<Page> allFinishedOrders(Cursor from, int limit) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<MergedBook> book(String contract, Outcome outcome) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<Quote> quote(String contract, Terms terms) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<Desk> change(String by, DeskChange change) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<Order> settleChild(String by, String childId, List<Execution> fills, String note) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<Order> resume(String by, String orderId) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<ShardHealth> health(int shard) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public List<ReplicaView> replicas() {
+        throw new UnsupportedOperationException();
+    }
+}

@@ -1,0 +1,157 @@
+package io.crossvenue.api.fix;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.crossvenue.platform.Connection;
+import io.crossvenue.platform.Loop;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import quickfix.ConfigError;
+import quickfix.DataDictionary;
+import quickfix.Message;
+
+/** A trader whose messages are typed out in full. All that it hears must pass QuickFIX/J's FIX 4.4 dictionary. */
+final class RawTrader implements Connection.Handler {
+    private static final DataDictionary FIX_44 = dictionary();
+    private static final String TRAILER = "\u000110=";
+
+    /** Every message heard, session-level ones too. */
+    final List<Map<Integer, String>> all = new ArrayList<>();
+
+    long nextOut = 1;
+    boolean closed;
+    boolean answersTestRequests = true;
+    String cursor = "";
+
+    private final Bench bench;
+    private final Loop loop;
+    private final String name;
+    private final StringBuilder unread = new StringBuilder();
+    private Connection connection;
+    private int taken;
+
+    RawTrader(Bench bench, Loop loop, String name) {
+        this.bench = bench;
+        this.loop = loop;
+        this.name = name;
+    }
+
+    /** One character for each byte. */
+    static String frame(String body) {
+        String head = "8=FIX.4.4\u00019=" + body.length() + "\u0001" + body;
+        return head + "10=%03d\u0001".formatted(head.chars().sum() % 256);
+    }
+
+    /** The fields after BodyLength of the next message, one character for each byte. */
+    String body(String type, String fields) {
+        String text = "35=%s|49=%s|56=CROSSVENUE|34=%d|52=20300101-00:00:00|%s"
+                .formatted(type, name, nextOut++, fields.isEmpty() ? "" : fields + "|");
+        return new String(text.replace('|', '\u0001').getBytes(UTF_8), ISO_8859_1);
+    }
+
+    void send(String type, String fields) {
+        queue(type, fields);
+        bench.settle();
+    }
+
+    void queue(String type, String fields) {
+        write(frame(body(type, fields)));
+    }
+
+    void write(String bytes) {
+        loop.execute(() -> connection.send(ByteBuffer.wrap(bytes.getBytes(ISO_8859_1))));
+    }
+
+    void stopReading(boolean stopped) {
+        loop.execute(() -> connection.pauseReading(stopped));
+    }
+
+    void hangUp() {
+        loop.execute(connection::close);
+        bench.settle();
+    }
+
+    /** What has come since the last call, but for logons, heartbeats and test requests. */
+    List<Map<Integer, String>> take() {
+        bench.settle();
+        List<Map<Integer, String>> fresh = all.subList(taken, all.size()).stream()
+                .filter(message -> !List.of("A", "0", "1").contains(message.get(35)))
+                .toList();
+        taken = all.size();
+        return fresh;
+    }
+
+    /** The same, as text with just these tags. */
+    List<String> heard(int... tags) {
+        return take().stream().map(message -> show(message, tags)).toList();
+    }
+
+    static String show(Map<Integer, String> message, int... tags) {
+        return Arrays.stream(tags)
+                .filter(message::containsKey)
+                .mapToObj(tag -> tag + "=" + message.get(tag))
+                .collect(Collectors.joining(" "));
+    }
+
+    @Override
+    public void opened(Connection opened) {
+        connection = opened;
+    }
+
+    @Override
+    public void received(ByteBuffer bytes) {
+        unread.append(ISO_8859_1.decode(bytes));
+        int start = 0;
+        for (int at = unread.indexOf(TRAILER);
+                at >= 0 && at + 8 <= unread.length();
+                at = unread.indexOf(TRAILER, start)) {
+            hear(unread.substring(start, at + 8));
+            start = at + 8;
+        }
+        unread.delete(0, start);
+    }
+
+    private void hear(String frame) {
+        try {
+            Message message = new Message(frame, FIX_44, true);
+            if (message.getException() != null) {
+                throw message.getException();
+            }
+            FIX_44.validate(message);
+        } catch (Exception e) {
+            throw new AssertionError("not valid FIX 4.4: " + frame.replace('\u0001', '|'), e);
+        }
+        Map<Integer, String> fields = new LinkedHashMap<>();
+        for (String field : new String(frame.getBytes(ISO_8859_1), UTF_8).split("\u0001", 0)) {
+            String[] parts = field.split("=", 2);
+            fields.put(Integer.valueOf(parts[0]), parts[1]);
+        }
+        all.add(fields);
+        cursor = fields.getOrDefault(527, cursor);
+        if (fields.get(35).equals("1")) {
+            cursor = fields.get(112).startsWith("live:") ? fields.get(112).substring(5) : cursor;
+            if (answersTestRequests) {
+                queue("0", "112=" + fields.get(112));
+            }
+        }
+    }
+
+    @Override
+    public void closed(String why) {
+        closed = true;
+    }
+
+    private static DataDictionary dictionary() {
+        try {
+            return new DataDictionary("FIX44.xml");
+        } catch (ConfigError e) {
+            throw new IllegalStateException(e);
+        }
+    }
+}

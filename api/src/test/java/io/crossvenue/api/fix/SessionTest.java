@@ -1,0 +1,229 @@
+package io.crossvenue.api.fix;
+
+import static io.crossvenue.api.fix.Bench.BUY_100;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.order.Outcome;
+import io.crossvenue.core.order.Side;
+import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.order.TimeInForce;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class SessionTest {
+    private static final String LOGON = "98=0|108=30|554=alice-key";
+    private static final Terms ONE = new Terms(Side.BUY, Outcome.YES, 1, 5_000, TimeInForce.GTC, 0);
+
+    private final Bench bench = new Bench();
+
+    @ParameterizedTest
+    @CsvSource({
+        "554=alice-key, 554=guess, is not a key of the trader",
+        "554=alice-key, 554=bob-key, is not a key of the trader",
+        "554=alice-key, 553=alice, Password(554) must be",
+        "108=30, 108=0, tag 108 must be from 1 to 120",
+        "98=0, 98=1, EncryptMethod(98) must be 0",
+        "98=0, 98=0|95=1|96=?, cursor is not one"
+    })
+    void aBadLogonIsToldWhyAndWhatFollowsItIsIgnored(String good, String bad, String cause) {
+        RawTrader alice = bench.connect("alice");
+        alice.queue("A", LOGON.replace(good, bad));
+        alice.queue("D", "11=a|" + BUY_100);
+
+        assertThat(alice.heard(35, 58))
+                .singleElement()
+                .asString()
+                .startsWith("35=5")
+                .contains(cause)
+                .doesNotContain("-key");
+        assertThat(alice.closed).isTrue();
+        assertThat(bench.cluster.all()).isEmpty();
+    }
+
+    @Test
+    void aUsernameLetsATraderChooseAnySenderCompId() {
+        RawTrader desk = bench.connect("OMS-2");
+        desk.send("A", LOGON + "|553=alice");
+        desk.send("D", "11=a|" + BUY_100);
+
+        assertThat(bench.cluster.named("a").key().trader()).isEqualTo("alice");
+    }
+
+    @Test
+    void revokingAKeyEndsItsSessionsAndNoOthers() {
+        RawTrader alice = bench.logOn("alice");
+        RawTrader bob = bench.logOn("bob");
+
+        bench.cluster.revise(new DeskChange.RevokeKey("alice", ""));
+
+        assertThat(alice.heard(35, 58)).containsExactly("35=5 58=the key has been revoked");
+        assertThat(alice.closed).isTrue();
+        assertThat(bob.closed).isFalse();
+        assertThat(bench.cluster.followers()).isEqualTo(1);
+    }
+
+    @Test
+    void aSessionThatNoRouterRemembersGoesOnFromAboveAnyNumberItHasSeen() {
+        bench.cluster.enter("a", ONE);
+        RawTrader alice = bench.connect("alice");
+        alice.nextOut = 57;
+
+        alice.send("A", LOGON);
+        assertThat(alice.all)
+                .extracting(message -> RawTrader.show(message, 35, 34))
+                .containsExactly("35=A 34=5700");
+        alice.send("2", "7=83|16=0");
+
+        assertThat(alice.heard(35, 34, 43, 123, 36)).containsExactly("35=4 34=83 43=Y 123=Y 36=5701", "35=8 34=5701");
+    }
+
+    @Test
+    void anEngineThatSaysWhatItExpectsSeesNoGap() {
+        RawTrader alice = bench.connect("alice");
+        alice.nextOut = 57;
+
+        alice.send("A", LOGON + "|789=83");
+
+        assertThat(RawTrader.show(alice.all.get(0), 35, 34, 789)).isEqualTo("35=A 34=83 789=58");
+    }
+
+    @Test
+    void whereverAFloodOfReportsIsCutOffTheNextLogonIsAnsweredAboveIt() {
+        RawTrader alice = bench.logOn("alice");
+        alice.answersTestRequests = false;
+        long spent = alice.nextOut - 1;
+        int first = alice.all.size();
+        for (int i = 0; i < 1_000; i++) {
+            bench.cluster.enter("n" + i, ONE);
+        }
+        assertThat(alice.take()).hasSize(1_000);
+
+        for (Map<Integer, String> message : alice.all.subList(first, alice.all.size())) {
+            spent += message.get(35).equals("1") ? 1 : 0;
+            assertThat(Long.parseLong(message.get(34)) + 1).isLessThan((spent + 1) * 100);
+        }
+    }
+
+    @Test
+    void aGapInWhatTheTraderSendsIsAskedForOnceAndNothingIsTakenOutOfOrder() {
+        RawTrader alice = bench.logOn("alice");
+        long missing = alice.nextOut++;
+        alice.send("D", "11=b|" + BUY_100);
+        alice.send("0", "");
+        assertThat(alice.heard(35, 7, 16)).containsExactly("35=2 7=" + missing + " 16=0");
+
+        alice.nextOut = missing;
+        alice.send("D", "43=Y|11=a|" + BUY_100);
+        alice.send("D", "43=Y|11=b|" + BUY_100);
+        alice.send("4", "43=Y|123=Y|36=" + (missing + 3));
+        alice.send("D", "11=c|" + BUY_100);
+
+        assertThat(alice.heard(11)).containsExactly("11=a", "11=b", "11=c");
+    }
+
+    @Test
+    void aNumberUsedTwiceEndsTheSessionUnlessItIsMarkedAsARepeat() {
+        RawTrader alice = bench.logOn("alice");
+        alice.nextOut--;
+        alice.send("D", "43=Y|11=a|" + BUY_100);
+        assertThat(alice.take()).isEmpty();
+
+        alice.nextOut--;
+        alice.send("D", "11=a|" + BUY_100);
+
+        assertThat(alice.heard(35, 58)).containsExactly("35=5 58=MsgSeqNum too low, expecting 3 but received 2");
+    }
+
+    @Test
+    void aReportIsNeverHiddenBehindAGapFill() {
+        RawTrader alice = bench.logOn("alice");
+        alice.send("D", "11=a|" + BUY_100);
+
+        alice.send("2", "7=" + alice.take().get(0).get(34) + "|16=0");
+
+        assertThat(alice.heard(35, 58)).singleElement().asString().startsWith("35=5 58=reports are not resent");
+    }
+
+    @Test
+    void anUnknownTypeIsRejectedButARejectIsNot() {
+        RawTrader alice = bench.logOn("alice");
+
+        alice.send("R", "131=quote");
+        alice.send("j", "372=8|380=3");
+
+        assertThat(alice.heard(35, 372, 380)).containsExactly("35=j 372=R 380=3");
+    }
+
+    @Test
+    void silenceEndsAConnectionBeforeLogonAndAfterIt() {
+        RawTrader mute = bench.connect("bob");
+        RawTrader gone = bench.logOn("alice");
+        RawTrader idle = bench.logOn("alice");
+        gone.answersTestRequests = false;
+
+        bench.pass(6);
+        assertThat(mute.closed).isTrue();
+        assertThat(gone.closed).isFalse();
+        bench.pass(100);
+
+        assertThat(gone.closed).isTrue();
+        assertThat(idle.closed).isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"8=FIX.4.4|9=999999|, over the limit", "8=FIX.4.4|9=-20|, BodyLength", "GET / HTTP/1.1, must begin with"
+    })
+    void whatCannotBeFramedEndsTheSessionWithTheCause(String bytes, String cause) {
+        RawTrader alice = bench.logOn("alice");
+
+        alice.write(bytes.replace('|', '\u0001'));
+
+        assertThat(alice.heard(35, 58)).singleElement().asString().contains("35=5", cause);
+        assertThat(alice.closed).isTrue();
+    }
+
+    @Test
+    void aTradersSessionsAreLimitedAndALeaverMakesRoom() {
+        RawTrader last = null;
+        for (int i = 0; i < Census.SESSIONS_PER_TRADER_MAX; i++) {
+            last = bench.logOn("alice");
+        }
+        assertThat(bench.logOn("alice").heard(58)).containsExactly("58=a trader may have 16 sessions on one router");
+        assertThat(bench.logOn("bob").closed).isFalse();
+
+        last.send("5", "");
+
+        assertThat(bench.logOn("alice").closed).isFalse();
+    }
+
+    @Test
+    void aTraderWhoStopsReadingIsCutOffAndHoldsUpNobody() {
+        RawTrader slow = bench.logOn("alice");
+        RawTrader bob = bench.logOn("bob");
+        slow.stopReading(true);
+
+        for (int i = 0; i < 80_000 && bench.acceptor.sessions() == 2; i++) {
+            bench.cluster.enter("a-long-client-order-id-that-fills-the-backlog-sooner-" + i, ONE);
+            if (i % 10_000 == 0) {
+                bob.send("D", "11=b" + i + "|" + BUY_100);
+                assertThat(bob.heard(150)).containsExactly("150=0");
+            }
+        }
+        bench.settle();
+
+        assertThat(bench.acceptor.sessions()).isEqualTo(1);
+        assertThat(bob.closed).isFalse();
+    }
+
+    @Test
+    void aRouterThatStopsLogsItsTradersOut() {
+        RawTrader alice = bench.logOn("alice");
+
+        bench.acceptor.close();
+
+        assertThat(alice.heard(35, 58)).containsExactly("35=5 58=this router is stopping; connect to another");
+    }
+}
