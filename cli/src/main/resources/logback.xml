@@ -8,6 +8,9 @@
     </encoder>
   </appender>
   <logger name="io.crossvenue" level="${CROSSVENUE_LOG:-INFO}"/>
+  <logger name="io.microraft" level="ERROR"/>
+  <!-- Vert.x calls every connection that the other end resets an error. -->
+  <logger name="io.vertx.core.net.impl.ConnectionBase" level="OFF"/>
   <root level="WARN">
     <appender-ref ref="stderr"/>
   </root>

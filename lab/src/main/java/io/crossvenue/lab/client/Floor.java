@@ -40,7 +40,12 @@ public final class Floor {
         this.loop = loop;
         this.dialer = dialer;
         this.record = record;
-        watch = new RouterWatch(loop, dialer, routers(), unfit -> traders.forEach(trader -> trader.leave(unfit)));
+        watch = new RouterWatch(
+                loop,
+                dialer,
+                routers(),
+                unfit -> traders.forEach(trader -> trader.leave(unfit)),
+                () -> traders.forEach(Trader::wakeIfWaiting));
     }
 
     /** Completes once every trader is connected. Call it before {@link #trade}. */

@@ -18,14 +18,16 @@ final class RouterWatch {
     private final Loop loop;
     private final Dialer dialer;
     private final IntConsumer leave;
+    private final Runnable back;
     private final Watched[] routers;
     private boolean stopped;
 
-    /** {@code leave} is told, on every tick, of each router that is unfit while another is ready. */
-    RouterWatch(Loop loop, Dialer dialer, int count, IntConsumer leave) {
+    /** {@code leave} is told, on every tick, of each router that is unfit while another is ready, and {@code back} when a suspected one is ready again. */
+    RouterWatch(Loop loop, Dialer dialer, int count, IntConsumer leave, Runnable back) {
         this.loop = loop;
         this.dialer = dialer;
         this.leave = leave;
+        this.back = back;
         routers = new Watched[count];
         for (int router = 0; router < count; router++) {
             routers[router] = new Watched();
@@ -89,10 +91,15 @@ final class RouterWatch {
         }
         watched.asking = true;
         dialer.probe(router, ready -> {
+            boolean returned = ready && watched.suspected;
             watched.asking = false;
             watched.ready = ready;
             watched.suspected = !ready && (watched.suspected || watched.silentTicks >= SILENT_TICKS);
             watched.silentTicks = 0;
+            if (returned && !stopped) {
+                watched.unreadyTicks = 0;
+                back.run();
+            }
         });
     }
 

@@ -122,6 +122,7 @@ final class Ticket {
 
     private void cancelFallsDue() {
         if (!status.isFinal() && !givenUp) {
+            trader.wake();
             cancelWanted = true;
             floor.record().cancel(order);
             cancel();

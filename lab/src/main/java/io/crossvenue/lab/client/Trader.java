@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** One trader: a line to some router, which is replaced when it fails, and the orders that have not ended. */
 final class Trader implements TraderLine.Listener {
     private static final long REDIAL_NS = 200_000_000;
+    private static final long REDIAL_STEP_NS = 1_000_000;
 
     private final Floor floor;
     private final int number;
@@ -30,6 +31,7 @@ final class Trader implements TraderLine.Listener {
     }
 
     void place(PlannedOrder order) {
+        wake();
         Ticket ticket = new Ticket(floor, this, order);
         tickets.put(order.clientOrderId(), ticket);
         ticket.start();
@@ -67,17 +69,29 @@ final class Trader implements TraderLine.Listener {
     }
 
     void leave(int unfit) {
-        if (router == unfit) {
+        if (router == unfit && line != null) {
+            hangUp();
+            redial();
+        }
+    }
+
+    /** Dials now, if there is no line and a router to go to. */
+    void wake() {
+        if (line == null && failedDials <= floor.routers() && floor.watch().fit(nextRouter())) {
+            dial(nextRouter());
+        }
+    }
+
+    /** A router is ready again after none was. */
+    void wakeIfWaiting() {
+        if (line == null && isWaiting()) {
             dial(nextRouter());
         }
     }
 
     /** Keeps traders spread over all routers after one has come back. Returns whether this one moved. */
     boolean returnHomeIfIdle() {
-        boolean move = up
-                && router != home
-                && floor.watch().ready(home)
-                && tickets.values().stream().noneMatch(Ticket::expectsNewsSoon);
+        boolean move = up && router != home && floor.watch().ready(home) && !isWaiting();
         if (move) {
             dial(home);
         }
@@ -123,16 +137,26 @@ final class Trader implements TraderLine.Listener {
         floor.lineFailed(router, why);
         line = null;
         up = false;
-        int next = nextRouter();
-        if (failedDials++ < floor.routers() && floor.watch().fit(next)) {
-            dial(next);
-        } else {
-            floor.later(REDIAL_NS + number % 100 * 1_000_000L, () -> {
+        failedDials++;
+        redial();
+    }
+
+    /** Those who wait for an answer move at once. The rest follow over a second, so as not to delay them. */
+    private void redial() {
+        if (isWaiting()) {
+            wake();
+        }
+        if (line == null) {
+            floor.later(REDIAL_NS + number * 7L % 1000 * REDIAL_STEP_NS, () -> {
                 if (line == null) {
                     dial(nextRouter());
                 }
             });
         }
+    }
+
+    private boolean isWaiting() {
+        return tickets.values().stream().anyMatch(Ticket::expectsNewsSoon);
     }
 
     private int nextRouter() {

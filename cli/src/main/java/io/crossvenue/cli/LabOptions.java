@@ -1,0 +1,59 @@
+package io.crossvenue.cli;
+
+import io.crossvenue.lab.cluster.Jvms;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options of the commands that start a local cluster. */
+final class LabOptions {
+    @Option(names = "--seed", paramLabel = "N", description = "Use this seed in place of the scenario's.")
+    @Nullable
+    Long seed;
+
+    @Option(
+            names = "--set",
+            paramLabel = "KEY=VALUE",
+            description = "Change a key of the scenario, such as orders.perSec=2000. May be repeated.")
+    List<String> sets = new ArrayList<>();
+
+    @Option(names = "--router-heap", paramLabel = "SIZE", description = "Each router's heap, such as 4g. Default: 2g.")
+    @Nullable
+    String routerHeap;
+
+    @Option(
+            names = "--router-cores",
+            paramLabel = "N",
+            description = "Give each router N cores to itself. Needs Linux's taskset.")
+    int routerCores;
+
+    @Option(names = "--router-jvm", paramLabel = "OPTION", description = "One more JVM option for routers.")
+    List<String> routerOptions = new ArrayList<>();
+
+    @Option(names = "--other-jvm", paramLabel = "OPTION", description = "One more JVM option for venues and load.")
+    List<String> otherOptions = new ArrayList<>();
+
+    List<String> sets() {
+        List<String> all = new ArrayList<>(sets);
+        if (seed != null) {
+            all.add("seed=" + seed);
+        }
+        return all;
+    }
+
+    Jvms jvms() {
+        if (routerCores < 0) {
+            throw new IllegalArgumentException("--router-cores must be at least 1");
+        }
+        List<String> forRouters = new ArrayList<>();
+        if (routerHeap != null) {
+            if (!routerHeap.matches("[1-9][0-9]*[mMgG]")) {
+                throw new IllegalArgumentException("--router-heap must be like 512m or 4g, not " + routerHeap);
+            }
+            forRouters.addAll(List.of("-Xms" + routerHeap, "-Xmx" + routerHeap));
+        }
+        forRouters.addAll(routerOptions);
+        return new Jvms(Crossvenue.class.getName(), forRouters, otherOptions, routerCores);
+    }
+}

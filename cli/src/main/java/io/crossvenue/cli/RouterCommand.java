@@ -1,0 +1,28 @@
+package io.crossvenue.cli;
+
+import io.crossvenue.api.RouterProcess;
+import io.crossvenue.router.config.RouterConfig;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@SuppressWarnings("NullAway.Init")
+@Command(name = "router", description = "Run one router of a cluster that init has created.")
+final class RouterCommand implements Callable<Integer> {
+    @Option(names = "--config", required = true, paramLabel = "F", description = "The cluster's file.")
+    Path file;
+
+    @Option(names = "--id", paramLabel = "N", description = "Which of the file's routers this is, from 0.")
+    @Nullable
+    Integer id;
+
+    @Override
+    public Integer call() throws InterruptedException {
+        Lifetime.endWithParent();
+        RouterConfig config = RouterConfig.read(file);
+        RouterProcess.start(config, config.self(id));
+        return Lifetime.untilSignalled();
+    }
+}

@@ -1,0 +1,138 @@
+package io.crossvenue.lab.cluster;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.crossvenue.lab.load.TraderKeys;
+import io.crossvenue.lab.scenario.Scenario;
+import io.crossvenue.lab.scenario.ScenarioFile;
+import io.crossvenue.router.config.ClusterInit;
+import io.crossvenue.router.config.Keys;
+import io.crossvenue.router.config.RouterConfig;
+import io.crossvenue.router.config.YamlFile;
+import io.crossvenue.venue.config.VenueConfig;
+import io.crossvenue.venue.config.VenueSettings;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * A scenario, written out as the files that routers and venues start from.
+ *
+ * @param keys the traders', by number
+ */
+record Blueprint(
+        Path routersFile,
+        RouterConfig routers,
+        List<VenueConfig> venues,
+        List<String> keys,
+        ClusterInit.Result created) {
+    /** As a venue's start: its fair prices stand still until it is told when to start them. */
+    static final long PRICES_WAIT = Long.MAX_VALUE;
+
+    /** Creates the cluster, unless the folder holds one. The ports are always chosen afresh. */
+    static Blueprint write(Scenario scenario, ClusterFolder folder, Ports ports, long pricesStartMicros)
+            throws IOException {
+        boolean resumed = Files.exists(folder.created());
+        if (resumed) {
+            checkSameDesk(scenario, ScenarioFile.read(folder.scenario(), List.of()), folder);
+        } else {
+            Folders.writePrivately(
+                    folder.traderKeys(),
+                    TraderKeys.text(Stream.generate(Keys::newKey)
+                            .limit(scenario.traders())
+                            .toList()));
+        }
+        Files.writeString(folder.scenario(), scenario.source().toPrettyString() + "\n");
+        List<String> keys = TraderKeys.read(folder.traderKeys(), scenario.traders());
+
+        List<Map<String, Object>> routers = new ArrayList<>();
+        for (int id = 0; id < scenario.cluster().routers(); id++) {
+            routers.add(Map.of(
+                    "http", ports.take(), "fix", ports.take(), "peer", ports.take(), "dataDir", folder.dataDir(id)));
+        }
+        List<VenueConfig> venues = new ArrayList<>();
+        for (String name : scenario.venueNames()) {
+            VenueConfig venue = scenario.venueConfig(
+                    name, pricesStartMicros, ports.take(), ports.take(), ports.take(), folder.venueRecord(name));
+            YamlFile.write(venueFile(folder, name), venue);
+            venues.add(venue);
+        }
+        Path routersFile = folder.config("routers.yaml");
+        RouterConfig config = RouterConfig.write(routersFile, routerKeys(scenario, routers, venues, folder));
+        if (!resumed) {
+            Folders.writePrivately(folder.created(), Calls.JSON.writeValueAsString(ClusterInit.inPlace(config)));
+        }
+        return new Blueprint(
+                routersFile,
+                config,
+                venues,
+                keys,
+                Calls.JSON.readValue(folder.created().toFile(), ClusterInit.Result.class));
+    }
+
+    static Path venueFile(ClusterFolder folder, String name) {
+        return folder.config("venue-" + name + ".yaml");
+    }
+
+    private static Map<String, Object> routerKeys(
+            Scenario scenario, List<Map<String, Object>> routers, List<VenueConfig> venues, ClusterFolder folder)
+            throws IOException {
+        Map<String, Object> venueEntries = new LinkedHashMap<>();
+        venues.forEach(venue -> venueEntries.put(venue.name(), entry(venue)));
+        Map<String, Object> keys = new LinkedHashMap<>();
+        keys.put("routers", routers);
+        keys.put("shards", scenario.cluster().shards());
+        keys.put("replicas", scenario.cluster().replicasOfEachShard());
+        keys.put("faultHooks", true);
+        keys.put("witnessDir", Files.isWritable(Path.of("/dev/shm")) ? Path.of("/dev/shm") : folder.scratch());
+        keys.put("tradersFile", folder.traderKeys());
+        keys.put(
+                "contractsFile",
+                Files.write(
+                        folder.config("contracts.csv"),
+                        Stream.concat(
+                                        Stream.of("name"),
+                                        IntStream.range(0, scenario.contracts()).mapToObj(Scenario::contractName))
+                                .toList()));
+        keys.put("venues", venueEntries);
+        return keys;
+    }
+
+    /** What a desk would be told of the venue: its published terms, and none of its faults or delays. */
+    private static ObjectNode entry(VenueConfig config) {
+        VenueSettings venue = config.venue();
+        ObjectNode entry = Calls.JSON.<ObjectNode>valueToTree(venue).retain("finality", "tick", "fee");
+        if (venue.messagesPerSec() != null) {
+            entry.put("messagesPerSec", Math.max(1, venue.messagesPerSec().intValue()));
+        }
+        if (venue.queriesPerSec() != null) {
+            entry.put("queriesPerSec", Math.max(1, venue.queriesPerSec().intValue()));
+        }
+        return entry.put("orders", config.fix().toString())
+                .put("feed", config.feed().toString());
+    }
+
+    /** The routers took these from the first scenario and will not read them again. */
+    private static void checkSameDesk(Scenario now, Scenario before, ClusterFolder folder) {
+        if (!desk(now).equals(desk(before))) {
+            throw new IllegalArgumentException(folder.root() + " holds a cluster with other routers, traders, contracts"
+                    + " or venue terms; leave the scenario out to resume it, or choose another folder");
+        }
+    }
+
+    private static List<Object> desk(Scenario scenario) {
+        return List.of(
+                scenario.cluster(),
+                scenario.traders(),
+                scenario.contracts(),
+                scenario.venueNames(),
+                scenario.venues().values().stream()
+                        .map(venue -> List.of(venue.finality(), venue.tick(), venue.fee()))
+                        .toList());
+    }
+}

@@ -1,0 +1,170 @@
+package io.crossvenue.lab.cluster;
+
+import io.crossvenue.lab.scenario.Event;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Plays every event on a local cluster. Faults may overlap: a router recovers when the last of a kind is undone. */
+final class ClusterStage extends VenueStage {
+    private static final int HOOK_TRIES = 600;
+    private static final long HOOK_RETRY_MS = 100;
+
+    private final LocalCluster cluster;
+    private final Usage usage;
+    private final Consumer<String> say;
+    private final List<InForce> inForce = new ArrayList<>();
+
+    ClusterStage(LocalCluster cluster, Usage usage, Consumer<String> say) {
+        super(
+                cluster.calls(),
+                cluster.info().venues().stream()
+                        .collect(Collectors.toMap(ClusterInfo.Venue::name, venue -> URI.create(venue.control()))),
+                say);
+        this.cluster = cluster;
+        this.usage = usage;
+        this.say = say;
+    }
+
+    @Override
+    public void warmupEnded() {
+        guarded(() -> {
+            usage.begin();
+            if (cluster.scenario().events().stream()
+                    .anyMatch(event -> event instanceof Event.AtRouters fault && fault.disk() == Event.Disk.OLD)) {
+                allRouters().forEach(router -> Folders.copy(cluster.folder().dataDir(router), oldDisk(router)));
+            }
+        });
+    }
+
+    @Override
+    public Runnable strike(Event.AtRouters fault) {
+        List<InForce> struck = new ArrayList<>();
+        guarded(() -> {
+            targets(fault.target()).forEach(router -> struck.add(new InForce(router, fault)));
+            inForce.addAll(struck);
+            struck.forEach(one -> apply(one.router, fault.fault()));
+            struck.forEach(one -> swapDisk(one.router, fault.disk()));
+        });
+        return () -> guarded(() -> {
+            struck.forEach(inForce::remove);
+            struck.forEach(one -> apply(one.router, fault.fault()));
+        });
+    }
+
+    @Override
+    public void timeOver() {
+        guarded(usage::end);
+        super.timeOver();
+    }
+
+    private List<Integer> targets(String target) {
+        return switch (target) {
+            case Event.ALL -> allRouters();
+            case Event.AtRouters.LEADER -> List.of(cluster.leader());
+            case Event.AtRouters.FOLLOWER -> List.of(cluster.follower());
+            default -> List.of(Integer.parseInt(target));
+        };
+    }
+
+    /** Makes the router match the faults of this kind that are in force on it. */
+    private void apply(int router, Event.Fault kind) {
+        List<Event.AtRouters> faults = faultsOn(router, kind);
+        boolean on = !faults.isEmpty();
+        Member member = cluster.router(router);
+        String happened = switch (kind) {
+            case KILL -> {
+                if (on) {
+                    member.kill();
+                } else {
+                    member.start();
+                }
+                yield on ? "killed" : "restarted";
+            }
+            case PAUSE -> {
+                member.pause(on);
+                yield on ? "paused" : "resumed";
+            }
+            case ISOLATE -> {
+                hook(router, "isolate", Map.of("on", on));
+                yield on ? "cut off from the other routers" : "reconnected";
+            }
+            case CLOCK_SKEW -> {
+                long ms = on ? Math.round(faults.get(faults.size() - 1).ms()) : 0;
+                hook(router, "clock", Map.of("skewMs", ms));
+                yield ms == 0 ? "has the true time again" : "has its clock moved by " + ms + " ms";
+            }
+        };
+        say.accept("router " + router + " " + happened);
+        if (kind == Event.Fault.KILL && !on) {
+            inForce.stream()
+                    .filter(other -> other.router == router)
+                    .forEach(other -> apply(router, other.fault.fault()));
+        }
+    }
+
+    private void swapDisk(int router, Event.Disk disk) {
+        if (disk == Event.Disk.EMPTY) {
+            Folders.empty(cluster.folder().dataDir(router));
+            say.accept("router " + router + " has an empty disk");
+        } else if (disk == Event.Disk.OLD) {
+            Folders.copy(oldDisk(router), cluster.folder().dataDir(router));
+            say.accept("router " + router + " has its disk from the end of the warm-up");
+        }
+    }
+
+    private void hook(int router, String name, Map<String, ?> body) {
+        inTurn("router " + router, () -> callHook(router, name, body, HOOK_TRIES));
+    }
+
+    /** A router that is starting is asked until it answers. A dead one has no state to set. */
+    private CompletableFuture<Void> callHook(int router, String name, Map<String, ?> body, int triesLeft) {
+        if (!cluster.router(router).isAlive()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return cluster.calls()
+                .start("PUT", cluster.url(router) + "/v1/admin/faults/" + name, cluster.operatorKey(), body)
+                .thenAccept(answer -> {})
+                .exceptionallyComposeAsync(
+                        failure -> triesLeft == 1
+                                ? CompletableFuture.failedFuture(failure)
+                                : callHook(router, name, body, triesLeft - 1),
+                        CompletableFuture.delayedExecutor(HOOK_RETRY_MS, TimeUnit.MILLISECONDS));
+    }
+
+    private List<Event.AtRouters> faultsOn(int router, Event.Fault kind) {
+        return inForce.stream()
+                .filter(one -> one.router == router && one.fault.fault() == kind)
+                .map(InForce::fault)
+                .toList();
+    }
+
+    private List<Integer> allRouters() {
+        return IntStream.range(0, cluster.scenario().cluster().routers())
+                .boxed()
+                .toList();
+    }
+
+    private Path oldDisk(int router) {
+        return cluster.folder().scratch().resolve("old-disk-" + router);
+    }
+
+    /** A failure ends the run in good order. Thrown on the timetable's loop, it would halt this process instead. */
+    private void guarded(Runnable step) {
+        try {
+            step.run();
+        } catch (IllegalStateException | UncheckedIOException e) {
+            over().completeExceptionally(e);
+        }
+    }
+
+    private record InForce(int router, Event.AtRouters fault) {}
+}

@@ -1,0 +1,103 @@
+package io.crossvenue.lab.cluster;
+
+import io.crossvenue.lab.Packaged;
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * How to start the lab's processes: this JDK and these jars, with the options in {@code jvm/} and then these.
+ *
+ * @param mainClass the command's
+ * @param routerCores gives each router this many cores to itself, with {@code taskset}; 0 to share them all
+ */
+public record Jvms(String mainClass, List<String> routerOptions, List<String> otherOptions, int routerCores) {
+    /** For short, light work on few cores, where ten optimising compilers would crowd out the work itself. */
+    public static Jvms frugal(String mainClass) {
+        List<String> options =
+                List.of("-XX:TieredStopAtLevel=1", "-XX:-UseZGC", "-XX:+UseSerialGC", "-Xms128m", "-Xmx512m");
+        return new Jvms(mainClass, options, options, 0);
+    }
+
+    List<String> router(int id, int routers, Path scratch, Path config) {
+        return command(
+                "router",
+                cores(routers, id),
+                routerOptions,
+                scratch,
+                List.of("--config", config.toString(), "--id", Integer.toString(id)));
+    }
+
+    /** A venue or a load. */
+    List<String> other(String role, int routers, Path scratch, List<String> arguments) {
+        return command(role, cores(routers, routers), otherOptions, scratch, arguments);
+    }
+
+    private List<String> command(
+            String role, List<Integer> cores, List<String> options, Path scratch, List<String> arguments) {
+        List<String> command = new ArrayList<>();
+        if (!cores.isEmpty()) {
+            command.addAll(
+                    List.of("taskset", "-c", cores.stream().map(String::valueOf).collect(Collectors.joining(","))));
+        }
+        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        Stream.of("common", role)
+                .flatMap(name -> Packaged.text("jvm/" + name + ".options").lines())
+                .filter(line -> line.startsWith("-"))
+                .forEach(command::add);
+        // Native libraries are unpacked there, and a killed process cannot clear them away.
+        command.add("-Djava.io.tmpdir=" + scratch);
+        command.addAll(options);
+        command.addAll(List.of("-cp", classPath(), mainClass, role));
+        command.addAll(arguments);
+        return command;
+    }
+
+    /** The cores of one router, or for {@code place == routers} those left over. Empty for no pinning. */
+    private List<Integer> cores(int routers, int place) {
+        if (routerCores == 0) {
+            return List.of();
+        }
+        List<Integer> allowed = allowedCores();
+        if (allowed.size() < routers * routerCores) {
+            throw new IllegalArgumentException(
+                    routers + " routers of " + routerCores + " cores need more than the " + allowed.size() + " here");
+        }
+        return allowed.subList(place * routerCores, place < routers ? (place + 1) * routerCores : allowed.size());
+    }
+
+    private static List<Integer> allowedCores() {
+        try (Stream<String> status = Files.lines(Path.of("/proc/self/status"))) {
+            return status.filter(line -> line.startsWith("Cpus_allowed_list:"))
+                    .flatMap(
+                            line -> Arrays.stream(line.replaceFirst(".*\\s", "").split(",")))
+                    .map(range -> range.split("-"))
+                    .flatMap(ends -> IntStream.rangeClosed(
+                                    Integer.parseInt(ends[0]), Integer.parseInt(ends[ends.length - 1]))
+                            .boxed())
+                    .toList();
+        } catch (IOException e) {
+            throw new UncheckedIOException("giving routers cores of their own needs Linux", new IOException(e));
+        }
+    }
+
+    /** The launcher's jars share one folder, which keeps the command short. */
+    private static String classPath() {
+        List<Path> entries = Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator))
+                .map(entry -> Path.of(entry).toAbsolutePath())
+                .toList();
+        boolean oneFolder = entries.size() > 1
+                && entries.stream().map(Path::getParent).distinct().count() == 1;
+        return oneFolder
+                ? entries.get(0).resolveSibling("*").toString()
+                : entries.stream().map(Path::toString).collect(Collectors.joining(File.pathSeparator));
+    }
+}

@@ -1,0 +1,120 @@
+package io.crossvenue.lab.cluster;
+
+import io.crossvenue.lab.audit.Audit;
+import io.crossvenue.lab.load.LoadConfig;
+import io.crossvenue.lab.scenario.Scenario;
+import io.crossvenue.platform.Address;
+import io.crossvenue.router.config.YamlFile;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+
+/**
+ * The load processes of a run. Each prints a line once its traders are connected, reads the time at which to start, and
+ * then prints its progress.
+ */
+final class Loads {
+    private static final int TRADERS_PER_PROCESS = 3_000;
+    private static final int ORDERS_PER_SEC_PER_PROCESS = 2_000;
+
+    private final ClusterFolder folder;
+    private final List<Member> parts = new ArrayList<>();
+
+    /** Returns once every trader is connected. */
+    Loads(LocalCluster cluster) throws IOException {
+        folder = cluster.folder();
+        ClusterInfo info = cluster.info();
+        YamlFile.write(
+                folder.loadConfig(),
+                new LoadConfig(
+                        folder.scenario().toString(),
+                        info.routers().stream()
+                                .map(router -> new LoadConfig.Router(
+                                        URI.create(router.http()),
+                                        new Address(URI.create(router.http()).getHost(), router.fixPort())))
+                                .toList(),
+                        folder.traderKeys().toString(),
+                        info.venues().stream()
+                                .collect(Collectors.toMap(
+                                        ClusterInfo.Venue::name, venue -> URI.create(venue.control()))),
+                        record(0).toString(),
+                        null));
+        int count = processesFor(cluster.scenario());
+        for (int part = 0; part < count; part++) {
+            parts.add(cluster.startLoad(
+                    "load-" + part,
+                    List.of(
+                            "--config=" + folder.loadConfig(),
+                            "--part=" + part,
+                            "--parts=" + count,
+                            "--record=" + record(part),
+                            "--led")));
+        }
+        for (Member part : parts) {
+            if (output(part).readLine() == null) {
+                throw part.crash();
+            }
+        }
+    }
+
+    /** Completes when all have ended and their records are one. */
+    CompletableFuture<Void> trade(long startMicros, Consumer<String> progress) throws IOException {
+        List<CompletableFuture<Void>> ends = new ArrayList<>();
+        for (Member part : parts) {
+            try (OutputStream input = part.process().getOutputStream()) {
+                input.write((startMicros + "\n").getBytes(StandardCharsets.US_ASCII));
+            }
+            String which = parts.size() == 1 ? "" : "  [load " + ends.size() + " of " + parts.size() + "]";
+            ends.add(CompletableFuture.runAsync(
+                    () -> relay(part, line -> progress.accept(line + which)), task -> new Thread(task).start()));
+        }
+        return CompletableFuture.allOf(ends.toArray(CompletableFuture<?>[]::new))
+                .thenRun(this::joinRecords);
+    }
+
+    private static void relay(Member part, Consumer<String> progress) {
+        output(part).lines().forEach(progress);
+        if (part.process().onExit().join().exitValue() != 0) {
+            throw part.crash();
+        }
+    }
+
+    private void joinRecords() {
+        try (OutputStream whole = Files.newOutputStream(record(0), StandardOpenOption.APPEND)) {
+            for (int part = 1; part < parts.size(); part++) {
+                Files.copy(record(part), whole);
+                Files.delete(record(part));
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private Path record(int part) {
+        return part == 0
+                ? folder.root().resolve(Audit.CLIENT_RECORD)
+                : folder.scratch().resolve("client-" + part + ".jsonl");
+    }
+
+    private static BufferedReader output(Member part) {
+        return part.process().inputReader(StandardCharsets.UTF_8);
+    }
+
+    private static int processesFor(Scenario scenario) {
+        double needed = Math.max(
+                (double) scenario.traders() / TRADERS_PER_PROCESS,
+                scenario.orders().perSec() / ORDERS_PER_SEC_PER_PROCESS);
+        return Math.min(scenario.traders(), (int) Math.ceil(needed));
+    }
+}

@@ -1,0 +1,269 @@
+package io.crossvenue.lab.cluster;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.crossvenue.core.order.OrderIds;
+import io.crossvenue.lab.scenario.Scenario;
+import io.crossvenue.platform.real.RealHost;
+import io.crossvenue.replication.Replication;
+import io.crossvenue.venue.config.VenueConfig;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** A scenario's routers and venues on this machine, each its own process. Any thread may close it, at any time. */
+public final class LocalCluster implements AutoCloseable {
+    private static final Duration START_WITHIN = Duration.ofMinutes(3);
+    private static final Duration STOP_WITHIN = Duration.ofSeconds(5);
+    private static final Duration POLL = Duration.ofMillis(100);
+    private static final long STATUS_WITHIN_MS = 1_000;
+
+    private final Scenario scenario;
+    private final Jvms jvms;
+    private final ClusterFolder folder;
+    private final Ports ports;
+    private final Calls calls = new Calls();
+    private final List<Member> routers = new CopyOnWriteArrayList<>();
+    private final List<Member> venues = new CopyOnWriteArrayList<>();
+    private final List<Member> loads = new CopyOnWriteArrayList<>();
+    private volatile @Nullable Blueprint blueprint;
+    private volatile boolean closed;
+
+    /** Takes the folder, and starts nothing yet. {@code afresh} replaces an earlier run, and never resumes. */
+    public LocalCluster(Scenario scenario, Path dir, Jvms jvms, boolean afresh) throws IOException {
+        this.scenario = scenario;
+        this.jvms = jvms;
+        folder = new ClusterFolder(dir, afresh);
+        ports = new Ports(folder.root().toString());
+    }
+
+    /** Returns once orders are accepted, and {@code cluster.json} is written. */
+    public void start() throws IOException {
+        start(System.currentTimeMillis() * 1000);
+    }
+
+    void start(long pricesStartMicros) throws IOException {
+        launch(pricesStartMicros);
+        awaitReady();
+        synchronized (this) {
+            checkOpen();
+            Folders.writePrivately(folder.info(), Calls.JSON.valueToTree(info()).toPrettyString() + "\n");
+        }
+    }
+
+    private synchronized void launch(long pricesStartMicros) throws IOException {
+        checkOpen();
+        Blueprint written = Blueprint.write(scenario, folder, ports, pricesStartMicros);
+        blueprint = written;
+        int count = scenario.cluster().routers();
+        for (int id = 0; id < count; id++) {
+            routers.add(member("router-" + id, jvms.router(id, count, folder.scratch(), written.routersFile()), false));
+        }
+        for (String name : scenario.venueNames()) {
+            List<String> arguments =
+                    List.of("--config", Blueprint.venueFile(folder, name).toString());
+            venues.add(member("venue-" + name, jvms.other("venue", count, folder.scratch(), arguments), false));
+        }
+        venues.forEach(Member::start);
+        routers.forEach(Member::start);
+    }
+
+    synchronized Member startLoad(String name, List<String> arguments) {
+        checkOpen();
+        Member load = member(name, jvms.other("load", routers.size(), folder.scratch(), arguments), true);
+        loads.add(load);
+        load.start();
+        return load;
+    }
+
+    /** Waits until every running router is caught up and serving, and every shard is in contact with every venue. */
+    public void awaitReady() {
+        await("the routers to be ready", () -> {
+            List<JsonNode> statuses = statuses();
+            boolean ready = statuses.size()
+                            == routers.stream().filter(Member::canAnswer).count()
+                    && statuses.stream()
+                            .allMatch(status -> status.path("ready").asBoolean()
+                                    && status.path("serving").asBoolean());
+            return ready
+                            && !statuses.isEmpty()
+                            && venuesInContact(statuses.get(0).path("id").asInt())
+                    ? Optional.of(true)
+                    : Optional.empty();
+        });
+    }
+
+    /** The router that leads the shard of C0 now, once one does. */
+    public int leader() {
+        return holderOf("leader");
+    }
+
+    public int follower() {
+        return holderOf("follower");
+    }
+
+    public Member router(int id) {
+        return routers.get(id);
+    }
+
+    public Calls calls() {
+        return calls;
+    }
+
+    public Scenario scenario() {
+        return scenario;
+    }
+
+    public Path infoFile() {
+        return folder.info();
+    }
+
+    public ClusterInfo info() {
+        Blueprint plan = blueprint();
+        List<ClusterInfo.Venue> venueInfo = new ArrayList<>();
+        for (VenueConfig venue : plan.venues()) {
+            long pid = venues.get(venue.venueIndex()).pid();
+            venueInfo.add(new ClusterInfo.Venue(
+                    venue.name(), "http://" + venue.control(), venue.record().toString(), pid));
+        }
+        return new ClusterInfo(
+                IntStream.range(0, routers.size())
+                        .mapToObj(id -> new ClusterInfo.Router(
+                                id,
+                                url(id),
+                                plan.routers().routers().get(id).fix().port(),
+                                router(id).pid(),
+                                folder.dataDir(id).toString(),
+                                router(id).command()))
+                        .toList(),
+                venueInfo,
+                IntStream.range(0, scenario.traders())
+                        .mapToObj(trader -> new ClusterInfo.Trader(
+                                Scenario.traderName(trader), plan.keys().get(trader)))
+                        .toList(),
+                operatorKey());
+    }
+
+    @Override
+    public synchronized void close() {
+        if (closed) {
+            return;
+        }
+        closed = true;
+        Member.retire(loads, STOP_WITHIN);
+        Member.retire(routers, STOP_WITHIN);
+        Member.retire(venues, STOP_WITHIN);
+        try (folder;
+                ports;
+                RealHost host = new RealHost()) {
+            Blueprint plan = blueprint;
+            if (plan != null) {
+                Replication.deleteWitnesses(
+                        host.memory(),
+                        plan.routers().witnessDir(),
+                        plan.created().identity());
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Throws if a router or venue has ended without being told to. */
+    void checkNoneCrashed() {
+        checkOpen();
+        routers.forEach(Member::checkNotCrashed);
+        venues.forEach(Member::checkNotCrashed);
+    }
+
+    /** Of those routers that answer promptly. */
+    List<JsonNode> statuses() {
+        return IntStream.range(0, routers.size())
+                .filter(id -> router(id).canAnswer())
+                .mapToObj(id -> calls.start("GET", url(id) + "/v1/status", null, null)
+                        .orTimeout(STATUS_WITHIN_MS, TimeUnit.MILLISECONDS)
+                        .handle((status, failure) -> Optional.ofNullable(status)))
+                .toList()
+                .stream()
+                .flatMap(status -> status.join().stream())
+                .toList();
+    }
+
+    String url(int router) {
+        return blueprint().routers().httpUrl(router);
+    }
+
+    String operatorKey() {
+        return blueprint().created().operatorKey();
+    }
+
+    ClusterFolder folder() {
+        return folder;
+    }
+
+    private boolean venuesInContact(int router) {
+        try {
+            JsonNode health = calls.call("GET", url(router) + "/v1/admin/health", operatorKey(), null);
+            long inContact = health.path("shards")
+                    .valueStream()
+                    .flatMap(shard -> shard.path("venues").valueStream())
+                    .filter(venue -> venue.path("loggedOn").asBoolean()
+                            && venue.path("feedLive").asBoolean())
+                    .count();
+            return inContact == (long) scenario.cluster().shards() * venues.size();
+        } catch (IllegalStateException | UncheckedIOException notYet) {
+            return false;
+        }
+    }
+
+    private int holderOf(String role) {
+        int shard = OrderIds.shardOfContract(
+                Scenario.contractName(0), scenario.cluster().shards());
+        return await(
+                "a " + role,
+                () -> statuses().stream()
+                        .flatMap(status -> status.path("shards").valueStream())
+                        .filter(replica -> replica.path("shard").asInt() == shard
+                                && replica.path("role").asText().equals(role))
+                        .max(Comparator.comparingLong(
+                                replica -> replica.path("term").asLong()))
+                        .map(replica -> replica.path("router").asInt()));
+    }
+
+    private <T> T await(String what, Supplier<Optional<T>> look) {
+        long deadline = System.nanoTime() + START_WITHIN.toNanos();
+        while (System.nanoTime() - deadline < 0) {
+            checkNoneCrashed();
+            Optional<T> found = look.get();
+            if (found.isPresent()) {
+                return found.get();
+            }
+            LockSupport.parkNanos(POLL.toNanos());
+        }
+        throw new IllegalStateException("gave up waiting for " + what + "; the routers say " + statuses());
+    }
+
+    private Member member(String name, List<String> command, boolean piped) {
+        return new Member(name, command, folder.log(name), piped);
+    }
+
+    private Blueprint blueprint() {
+        return Objects.requireNonNull(blueprint, "the cluster has not been started");
+    }
+
+    private void checkOpen() {
+        if (closed) {
+            throw new IllegalStateException("the cluster was stopped");
+        }
+    }
+}

@@ -1,0 +1,60 @@
+package io.crossvenue.lab.cluster;
+
+import io.crossvenue.platform.Address;
+import java.io.IOException;
+import java.net.BindException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+
+/**
+ * Free loopback ports that stay ours while their process is down. They lie below the range that outgoing connections
+ * draw from, in blocks whose first port is held as a sign to other clusters on this machine.
+ */
+final class Ports implements AutoCloseable {
+    private static final String LOOPBACK = "127.0.0.1";
+    private static final int FIRST = 10_240;
+    private static final int BLOCK = 64;
+    private static final int BLOCKS = (32_768 - FIRST) / BLOCK;
+
+    private final List<ServerSocket> signs = new ArrayList<>();
+    private int block;
+    private int next = FIRST;
+
+    /** Tries the same ports first whenever it is given the same {@code hint}. */
+    Ports(Object hint) {
+        block = Math.floorMod(hint.hashCode(), BLOCKS);
+    }
+
+    Address take() throws IOException {
+        for (int tries = 0; tries < BLOCK * BLOCKS; tries++) {
+            try {
+                if (next % BLOCK == 0) {
+                    int first = FIRST + block * BLOCK;
+                    block = ThreadLocalRandom.current().nextInt(BLOCKS);
+                    signs.add(bind(first));
+                    next = first + 1;
+                }
+                int port = next++;
+                bind(port).close();
+                return new Address(LOOPBACK, port);
+            } catch (BindException taken) {
+                // Someone else has it: try the next.
+            }
+        }
+        throw new IOException("no free port on " + LOOPBACK);
+    }
+
+    @Override
+    public void close() throws IOException {
+        for (ServerSocket sign : signs) {
+            sign.close();
+        }
+    }
+
+    private static ServerSocket bind(int port) throws IOException {
+        return new ServerSocket(port, 1, InetAddress.getByAddress(new byte[] {127, 0, 0, 1}));
+    }
+}

@@ -1,0 +1,87 @@
+package io.crossvenue.lab.cluster;
+
+import io.crossvenue.lab.audit.Audit;
+import io.crossvenue.lab.audit.Report;
+import io.crossvenue.lab.scenario.Timetable;
+import io.crossvenue.platform.Loop;
+import io.crossvenue.platform.real.RealHost;
+import java.io.IOException;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** Plays a scenario on a local cluster, stops it, and audits what was recorded. */
+public final class ScenarioRun {
+    /** Time for every process to hear when the traffic starts. */
+    private static final long LEAD_MICROS = 500_000;
+
+    private static final long CHECK_EVERY_MS = 500;
+    private static final int CHECKS_PER_MEMORY_SAMPLE = 240;
+
+    private final LocalCluster cluster;
+    private final Consumer<String> say;
+    private Map<String, Object> usageFigures = Map.of();
+
+    public ScenarioRun(LocalCluster cluster, Consumer<String> say) {
+        this.cluster = cluster;
+        this.say = say;
+    }
+
+    /** Starts the cluster, with its fair prices waiting for the traffic. */
+    public void start() throws IOException {
+        cluster.start(Blueprint.PRICES_WAIT);
+    }
+
+    /** Throws {@link IllegalStateException} if a process crashes or an event cannot be played. */
+    public void play() throws IOException {
+        Loads loads = new Loads(cluster);
+        Usage usage = new Usage(cluster);
+        RealHost host = new RealHost();
+        try (host) {
+            long startMicros = host.wallMicros() + LEAD_MICROS;
+            ClusterStage stage = new ClusterStage(
+                    cluster,
+                    usage,
+                    happened -> say.accept(
+                            "%7.1f  * %s".formatted((double) (host.wallMicros() - startMicros) / 1e6, happened)));
+            CompletableFuture<Void> traded = loads.trade(startMicros, say);
+            stage.startPrices(startMicros);
+            Loop loop = host.newLoop("timetable");
+            loop.execute(new Timetable(cluster.scenario(), loop, startMicros, stage)::start);
+            watch(traded, stage.over(), usage);
+        }
+        usageFigures = new TreeMap<>(usage.figures());
+        cluster.close();
+    }
+
+    /** Writes {@code report.json} too. */
+    public Report audit() {
+        Report report = Audit.of(cluster.folder().root());
+        report.write(cluster.folder().root(), usageFigures);
+        return report;
+    }
+
+    /** The routers' cost and elections, in a line. */
+    public String usage() {
+        return String.valueOf(usageFigures.get("routers")).replaceAll("^\\[|]$", "") + "; "
+                + usageFigures.get("elections") + " elections";
+    }
+
+    private void watch(CompletableFuture<Void> traded, CompletableFuture<Void> played, Usage usage) {
+        CompletableFuture<Boolean> both = traded.thenCombine(played, (first, second) -> true);
+        for (int checks = 1;
+                !Calls.await(both.copy().completeOnTimeout(false, CHECK_EVERY_MS, TimeUnit.MILLISECONDS));
+                checks++) {
+            cluster.checkNoneCrashed();
+            if (traded.isCompletedExceptionally() || played.isCompletedExceptionally()) {
+                Calls.await(traded.isCompletedExceptionally() ? traded : played);
+            }
+            if (checks % CHECKS_PER_MEMORY_SAMPLE == 0) {
+                usage.sampleMemory();
+            }
+        }
+        cluster.checkNoneCrashed();
+    }
+}

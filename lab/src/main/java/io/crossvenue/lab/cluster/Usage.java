@@ -1,0 +1,100 @@
+package io.crossvenue.lab.cluster;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** What the routers cost in the timed part of a run, and how many elections they held. */
+final class Usage {
+    private final LocalCluster cluster;
+    private final long[] peakKb;
+    private final double[] cores;
+    private final Map<Integer, Long> firstTerms = new HashMap<>();
+    private List<Duration> cpuAtBegin = List.of();
+    private long beganNs;
+
+    Usage(LocalCluster cluster) {
+        this.cluster = cluster;
+        peakKb = new long[cluster.scenario().cluster().routers()];
+        cores = new double[peakKb.length];
+    }
+
+    synchronized void begin() {
+        beganNs = System.nanoTime();
+        cpuAtBegin = IntStream.range(0, cores.length)
+                .mapToObj(id -> cluster.router(id).cpu())
+                .toList();
+        firstTerms.putAll(terms());
+    }
+
+    synchronized void end() {
+        double elapsedNs = (double) (System.nanoTime() - beganNs);
+        for (int id = 0; id < cpuAtBegin.size(); id++) {
+            cores[id] =
+                    (double) cluster.router(id).cpu().minus(cpuAtBegin.get(id)).toNanos() / elapsedNs;
+        }
+        sampleMemory();
+    }
+
+    /**
+     * Takes the proportional set size, because the resident size counts ZGC's heap three times on JDK 17. Reading it
+     * walks the process's page tables, so it should be rare.
+     */
+    synchronized void sampleMemory() {
+        for (int id = 0; id < peakKb.length; id++) {
+            peakKb[id] = Math.max(peakKb[id], memoryKb(cluster.router(id)));
+        }
+    }
+
+    /** More keys for the report. Call it while the routers still run. */
+    synchronized Map<String, Object> figures() {
+        sampleMemory();
+        List<Router> routers = new ArrayList<>();
+        for (int id = 0; id < cores.length; id++) {
+            routers.add(new Router(id, (double) Math.round(cores[id] * 100) / 100, peakKb[id] / 1024));
+        }
+        long elections = terms().entrySet().stream()
+                .mapToLong(last -> last.getValue() - firstTerms.getOrDefault(last.getKey(), last.getValue()))
+                .sum();
+        return Map.of("elections", elections, "routers", routers);
+    }
+
+    private Map<Integer, Long> terms() {
+        Map<Integer, Long> terms = new HashMap<>();
+        for (JsonNode status : cluster.statuses()) {
+            for (JsonNode replica : status.path("shards")) {
+                terms.merge(replica.path("shard").asInt(), replica.path("term").asLong(), Math::max);
+            }
+        }
+        return terms;
+    }
+
+    /** 0 for a router that is down, and where there is no {@code /proc}. */
+    private static long memoryKb(Member router) {
+        try {
+            return !router.isAlive()
+                    ? 0
+                    : Files.readAllLines(Path.of("/proc/" + router.pid() + "/smaps_rollup")).stream()
+                            .filter(line -> line.startsWith("Pss:"))
+                            .mapToLong(line -> Long.parseLong(line.replaceAll("[^0-9]", "")))
+                            .sum();
+        } catch (IOException e) {
+            return 0;
+        }
+    }
+
+    /** {@code cpuCores} is the mean number of cores that it kept busy. */
+    record Router(int id, double cpuCores, long peakMemoryMb) {
+        @Override
+        public String toString() {
+            return "%.2f cores and %,d MB".formatted(cpuCores, peakMemoryMb);
+        }
+    }
+}

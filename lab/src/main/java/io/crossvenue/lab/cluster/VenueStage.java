@@ -1,0 +1,76 @@
+package io.crossvenue.lab.cluster;
+
+import io.crossvenue.lab.scenario.Event;
+import io.crossvenue.lab.scenario.Timetable;
+import io.crossvenue.venue.config.VenueEvent;
+import java.net.URI;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** Plays events on real venues, through their control APIs. It cannot reach routers, and only says what was due. */
+public class VenueStage implements Timetable.Stage {
+    private final Calls calls;
+    private final Map<String, URI> controls;
+    private final Consumer<String> say;
+    private final Map<String, CompletableFuture<?>> lastCalls = new HashMap<>();
+    private final CompletableFuture<Void> over = new CompletableFuture<>();
+
+    public VenueStage(Calls calls, Map<String, URI> controls, Consumer<String> say) {
+        this.calls = calls;
+        this.controls = controls;
+        this.say = say;
+    }
+
+    /** Starts the venues' fair prices with the traffic, so that each run of a seed meets the same ones. */
+    public void startPrices(long startMicros) {
+        controls.keySet().stream()
+                .map(venue -> post(venue, new VenueEvent.Start(startMicros)))
+                .toList()
+                .forEach(Calls::await);
+    }
+
+    /** Completes when the time is over and every event has been played and undone. Fails if one could not be. */
+    public CompletableFuture<Void> over() {
+        return over;
+    }
+
+    @Override
+    public void warmupEnded() {}
+
+    @Override
+    public Runnable strike(Event.AtRouters fault) {
+        say.accept("not played from here: " + Calls.JSON.valueToTree(fault));
+        return () -> {};
+    }
+
+    @Override
+    public void play(String venue, VenueEvent event) {
+        if (!(event instanceof VenueEvent.Undo)) {
+            say.accept(venue + ": " + Calls.JSON.valueToTree(event).path("do").asText());
+        }
+        inTurn("venue " + venue, () -> post(venue, event));
+    }
+
+    @Override
+    public void timeOver() {
+        CompletableFuture<?>[] pending = lastCalls.values().toArray(CompletableFuture<?>[]::new);
+        var unused = CompletableFuture.allOf(pending).thenRun(() -> over.complete(null));
+    }
+
+    /** Makes the call after earlier ones to the same process, without holding up the timetable. */
+    void inTurn(String process, Supplier<CompletableFuture<?>> call) {
+        CompletableFuture<?> earlier = lastCalls.getOrDefault(process, CompletableFuture.completedFuture(null));
+        lastCalls.put(process, earlier.thenCompose(done -> call.get()).whenComplete((done, failure) -> {
+            if (failure != null) {
+                over.completeExceptionally(failure);
+            }
+        }));
+    }
+
+    private CompletableFuture<?> post(String venue, VenueEvent event) {
+        return calls.start("POST", controls.get(venue) + "/events", null, event);
+    }
+}

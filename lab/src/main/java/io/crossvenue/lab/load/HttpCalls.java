@@ -1,0 +1,91 @@
+package io.crossvenue.lab.load;
+
+import io.crossvenue.lab.client.Answer;
+import io.crossvenue.lab.traffic.PlannedOrder;
+import io.crossvenue.platform.Loop;
+import io.vertx.core.Future;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpClientAgent;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpMethod;
+import io.vertx.core.http.RequestOptions;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Calls to one router, on a pool of kept-alive connections that grows so that no call waits behind another. */
+final class HttpCalls {
+    private static final String ORDERS = "/v1/orders";
+
+    private final Loop loop;
+    private final HttpClientAgent pool;
+    private boolean closed;
+
+    HttpCalls(Loop loop, HttpClientAgent pool) {
+        this.loop = loop;
+        this.pool = pool;
+    }
+
+    void submit(String key, PlannedOrder order, Answer answer) {
+        call(HttpMethod.POST, ORDERS, key, OrderJson.submit(order), reply -> tell(reply, answer));
+    }
+
+    void cancel(String key, String orderId, Answer answer) {
+        call(HttpMethod.DELETE, ORDERS + "/" + orderId, key, null, reply -> tell(reply, answer));
+    }
+
+    void read(String key, String orderId, Answer answer) {
+        call(HttpMethod.GET, ORDERS + "/" + orderId, key, null, reply -> tell(reply, answer));
+    }
+
+    void probe(Consumer<Boolean> ready) {
+        call(HttpMethod.GET, "/v1/ready", null, null, reply -> ready.accept(reply.status == 200));
+    }
+
+    /** Calls in progress are never answered. */
+    void close() {
+        closed = true;
+        pool.close();
+    }
+
+    private void call(
+            HttpMethod method, String path, @Nullable String key, @Nullable Buffer body, Consumer<Reply> then) {
+        RequestOptions options = new RequestOptions().setMethod(method).setURI(path);
+        if (key != null) {
+            options.putHeader(HttpHeaders.AUTHORIZATION, "Bearer " + key);
+        }
+        if (body != null) {
+            options.putHeader(HttpHeaders.CONTENT_TYPE, "application/json");
+        }
+        Future<Reply> replied = pool.request(options)
+                .compose(request -> (body == null ? request.send() : request.send(body))
+                        .compose(response ->
+                                response.body().map(text -> new Reply(response.statusCode(), text.toString()))))
+                .otherwise(failure -> new Reply(0, String.valueOf(failure.getMessage())));
+        // Through the loop, so that no answer comes during a call, and a bug in handling one stops the load.
+        replied.onSuccess(reply -> loop.execute(() -> {
+            if (!closed) {
+                then.accept(reply);
+            }
+        }));
+    }
+
+    private static void tell(Reply reply, Answer answer) {
+        OrderJson body =
+                reply.text.startsWith("{") ? OrderJson.read(reply.text) : new OrderJson(null, "", false, reply.text);
+        if (body.order() != null) {
+            answer.order(body.order());
+            return;
+        }
+        String reason = reply.status == 0 ? body.detail() : reply.status + " " + body.detail();
+        if (reply.status == 503) {
+            answer.unavailable(reason);
+        } else if (reply.status / 100 == 4) {
+            answer.refused(reason);
+        } else {
+            answer.unknown(reason);
+        }
+    }
+
+    /** The status is 0 if the connection failed. */
+    private record Reply(int status, String text) {}
+}

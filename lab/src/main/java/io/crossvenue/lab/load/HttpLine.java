@@ -1,0 +1,81 @@
+package io.crossvenue.lab.load;
+
+import io.crossvenue.lab.client.Answer;
+import io.crossvenue.lab.client.Heard;
+import io.crossvenue.lab.client.TraderLine;
+import io.crossvenue.lab.traffic.PlannedOrder;
+import io.crossvenue.platform.Loop;
+import io.vertx.core.http.ClientWebSocket;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.WebSocketClient;
+import io.vertx.core.http.WebSocketConnectOptions;
+
+/** A trader's own HTTP connections to one router, and their WebSocket stream. */
+final class HttpLine implements TraderLine {
+    private final Loop loop;
+    private final HttpCalls calls;
+    private final String key;
+    private final Listener listener;
+    private final ClientWebSocket stream;
+    private boolean closed;
+
+    HttpLine(Loop loop, HttpCalls calls, WebSocketClient streams, String key, Resume resume, Listener listener) {
+        this.loop = loop;
+        this.calls = calls;
+        this.key = key;
+        this.listener = listener;
+        stream = streams.webSocket();
+        stream.textMessageHandler(text -> whileOpen(() -> received(OrderJson.read(text))));
+        stream.closeHandler(nothing -> whileOpen(() -> fail("the stream closed")));
+        stream.exceptionHandler(failure -> whileOpen(() -> fail(String.valueOf(failure.getMessage()))));
+        WebSocketConnectOptions options = new WebSocketConnectOptions()
+                .setURI("/v1/stream?live=true" + (resume.cursor().isEmpty() ? "" : "&cursor=" + resume.cursor()))
+                .setAllowOriginHeader(false);
+        options.putHeader(HttpHeaders.AUTHORIZATION, "Bearer " + key);
+        stream.connect(options).onFailure(failure -> whileOpen(() -> fail(String.valueOf(failure.getMessage()))));
+    }
+
+    @Override
+    public void submit(PlannedOrder order, Answer answer) {
+        calls.submit(key, order, answer);
+    }
+
+    @Override
+    public void cancel(PlannedOrder order, String orderId, Answer answer) {
+        calls.cancel(key, orderId, answer);
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        calls.close();
+        stream.close();
+    }
+
+    private void received(OrderJson message) {
+        Heard order = message.order();
+        if (order != null) {
+            listener.streamed(order);
+        }
+        if (!message.cursor().isEmpty()) {
+            listener.reached(message.cursor());
+        }
+        if (message.live()) {
+            // Opens the first HTTP connection, so that the first order does not pay for it.
+            calls.probe(ready -> listener.up());
+        }
+    }
+
+    private void fail(String why) {
+        close();
+        listener.down(why);
+    }
+
+    private void whileOpen(Runnable task) {
+        loop.execute(() -> {
+            if (!closed) {
+                task.run();
+            }
+        });
+    }
+}

@@ -1,0 +1,79 @@
+package io.crossvenue.lab.load;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import io.crossvenue.core.money.Dollars;
+import io.crossvenue.core.order.Status;
+import io.crossvenue.core.order.Terms;
+import io.crossvenue.lab.client.Heard;
+import io.crossvenue.lab.traffic.PlannedOrder;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.json.JsonObject;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the load needs from an answer or a stream's message. Children and fills are skipped unparsed.
+ *
+ * @param order null if the message is not an order
+ * @param cursor empty unless it came on a stream
+ * @param detail a problem's explanation
+ */
+record OrderJson(@Nullable Heard order, String cursor, boolean live, String detail) {
+    private static final JsonFactory JSON = new JsonFactory();
+
+    static Buffer submit(PlannedOrder order) {
+        Terms terms = order.terms();
+        JsonObject body = new JsonObject()
+                .put("clientOrderId", order.clientOrderId())
+                .put("contract", order.contract())
+                .put("side", terms.side().name().toLowerCase(Locale.ROOT))
+                .put("size", terms.size())
+                .put("limit", Dollars.priceText(terms.limit()))
+                .put("timeInForce", terms.timeInForce().name().toLowerCase(Locale.ROOT));
+        if (terms.expireAtMicros() != 0) {
+            body.put(
+                    "expireAt",
+                    Instant.EPOCH
+                            .plus(terms.expireAtMicros(), ChronoUnit.MICROS)
+                            .toString());
+        }
+        return body.toBuffer();
+    }
+
+    static OrderJson read(String text) {
+        String orderId = "";
+        String clientOrderId = "";
+        String status = "";
+        String cursor = "";
+        String detail = "";
+        long filled = 0;
+        boolean live = false;
+        try (JsonParser json = JSON.createParser(text)) {
+            json.nextToken();
+            for (String key = json.nextFieldName(); key != null; key = json.nextFieldName()) {
+                json.nextToken();
+                switch (key) {
+                    case "orderId" -> orderId = json.getText();
+                    case "clientOrderId" -> clientOrderId = json.getText();
+                    case "status" -> status = json.getText();
+                    case "filled" -> filled = json.getLongValue();
+                    case "cursor" -> cursor = json.getText();
+                    case "live" -> live = true;
+                    case "detail" -> detail = json.getText();
+                    default -> json.skipChildren();
+                }
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException("a router sent something that is not JSON", e);
+        }
+        Heard order = orderId.isEmpty() || status.isEmpty() || !detail.isEmpty()
+                ? null
+                : new Heard(clientOrderId, orderId, Status.valueOf(status.toUpperCase(Locale.ROOT)), filled);
+        return new OrderJson(order, cursor, live, detail);
+    }
+}
