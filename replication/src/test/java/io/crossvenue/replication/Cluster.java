@@ -28,6 +28,8 @@ final class Cluster {
     static final Options SMALL = Options.DEFAULT.withSnapshotEntries(200).withSegmentBytes(4096);
     static final Duration PATIENCE = Duration.ofSeconds(30);
 
+    Duration recoveryTime = Duration.ofMillis(3);
+
     final World world;
     final List<Referee> referees = new ArrayList<>();
     /** Every process ever started, replaced ones included. */
@@ -138,7 +140,7 @@ final class Cluster {
                         Loop loop = process.host.newLoop("shard");
                         loop.execute(() -> {
                             Ledger ledger = new Ledger(referees.get(shard), router, loop);
-                            ledger.recoveryNs = process.host.newRandom().nextLong(5_000_000);
+                            ledger.recoveryNs = recoveryTime.toNanos();
                             ledger.replica = process.replication.join(shard, loop, ledger);
                             process.ledgers.put(shard, ledger);
                         });

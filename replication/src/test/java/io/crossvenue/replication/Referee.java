@@ -23,6 +23,11 @@ final class Referee {
         check(hashes.get((int) count - 1) == hash, "a committed entry was lost or changed");
     }
 
+    /** An operator has accepted the loss of all but this many entries. */
+    void forgive(int kept) {
+        hashes.subList(kept, hashes.size()).clear();
+    }
+
     void elected(long term) {
         check(terms.add(term), "a term had two leaders");
     }

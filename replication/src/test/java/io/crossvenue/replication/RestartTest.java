@@ -32,6 +32,18 @@ class RestartTest {
     }
 
     @Test
+    void withSyncingOffAPowerCutDoesLoseEntries() {
+        Cluster cluster = new Cluster(1, 3, 1, 3, Cluster.SMALL.withSync(false))
+                .startAll()
+                .commit(100);
+        IntStream.range(0, 3).forEach(router -> cluster.machine(router).powerOff());
+
+        cluster.startAll().warm();
+
+        assertThat(IntStream.range(0, 3)).allMatch(router -> cluster.ledger(router).count < 100);
+    }
+
+    @Test
     void withTwoOfThreeKilledNothingCommitsUntilOneIsRestarted() {
         Cluster cluster = Cluster.running(3);
         int survivor = cluster.leader();

@@ -22,9 +22,8 @@ public final class DurableLog implements AutoCloseable {
     private long commitIndex;
     private @Nullable Splice unsent;
     private long batchesSent;
-    private long batchesSynced;
-    private long unsyncedBytes;
-    private long unsentBytes;
+    private long bytesAppended;
+    private LogWriter.Progress synced = LogWriter.Progress.NONE;
     private Consumer<Position> onSynced = position -> {};
 
     private record Waiter(long batches, Runnable task) {}
@@ -73,7 +72,7 @@ public final class DurableLog implements AutoCloseable {
     public void append(Position base, List<Entry> entries) {
         unsent().add(base, entries);
         last = Batch.end(base, entries);
-        unsentBytes += Entry.encodedBytes(entries);
+        bytesAppended += Entry.encodedBytes(entries);
     }
 
     /** Goes to the disk with the next write, if there is one. */
@@ -91,7 +90,7 @@ public final class DurableLog implements AutoCloseable {
     }
 
     public boolean isDurable() {
-        return unsent == null && batchesSynced == batchesSent;
+        return unsent == null && synced.batches() == batchesSent;
     }
 
     public int waiterCount() {
@@ -99,7 +98,7 @@ public final class DurableLog implements AutoCloseable {
     }
 
     public long unsyncedBytes() {
-        return unsyncedBytes + unsentBytes;
+        return bytesAppended - synced.bytes();
     }
 
     /** Why the log cannot be written, or empty. */
@@ -112,26 +111,23 @@ public final class DurableLog implements AutoCloseable {
         if (unsent == null || !trouble().isEmpty()) {
             return;
         }
-        writer.submit(unsent.toBatch(promises, commitIndex));
-        Position end = last;
-        long bytes = unsentBytes;
+        Batch batch = unsent.toBatch(promises, commitIndex);
         unsent = null;
-        unsentBytes = 0;
-        unsyncedBytes += bytes;
         batchesSent++;
-        syncs.get(writer::drain, batches -> {
-            unsyncedBytes -= bytes;
-            synced(batches);
-            onSynced.accept(end);
-            flush(); // What waited while the disk was failing.
-        });
+        if (writer.submit(new LogWriter.Write(batch, new LogWriter.Progress(batchesSent, bytesAppended, last)))) {
+            syncs.get(writer::drain, this::synced);
+        }
     }
 
-    private void synced(long batches) {
-        batchesSynced = Math.max(batchesSynced, batches);
-        while (!waiters.isEmpty() && waiters.element().batches <= batchesSynced) {
-            waiters.remove().task.run();
+    private void synced(LogWriter.Progress progress) {
+        if (progress.batches() > synced.batches()) {
+            synced = progress;
+            while (!waiters.isEmpty() && waiters.element().batches <= progress.batches()) {
+                waiters.remove().task.run();
+            }
+            onSynced.accept(progress.last());
         }
+        flush(); // What waited while the disk was failing.
     }
 
     private Splice unsent() {

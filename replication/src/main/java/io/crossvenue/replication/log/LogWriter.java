@@ -4,6 +4,7 @@ import io.crossvenue.platform.Disk;
 import java.nio.ByteBuffer;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * goes into the next, with no detour through the loop.
  */
 final class LogWriter implements AutoCloseable {
-    private final Queue<Batch> queue = new ConcurrentLinkedQueue<>();
+    private final Queue<Write> queue = new ConcurrentLinkedQueue<>();
+    private final AtomicBoolean drainDue = new AtomicBoolean();
     private final LogFolder folder;
     private final Witness witness;
     private final long generation;
@@ -23,9 +25,16 @@ final class LogWriter implements AutoCloseable {
     private long segmentBytes;
     private long offset;
     private long serial;
-    private long batchesTaken;
+    private Progress taken = Progress.NONE;
     /** Kept until it is synced. After a failure it is written again whole, because a failed sync may drop its pages. */
     private @Nullable Batch inHand;
+
+    /** Running totals of what has been submitted, and where the log then ended. */
+    record Progress(long batches, long bytes, Position last) {
+        static final Progress NONE = new Progress(0, 0, Position.START);
+    }
+
+    record Write(Batch batch, Progress progress) {}
 
     /** Carries on from a segment that holds one batch, with this serial. */
     LogWriter(LogFolder folder, long serial, Witness witness, long generation, boolean sync, Runnable spareUsed) {
@@ -39,27 +48,29 @@ final class LogWriter implements AutoCloseable {
         this.spareUsed = spareUsed;
     }
 
-    /** The only call that may come from another thread. */
-    void submit(Batch batch) {
-        queue.add(batch);
+    /** The only call that may come from another thread. Returns false if a drain is already due, and will take it. */
+    boolean submit(Write write) {
+        queue.add(write);
+        return !drainDue.getAndSet(true);
     }
 
-    /** Syncs all that was submitted, and returns how many submitted batches that makes. May be repeated if it fails. */
-    long drain() {
+    /** Syncs all that was submitted. May be repeated if it fails. */
+    Progress drain() {
+        drainDue.set(false);
         if (inHand != null) {
             write(inHand);
         }
-        Batch last = queue.poll();
+        Write last = queue.poll();
         if (last != null) {
-            Splice merged = new Splice(last.base());
-            for (Batch next = last; next != null; next = queue.poll()) {
-                merged.add(next.base(), next.entries());
+            Splice merged = new Splice(last.batch.base());
+            for (Write next = last; next != null; next = queue.poll()) {
+                merged.add(next.batch.base(), next.batch.entries());
                 last = next;
-                batchesTaken++;
             }
-            write(merged.toBatch(last.promises(), last.commitIndex()));
+            taken = last.progress;
+            write(merged.toBatch(last.batch.promises(), last.batch.commitIndex()));
         }
-        return batchesTaken;
+        return taken;
     }
 
     private void write(Batch batch) {

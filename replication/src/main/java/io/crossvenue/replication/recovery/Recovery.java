@@ -127,7 +127,9 @@ public final class Recovery implements Informant.Source {
             inquiry.ask(claim, promises);
         } else if (!outdated.isEmpty()) {
             breaksWhenFenced = -1;
-            askLater("routers " + outdated + " to begin their own recovery, or to be replaced");
+            // Usually they have, a moment after they answered.
+            waitingFor = "routers " + outdated + " to begin their own recovery, or to be replaced";
+            group.loop().schedule(group.beatNs(), () -> inquiry.ask(claim, promises));
         } else if (breaksWhenFenced != inquiry.breaks()) {
             breaksWhenFenced = inquiry.breaks();
             inquiry.ask(claim, promises);

@@ -1,0 +1,77 @@
+package io.crossvenue.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.crossvenue.platform.Address;
+import io.crossvenue.platform.real.RealHost;
+import io.crossvenue.virtual.VirtualHost;
+import io.crossvenue.virtual.World;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DataFolderTest {
+    private static final List<Address> ROUTERS =
+            List.of(new Address("n0", 1), new Address("n1", 1), new Address("n2", 1));
+    private static final Membership FIRST = new Membership(0, ROUTERS, 2, 3);
+
+    private final VirtualHost host = new World(1).machine("n0").start();
+
+    @BeforeEach
+    void create() {
+        Replication.create(host.disk(), Cluster.DATA, Cluster.IDENTITY, FIRST);
+    }
+
+    @Test
+    void aFolderIsNeverCreatedTwice() {
+        assertThatThrownBy(() -> Replication.create(host.disk(), Cluster.DATA, "ANOTHER1", FIRST))
+                .hasMessage("/data already holds a router's data");
+    }
+
+    @Test
+    void aFolderThatIsOpenIsRefusedUntilItIsClosed(@TempDir Path folder) {
+        try (RealHost real = new RealHost()) {
+            DataFolder first = new DataFolder(real.disk(), folder, FIRST);
+            assertThatThrownBy(() -> new DataFolder(real.disk(), folder, FIRST))
+                    .hasMessageContaining("in use by another router");
+            first.close();
+            new DataFolder(real.disk(), folder, FIRST).close();
+        }
+    }
+
+    @Test
+    void anotherRoutersFolderIsRefused() {
+        assertThatThrownBy(() -> open(new Membership(1, ROUTERS, 2, 3), Cluster.WITNESSES))
+                .hasMessageContaining("belongs to router 0");
+        assertThatThrownBy(() -> open(new Membership(0, ROUTERS, 4, 3), Cluster.WITNESSES))
+                .hasMessageContaining("shards=2")
+                .hasMessageContaining("shards=4");
+    }
+
+    @Test
+    void aWitnessThatWouldBeRestoredWithTheDiskIsRefused() {
+        assertThatThrownBy(() -> open(FIRST, Cluster.DATA.resolve("witness"))).hasMessageContaining("must be outside");
+    }
+
+    @Test
+    void anEvenNumberOfReplicasIsRefused() {
+        assertThatThrownBy(() -> new Membership(0, ROUTERS, 1, 2)).hasMessageContaining("must be odd");
+    }
+
+    @Test
+    void onlyTheNamedClustersWitnessesAreDeleted() {
+        Cluster cluster = Cluster.running(1);
+
+        Replication.deleteWitnesses(cluster.host(0).memory(), Cluster.WITNESSES, "ANOTHER1");
+        assertThat(cluster.machine(0).memory().files()).hasSize(1);
+        Replication.deleteWitnesses(cluster.host(0).memory(), Cluster.WITNESSES, Cluster.IDENTITY);
+        assertThat(cluster.machine(0).memory().files()).isEmpty();
+    }
+
+    private Replication open(Membership membership, Path witnesses) {
+        return new Replication(host, host.network(null), membership, Cluster.DATA, witnesses, Options.DEFAULT);
+    }
+}

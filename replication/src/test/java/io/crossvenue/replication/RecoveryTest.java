@@ -1,0 +1,161 @@
+package io.crossvenue.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossvenue.virtual.Storage;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A replica that may have forgotten catches up before it votes. */
+class RecoveryTest {
+    private final Cluster cluster = Cluster.running(3);
+    private final int leader = cluster.leader();
+    private final int forgetful = cluster.follower(1);
+    private final int stale = cluster.follower(2);
+    private final Storage disk = cluster.machine(forgetful).disk();
+
+    enum Loss {
+        OLD_DISK,
+        OLD_DISK_AND_REBOOT,
+        EMPTY_DISK,
+        DAMAGED_LOG
+    }
+
+    /** If it voted too soon, it and the stale replica would make a majority that has never seen the last entries. */
+    @ParameterizedTest
+    @EnumSource
+    void entriesOnTwoDisksSurviveTheLossOfOneWhileTheOtherIsDown(Loss loss) {
+        commitOnTwoDisksThenLoseOne(loss);
+
+        cluster.start(forgetful);
+        cluster.start(stale);
+        assertThat(cluster.commitsAnything()).isFalse();
+        assertThat(cluster.status(forgetful).role()).isEqualTo("recovering");
+        assertThat(cluster.status(forgetful).waitingFor()).startsWith("an answer from router " + leader);
+
+        cluster.start(leader);
+        cluster.await(() -> !cluster.status(forgetful).role().equals("recovering"));
+        cluster.host(leader).kill();
+        cluster.commit(10).awaitReady();
+    }
+
+    @Test
+    void aReplicaStaysOutWhileItsWitnessIsAheadOfEveryLogUntilTheOperatorAcceptsTheLoss() {
+        commitOnTwoDisksThenLoseOne(Loss.OLD_DISK);
+        cluster.start(forgetful);
+        cluster.start(stale);
+        vouch(forgetful, leader);
+
+        assertThat(cluster.commitsAnything()).isFalse();
+        assertThat(cluster.status(forgetful).waitingFor()).contains("which this router once synced");
+
+        cluster.referees.get(0).forgive(50);
+        vouch(forgetful, forgetful);
+        assertThat(cluster.commitsAnything()).isTrue();
+    }
+
+    @Test
+    void aRebootedReplicaWaitsForAllTheOthersUnlessTheOperatorVouches() {
+        cluster.awaitReady().machine(leader).powerOff();
+        cluster.machine(forgetful).powerOff();
+        cluster.start(forgetful);
+        assertThat(cluster.commitsAnything()).isFalse();
+
+        vouch(forgetful, leader);
+
+        assertThat(cluster.commitsAnything()).isTrue();
+    }
+
+    @Test
+    void twoEmptyDisksOfThreeWaitForTheOperator() {
+        List.of(forgetful, stale).forEach(this::wipe);
+        List.of(forgetful, stale).forEach(cluster::start);
+
+        assertThat(cluster.commitsAnything()).isFalse();
+        assertThat(cluster.status(stale).waitingFor()).contains("an operator", "empty");
+
+        vouch(forgetful, stale);
+        cluster.commit(10).awaitReady();
+    }
+
+    @Test
+    void aClusterOfEmptyDisksNeverStarts() {
+        List.of(leader, forgetful, stale).forEach(this::wipe);
+        cluster.startAll();
+
+        assertThat(cluster.commitsAnything()).isFalse();
+        assertThat(cluster.status(leader).waitingFor()).contains("only init creates a cluster");
+    }
+
+    @Test
+    void noVouchingStartsAShardWhoseLogsAreAllGone() {
+        for (int router = 0; router < 3; router++) {
+            cluster.machine(router).powerOff();
+            cluster.machine(router).start().disk().delete(Cluster.DATA.resolve("shard-0"));
+        }
+        cluster.startAll();
+        IntStream.range(0, 3).forEach(router -> IntStream.range(0, 3).forEach(other -> vouch(router, other)));
+
+        assertThat(cluster.commitsAnything()).isFalse();
+        assertThat(cluster.status(leader).waitingFor()).contains("every disk is empty");
+    }
+
+    @Test
+    void aRecoveredReplicaGetsNoWitnessAndNoVoteUntilItsStateMachineIsComplete() {
+        wipe(forgetful);
+        cluster.recoveryTime = Duration.ofSeconds(20);
+        cluster.start(forgetful);
+        cluster.await(() -> cluster.status(forgetful).waitingFor().contains("finished orders"));
+        cluster.host(stale).kill();
+
+        assertThat(cluster.commitsAnything()).isFalse();
+        assertThat(cluster.machine(forgetful).memory().files()).isEmpty();
+        cluster.commit(1);
+    }
+
+    @Test
+    void aFullDiskAcknowledgesNothingAndCarriesOnWhenThereIsRoom() {
+        cluster.host(stale).kill();
+        disk.setFull(true);
+        cluster.await(() -> !cluster.commitsAnything());
+        assertThat(cluster.status(forgetful).waitingFor()).contains("No space left");
+
+        disk.setFull(false);
+
+        cluster.commit(500).awaitReady();
+    }
+
+    private void commitOnTwoDisksThenLoseOne(Loss loss) {
+        cluster.awaitReady().host(stale).kill();
+        Storage.Image backup = disk.copy();
+        cluster.commit(30);
+        cluster.host(forgetful).kill();
+        cluster.host(leader).kill();
+        switch (loss) {
+            case OLD_DISK -> disk.restore(backup);
+            case OLD_DISK_AND_REBOOT -> {
+                cluster.machine(forgetful).powerOff();
+                disk.restore(backup);
+            }
+            case EMPTY_DISK -> wipe(forgetful);
+            case DAMAGED_LOG ->
+                disk.files().stream()
+                        .filter(file -> file.toString().endsWith(".log"))
+                        .forEach(disk::corrupt);
+        }
+    }
+
+    private void wipe(int router) {
+        cluster.machine(router).powerOff();
+        cluster.machine(router).disk().erase();
+    }
+
+    private void vouch(int at, int without) {
+        cluster.world.runFor(Duration.ofMillis(500));
+        cluster.ledger(at).onLoop(() -> cluster.ledger(at).replica.vouchWithout(without));
+    }
+}

@@ -1,0 +1,87 @@
+package io.crossvenue.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossvenue.virtual.Halt;
+import io.crossvenue.virtual.Machine;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A router number never has two votes, whatever becomes of the machine that it was on. */
+class ReplacementTest {
+    private final Cluster cluster = Cluster.running(3);
+
+    @Test
+    void aDeadMachineIsReplacedAtANewAddressWithNoElection() {
+        int dead = cluster.follower(1);
+        int other = cluster.follower(2);
+        cluster.machine(dead).powerOff();
+        cluster.commit(500).replaceMachine(dead);
+
+        cluster.start(dead);
+        cluster.commit(500).awaitReady().host(other).kill();
+
+        assertThat(cluster.commitsAnything()).isTrue();
+        assertThat(cluster.referees.get(0).terms).hasSize(1);
+    }
+
+    @Test
+    void theOldMachineIsTurnedAwayEvenAfterEveryoneHasRestarted() {
+        Machine old = cluster.machine(0);
+        cluster.host(0).kill();
+        cluster.replaceMachine(0);
+        cluster.start(0);
+        cluster.awaitReady().commit(20);
+        IntStream.range(0, 3).forEach(router -> cluster.host(router).kill());
+
+        cluster.start(1);
+        Cluster.Run returned = cluster.startOn(0, old);
+
+        assertThat(cluster.commitsAnything()).isFalse();
+        assertThat(returned.ledgers.get(0).replica.status().waitingFor()).contains("router 0 has been replaced");
+    }
+
+    /** Its address, seat and witness all look right, so only the generation can tell. */
+    @Test
+    void aMachineRevivedWithItsMemoryHaltsInsteadOfVoting() {
+        List<Halt> halts = new ArrayList<>();
+        cluster.world.onHalt(halts::add);
+        Machine machine = cluster.machine(0);
+        cluster.host(0).kill();
+        var disk = machine.disk().copy();
+        var memory = machine.memory().copy();
+        machine.powerOff();
+        machine.disk().erase();
+        cluster.start(0);
+        cluster.awaitReady().host(1).kill();
+        cluster.commit(20);
+        List.of(0, 2).forEach(router -> cluster.host(router).kill());
+
+        machine.disk().restore(disk);
+        machine.memory().restore(memory);
+        List.of(0, 1).forEach(cluster::start);
+
+        assertThat(cluster.commitsAnything()).isFalse();
+        assertThat(halts).singleElement().extracting(Halt::why).asString().contains("taken the place of router 0");
+        List.of(0, 2).forEach(cluster::start);
+        cluster.commit(10).awaitReady();
+    }
+
+    @Test
+    void twoNewMachinesFindEachOther() {
+        Cluster five = Cluster.running(5);
+        for (int router : List.of(3, 4)) {
+            five.machine(router).powerOff();
+            five.replaceMachine(router);
+            five.membership(router, five.machine(router)); // Configured before the next one exists.
+        }
+
+        List.of(3, 4).forEach(five::start);
+
+        five.awaitReady();
+        List.of(0, 1).forEach(router -> five.host(router).kill());
+        assertThat(five.commitsAnything()).isTrue();
+    }
+}
