@@ -29,6 +29,8 @@ import picocli.CommandLine.ScopeType;
             DemoCommand.class,
             UpCommand.class,
             RunCommand.class,
+            InitCommand.class,
+            SimCommand.class,
             AuditCommand.class,
             InitCommand.class,
             RouterCommand.class,

@@ -11,6 +11,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -125,6 +126,18 @@ public final class World {
         NavigableMap<String, Long> totals = new TreeMap<>();
         counts.forEach((event, total) -> totals.merge(Host.nameOf(event), total[0], Long::sum));
         return totals;
+    }
+
+    /** The same, by the events themselves. */
+    public Map<Enum<?>, Long> countsByEvent() {
+        Map<Enum<?>, Long> totals = new LinkedHashMap<>();
+        counts.forEach((event, total) -> totals.put(event, total[0]));
+        return totals;
+    }
+
+    /** A generator for the driver's own choices. */
+    public RandomGenerator newRandom() {
+        return random.split();
     }
 
     public void count(Enum<?> event) {

@@ -135,7 +135,7 @@ final class Routing {
             }
             return;
         }
-        Predicate<Book> usable = book -> ready(book) && !keepsFailing(order, book);
+        Predicate<Book> usable = book -> ready(book) && !shuns(order, book);
         List<Offer> offers = liquidity.offers(order.key().contract(), terms, order.free(), usable);
         if (!offers.isEmpty()) {
             for (Offer leg : tactics.split(offers, terms, order.free(), proposals.atMicros())) {
@@ -181,13 +181,12 @@ final class Routing {
     /** Safety rule 5: this only cancels. The size is routed again when the confirmation has freed it. */
     private void move(Order order, List<Offer> offers) {
         for (Child child : order.children()) {
-            List<Offer> elsewhere =
-                    child.state() == ChildState.WORKING && child.intent().resting()
-                            ? offers.stream()
-                                    .filter(offer -> !offer.venue().name().equals(child.venue())
-                                            && !keepsFailing(order, offer.book()))
-                                    .toList()
-                            : List.of();
+            List<Offer> elsewhere = child.state() == ChildState.WORKING
+                            && child.intent().resting()
+                    ? offers.stream()
+                            .filter(offer -> !offer.venue().name().equals(child.venue()) && !shuns(order, offer.book()))
+                            .toList()
+                    : List.of();
             List<Offer> legs = Planner.split(elsewhere, order.terms().side(), child.atRisk());
             if (!legs.isEmpty()
                     && gateways.apply(child.venue()).availability() == Availability.READY
@@ -256,6 +255,10 @@ final class Routing {
         gateway.proposed(routed, child);
         liquidity.opened(routed, child);
         return child;
+    }
+
+    private boolean shuns(Order order, Book book) {
+        return !tactics.mayUse(order, book.feed().venue()) || keepsFailing(order, book);
     }
 
     private boolean keepsFailing(Order order, Book book) {

@@ -1,5 +1,6 @@
 package io.crossvenue.core.lead;
 
+import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.plan.Offer;
 import io.crossvenue.core.plan.Planner;
@@ -13,6 +14,11 @@ public interface Tactics extends Asking {
     /** Which parts of the offers to take in one round. */
     default List<Offer> split(List<Offer> offers, Terms terms, long size, long wallMicros) {
         return Planner.split(offers, terms.side(), size);
+    }
+
+    /** Whether a parent may send children to a venue at all. */
+    default boolean mayUse(Order order, String venue) {
+        return true;
     }
 
     /** Whether a parent leaves alone the size that others' children are aimed at. */

@@ -22,11 +22,17 @@ public final class Audit {
     }
 
     public static Report of(Path folder, Options options) {
-        // A line takes up to about three times its length in memory.
-        return of(folder, options, Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 10));
+        return of(folder, options, new Violations());
     }
 
-    static Report of(Path folder, Options options, long bytesPerPile) {
+    /** Adds to what was found in other ways. */
+    public static Report of(Path folder, Options options, Violations found) {
+        // A line takes up to about three times its length in memory.
+        return of(
+                folder, options, found, Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 10));
+    }
+
+    static Report of(Path folder, Options options, Violations found, long bytesPerPile) {
         Path client = folder.resolve(CLIENT_RECORD);
         if (!Files.isRegularFile(client) || !Files.isDirectory(folder.resolve(VENUE_RECORDS))) {
             throw new IllegalArgumentException(
@@ -43,16 +49,16 @@ public final class Audit {
             int piles = (int) (bytes / bytesPerPile) + 1;
             try (Piles byKey = new Piles(piles, folder, line -> line.key);
                     Piles byOrder = new Piles(piles, folder, Line::orderId)) {
-                return judge(client, venues, options, byKey, byOrder);
+                return judge(client, venues, options, found, byKey, byOrder);
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
-    private static Report judge(Path client, List<Path> venues, Options options, Piles byKey, Piles byOrder)
+    private static Report judge(
+            Path client, List<Path> venues, Options options, Violations violations, Piles byKey, Piles byOrder)
             throws IOException {
-        Violations violations = new Violations();
         RunFacts run = new RunFacts();
         Records records = new Records(byKey, byOrder, run, violations);
         records.readClient(client);

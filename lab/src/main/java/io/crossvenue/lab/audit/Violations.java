@@ -6,13 +6,13 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /** Counts broken promises by kind, and keeps the first few of each. */
-final class Violations {
+public final class Violations {
     private static final int EXAMPLES = 5;
 
     private final Map<String, Long> counts = new TreeMap<>();
     private final Map<String, List<String>> examples = new TreeMap<>();
 
-    void add(String kind, String example) {
+    public void add(String kind, String example) {
         if (counts.merge(kind, 1L, Long::sum) <= EXAMPLES) {
             examples.computeIfAbsent(kind, first -> new ArrayList<>()).add(example);
         }

@@ -1,0 +1,61 @@
+package io.crossvenue.lab.sim;
+
+import io.crossvenue.core.RoutingEvent;
+import io.crossvenue.platform.Host;
+import io.crossvenue.replication.ReplicationEvent;
+import io.crossvenue.router.RouterEvent;
+import io.crossvenue.router.archive.ArchiveEvent;
+import io.crossvenue.virtual.Storage;
+import java.io.PrintWriter;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** How often a campaign reached each rare branch. */
+public final class Coverage {
+    private static final List<Class<? extends Enum<?>>> KINDS = List.of(
+            RoutingEvent.class,
+            RouterEvent.class,
+            ArchiveEvent.class,
+            ReplicationEvent.class,
+            Trouble.class,
+            Whims.Whim.class,
+            Storage.PowerCut.class);
+
+    private final Map<String, Reached> branches = new TreeMap<>();
+
+    private record Reached(long times, long seeds) {}
+
+    Coverage() {
+        KINDS.stream()
+                .flatMap(kind -> Stream.of(kind.getEnumConstants()))
+                .filter(event -> !Referee.BUGS.contains(event))
+                .forEach(event -> branches.put(Host.nameOf(event), new Reached(0, 0)));
+    }
+
+    void add(Map<Enum<?>, Long> counts) {
+        counts.forEach((event, times) -> branches.merge(
+                Host.nameOf(event),
+                new Reached(times, 1),
+                (sum, one) -> new Reached(sum.times + one.times, sum.seeds + 1)));
+    }
+
+    public List<String> neverReached() {
+        return branches.entrySet().stream()
+                .filter(branch -> branch.getValue().times == 0)
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    public void print(PrintWriter out) {
+        out.printf(Locale.ROOT, "%-50s %12s %9s%n", "branch", "times", "seeds");
+        branches.forEach((name, reached) -> {
+            if (reached.times > 0) {
+                out.printf(Locale.ROOT, "%-50s %,12d %,9d%n", name, reached.times, reached.seeds);
+            }
+        });
+        out.println("Never reached: " + (neverReached().isEmpty() ? "none" : String.join(", ", neverReached())));
+    }
+}

@@ -1,0 +1,153 @@
+package io.crossvenue.lab.sim;
+
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderKey;
+import io.crossvenue.core.order.OrderRef;
+import io.crossvenue.core.order.Terms;
+import io.crossvenue.lab.client.Answer;
+import io.crossvenue.lab.client.Dialer;
+import io.crossvenue.lab.client.Heard;
+import io.crossvenue.lab.client.TraderLine;
+import io.crossvenue.lab.scenario.Scenario;
+import io.crossvenue.lab.traffic.PlannedOrder;
+import io.crossvenue.platform.Loop;
+import io.crossvenue.router.front.Cursor;
+import io.crossvenue.router.front.Front;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Connects the load client's traders to simulated routers, by the calls that the HTTP API makes for them. */
+final class FrontDialer implements Dialer {
+    private final Loop loop;
+    private final List<SimRouter> routers;
+    private final Habits habits;
+
+    /** What traders do beyond the scenario, which the audit must not need to know of. */
+    interface Habits {
+        Terms terms(PlannedOrder order);
+
+        /** A trader has been told of this state. Returns what the record shows of it. */
+        Heard hear(Order order);
+    }
+
+    FrontDialer(Loop loop, List<SimRouter> routers, Habits habits) {
+        this.loop = loop;
+        this.routers = routers;
+        this.habits = habits;
+    }
+
+    @Override
+    public TraderLine open(int trader, int router, TraderLine.Resume resume, TraderLine.Listener listener) {
+        return new Line(trader, router, resume.cursor(), listener);
+    }
+
+    @Override
+    public String interfaceOf(int trader) {
+        return "sim";
+    }
+
+    @Override
+    public void submitAside(int router, PlannedOrder order, Answer answer) {
+        Channel channel = new Channel(loop, routers.get(router), answer::unknown);
+        ask(channel, submitting(order), answer, channel::close);
+    }
+
+    @Override
+    public void readAside(int router, PlannedOrder order, String orderId, Answer answer) {
+        Channel channel = new Channel(loop, routers.get(router), answer::unknown);
+        ask(channel, front -> front.order(viewer(order), new OrderRef.ById(orderId)), answer, channel::close);
+    }
+
+    @Override
+    public void probe(int router, Consumer<Boolean> answer) {
+        Channel channel = new Channel(loop, routers.get(router), why -> answer.accept(false));
+        channel.send(front -> {
+            boolean ready = front.ready();
+            channel.reply(() -> {
+                channel.close();
+                answer.accept(ready);
+            });
+        });
+    }
+
+    private Function<Front, CompletableFuture<Order>> submitting(PlannedOrder order) {
+        OrderKey key = new OrderKey(Scenario.traderName(order.trader()), order.contract(), order.clientOrderId());
+        Terms terms = habits.terms(order);
+        return front -> front.submit(key, terms).thenApply(Front.Accepted::order);
+    }
+
+    private void ask(
+            Channel channel, Function<Front, CompletableFuture<Order>> request, Answer answer, Runnable first) {
+        channel.call(
+                request,
+                order -> {
+                    first.run();
+                    answer.order(habits.hear(order));
+                },
+                refusal -> {
+                    first.run();
+                    switch (refusal.kind()) {
+                        case OUTCOME_UNKNOWN -> answer.unknown(refusal.detail());
+                        case UNAVAILABLE -> answer.unavailable(refusal.detail());
+                        case INVALID, NOT_FOUND, CONFLICT, NOT_ALLOWED, TOO_FAST -> answer.refused(refusal.detail());
+                    }
+                });
+    }
+
+    private static io.crossvenue.core.desk.Trader viewer(PlannedOrder order) {
+        return SimCluster.trader(Scenario.traderName(order.trader()));
+    }
+
+    private final class Line implements TraderLine, Front.StreamListener {
+        private final Channel channel;
+        private final Listener listener;
+        private Front.@Nullable Subscription subscription;
+
+        Line(int trader, int router, String cursor, Listener listener) {
+            this.listener = listener;
+            channel = new Channel(loop, routers.get(router), listener::down);
+            channel.send(front -> subscription = front.stream(Scenario.traderName(trader), Cursor.parse(cursor), this));
+        }
+
+        @Override
+        public void submit(PlannedOrder order, Answer answer) {
+            ask(channel, submitting(order), answer, () -> {});
+        }
+
+        @Override
+        public void cancel(PlannedOrder order, String orderId, Answer answer) {
+            ask(
+                    channel,
+                    front -> front.cancel(viewer(order), new OrderRef.ById(orderId))
+                            .thenApply(Front.Accepted::order),
+                    answer,
+                    () -> {});
+        }
+
+        @Override
+        public void close() {
+            channel.send(front -> Objects.requireNonNull(subscription).close());
+            channel.close();
+        }
+
+        @Override
+        public void changed(Order order, Cursor after) {
+            channel.reply(() -> {
+                listener.streamed(habits.hear(order));
+                listener.reached(after.text());
+            });
+        }
+
+        @Override
+        public void live(Cursor at) {
+            channel.reply(() -> {
+                listener.reached(at.text());
+                listener.up();
+            });
+        }
+    }
+}

@@ -1,0 +1,90 @@
+package io.crossvenue.lab.sim;
+
+import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.Kill;
+import io.crossvenue.lab.scenario.Scenario;
+import io.crossvenue.platform.Loop;
+import io.crossvenue.venue.config.Fault;
+import io.crossvenue.venue.config.Faults;
+import io.crossvenue.venue.config.VenueEvent;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+
+/** A campaign's faults that leave the routers' machines alone: events at venues, and an operator's kill switches. */
+final class MarketTrouble {
+    private static final long RETRY_NS = 100_000_000;
+
+    private final Loop desk;
+    private final SimCluster cluster;
+    private final Scenario scenario;
+    private final RandomGenerator random;
+
+    MarketTrouble(Loop desk, SimCluster cluster, Scenario scenario, RandomGenerator random) {
+        this.desk = desk;
+        this.cluster = cluster;
+        this.scenario = scenario;
+        this.random = random;
+    }
+
+    /** Returns what it did. */
+    String playVenueEvent(long forNs) {
+        double forSec = (double) TimeUnit.NANOSECONDS.toMillis(forNs) / 1e3;
+        VenueEvent event = switch (random.nextInt(9)) {
+            case 0 -> new VenueEvent.Cut(forSec);
+            case 1 -> new VenueEvent.Stall(forSec);
+            case 2 -> new VenueEvent.Halt(forSec);
+            case 3 -> new VenueEvent.Resend();
+            case 4 -> new VenueEvent.FeedGap();
+            case 5 -> new VenueEvent.FeedFreeze(forSec);
+            case 6 -> new VenueEvent.Close(anyContract());
+            case 7 -> new VenueEvent.Jump(scenario.contracts(), BigDecimal.valueOf(random.nextInt(-4, 5), 2));
+            default ->
+                new VenueEvent.SetFaults(
+                        Faults.NONE.with(List.of(Fault.values()).get(random.nextInt(Fault.values().length)), 1),
+                        forSec);
+        };
+        List<String> venues = random.nextInt(3) == 0 ? scenario.venueNames() : List.of(anyVenue());
+        venues.forEach(venue -> cluster.play(venue, event));
+        return event + " at " + venues;
+    }
+
+    /** Returns what it did. */
+    String throwKillSwitch(long forNs) {
+        Kill kill = switch (random.nextInt(4)) {
+            case 0 -> Kill.DESK;
+            case 1 -> new Kill(Kill.Scope.TRADER, Scenario.traderName(random.nextInt(scenario.traders())));
+            case 2 -> new Kill(Kill.Scope.CONTRACT, anyContract());
+            default -> new Kill(Kill.Scope.VENUE, anyVenue());
+        };
+        insist(
+                new DeskChange.SetKill(kill, true),
+                () -> desk.schedule(forNs, () -> insist(new DeskChange.SetKill(kill, false), () -> {})));
+        return kill.describe() + " for " + forNs / 1_000_000 + " ms";
+    }
+
+    private void insist(DeskChange change, Runnable then) {
+        Runnable again = () -> desk.schedule(RETRY_NS, () -> insist(change, then));
+        Channel channel =
+                new Channel(desk, cluster.routers.get(random.nextInt(cluster.routers.size())), why -> again.run());
+        channel.call(
+                front -> front.change(SimCluster.OPERATOR, change),
+                changed -> {
+                    channel.close();
+                    then.run();
+                },
+                refusal -> {
+                    channel.close();
+                    again.run();
+                });
+    }
+
+    private String anyVenue() {
+        return scenario.venueNames().get(random.nextInt(scenario.venues().size()));
+    }
+
+    private String anyContract() {
+        return Scenario.contractName(random.nextInt(scenario.contracts()));
+    }
+}

@@ -1,0 +1,126 @@
+package io.crossvenue.lab.sim;
+
+import io.crossvenue.core.RoutingEvent;
+import io.crossvenue.core.order.Fill;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.lab.audit.Violations;
+import io.crossvenue.platform.Host;
+import io.crossvenue.replication.ReplicationEvent;
+import io.crossvenue.router.archive.OrderStore;
+import io.crossvenue.virtual.DiskFullException;
+import io.crossvenue.virtual.Halt;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Checks what the audit cannot see from outside: that replicas agree, and that no process found itself broken. */
+final class Referee {
+    /** Simulated venues never lie, so the router can only reach these branches by a mistake of its own. */
+    static final List<Enum<?>> BUGS = List.of(
+            RoutingEvent.INTENT_REFUSED, RoutingEvent.VENUE_CONTRADICTED_ITSELF, ReplicationEvent.MALFORMED_MESSAGE);
+
+    private final Violations violations = new Violations();
+    /** By the folder of a shard's archive: the longest history of finished orders that any replica has stored. */
+    private final Map<Path, List<Order>> histories = new HashMap<>();
+
+    private final Map<String, Order> newestHeard = new LinkedHashMap<>();
+    private boolean halted;
+
+    void halted(Halt halt) {
+        for (Throwable cause = halt.cause(); cause != null; cause = cause.getCause()) {
+            if (cause instanceof DiskFullException) {
+                return;
+            }
+        }
+        halted = true;
+        violations.add("halted", halt + whereThrown(halt.cause()));
+    }
+
+    /** After such a halt a run is not worth going on with. */
+    boolean sawHalt() {
+        return halted;
+    }
+
+    void heard(Order order) {
+        Order before = newestHeard.get(order.id());
+        if (before != null && before.version() == order.version() && !before.equals(order)) {
+            violations.add("diverged", order.id() + " was told in two ways at version " + order.version());
+        }
+        if (before == null || before.version() < order.version()) {
+            checkAmendment(before, order);
+            newestHeard.put(order.id(), order);
+        }
+    }
+
+    /** Each replica's archive must be a prefix of one history, whenever it is looked at. */
+    void inspect(String router, Path folder, OrderStore store) {
+        List<Order> stored = store.after(0, Integer.MAX_VALUE);
+        List<Order> history = histories.computeIfAbsent(folder, unused -> new ArrayList<>());
+        for (int i = 0; i < stored.size(); i++) {
+            if (i == history.size()) {
+                history.add(stored.get(i));
+            } else if (!history.get(i).equals(stored.get(i))) {
+                violations.add(
+                        "diverged", router + " stored " + stored.get(i) + " where another stored " + history.get(i));
+                return;
+            }
+        }
+    }
+
+    void notRecovered(String what) {
+        violations.add("not-recovered", what);
+    }
+
+    /** Call it last. With {@code settled}, every finished order has had time to reach the archives. */
+    Violations findings(Map<String, Long> counts, boolean settled) {
+        BUGS.stream()
+                .map(Host::nameOf)
+                .filter(counts::containsKey)
+                .forEach(name -> violations.add("bug-branch", name + " was reached"));
+        if (settled) {
+            histories.values().forEach(history -> history.forEach(stored -> newestHeard.remove(stored.id(), stored)));
+            newestHeard.values().stream()
+                    .filter(Order::isFinal)
+                    .forEach(order ->
+                            violations.add("not-archived", order.id() + " is not stored as its trader heard it"));
+        }
+        return violations;
+    }
+
+    /** The audit knows only the submitted terms. It does check that these fills are the venues' own. */
+    private void checkAmendment(@Nullable Order before, Order order) {
+        if (order.filled() > order.terms().size()) {
+            violations.add(
+                    "amendment-broken",
+                    order.id() + " filled " + order.filled() + " of "
+                            + order.terms().size());
+        }
+        if (before == null || before.amending() != null || !before.amendments().equals(order.amendments())) {
+            return;
+        }
+        for (Fill fill : order.fills()) {
+            if (fill.version() > before.version()
+                    && before.terms().surplusMicros(fill.price(), fill.size(), fill.feeMicros()) < 0) {
+                violations.add("amendment-broken", order.id() + ": " + fill + " breaks " + before.terms());
+            }
+        }
+    }
+
+    private static String whereThrown(@Nullable Throwable failure) {
+        if (failure == null) {
+            return "";
+        }
+        return failure.getCause() != null
+                ? ", from " + failure.getCause() + whereThrown(failure.getCause())
+                : Stream.of(failure.getStackTrace())
+                        .limit(6)
+                        .map(frame -> "\n      at " + frame)
+                        .collect(Collectors.joining());
+    }
+}

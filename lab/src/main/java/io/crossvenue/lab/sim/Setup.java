@@ -1,0 +1,37 @@
+package io.crossvenue.lab.sim;
+
+import io.crossvenue.lab.scenario.Scenario;
+import io.crossvenue.replication.Options;
+import io.crossvenue.router.Policy;
+import io.crossvenue.router.RouterSettings;
+import io.crossvenue.virtual.Conditions;
+
+/**
+ * All that decides a simulated run.
+ *
+ * @param scenario its seed also seeds the world
+ * @param keepInMemoryMillis how long a finished order stays in the ledger
+ * @param varied whether the seed adds faults, amendments and orders for NO to what the scenario says
+ */
+public record Setup(
+        Scenario scenario,
+        Policy policy,
+        Conditions conditions,
+        Options replication,
+        long keepInMemoryMillis,
+        boolean varied) {
+    /** The scenario as written, with a real router's settings. */
+    public static Setup plain(Scenario scenario, Policy policy) {
+        return new Setup(
+                scenario, policy, Conditions.CALM, Options.DEFAULT, RouterSettings.KEEP_IN_MEMORY_MILLIS, false);
+    }
+
+    /** Everything but the policy, for a person. */
+    public String describe() {
+        return String.join(
+                "\n",
+                scenario.source().toString(),
+                conditions.toString(),
+                replication + ", finished orders kept in memory for " + keepInMemoryMillis + " ms");
+    }
+}

@@ -1,0 +1,185 @@
+package io.crossvenue.lab.sim;
+
+import io.crossvenue.core.desk.Contract;
+import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.Limits;
+import io.crossvenue.core.desk.Trader;
+import io.crossvenue.core.order.OrderIds;
+import io.crossvenue.lab.scenario.Event;
+import io.crossvenue.lab.scenario.Scenario;
+import io.crossvenue.lab.scenario.Timetable;
+import io.crossvenue.platform.Address;
+import io.crossvenue.replication.Membership;
+import io.crossvenue.replication.Replication;
+import io.crossvenue.router.RouterSettings;
+import io.crossvenue.venue.config.VenueEvent;
+import io.crossvenue.virtual.Machine;
+import io.crossvenue.virtual.Storage;
+import io.crossvenue.virtual.VirtualHost;
+import io.crossvenue.virtual.World;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** The routers and venues of a simulated run, as the stage on which its events are played. */
+final class SimCluster implements Timetable.Stage {
+    static final String OPERATOR = "operator";
+    private static final Path WITNESSES = Path.of("/witnesses");
+
+    final List<SimRouter> routers = new ArrayList<>();
+    final SimVenues venues;
+
+    private final World world;
+    private final Membership membership;
+    private final Map<SimRouter, Storage.Image> disksAfterWarmup = new HashMap<>();
+
+    SimCluster(World world, Setup setup, SimVenues venues, Referee referee) {
+        this.world = world;
+        this.venues = venues;
+        Scenario scenario = setup.scenario();
+        Scenario.Cluster shape = scenario.cluster();
+        List<Address> peers = IntStream.range(0, shape.routers())
+                .mapToObj(id -> new Address("router" + id, 1))
+                .toList();
+        membership = new Membership(0, peers, shape.shards(), shape.replicasOfEachShard());
+        String identity = Replication.newIdentity(new SplittableRandom(scenario.seed()));
+        for (int id = 0; id < peers.size(); id++) {
+            Machine machine = world.machine(peers.get(id).host());
+            Membership member = new Membership(id, peers, membership.shards(), membership.replicas());
+            VirtualHost init = machine.start();
+            Replication.create(init.disk(), SimRouter.DATA, identity, member);
+            init.kill();
+            RouterSettings settings = new RouterSettings(
+                    member,
+                    SimRouter.DATA,
+                    WITNESSES,
+                    null,
+                    setup.replication(),
+                    venues.endpoints(),
+                    () -> firstDesk(scenario),
+                    setup.keepInMemoryMillis(),
+                    RouterSettings.RETENTION_MILLIS);
+            routers.add(new SimRouter(world, machine, settings, setup.policy(), referee));
+        }
+        routers.forEach(SimRouter::start);
+    }
+
+    static Trader trader(String name) {
+        return new Trader(name, name.equals(OPERATOR), List.of(), Limits.UNSET);
+    }
+
+    Membership membership() {
+        return membership;
+    }
+
+    /** The running router that is said to lead the shard in the highest term, or else the shard's first replica. */
+    SimRouter leader(int shard) {
+        return routers.stream()
+                .map(SimRouter::running)
+                .filter(Objects::nonNull)
+                .flatMap(running -> running.front.replicas().stream())
+                .filter(view -> view.shard() == shard
+                        && view.status().role().equals("leader")
+                        && routers.get(view.router()).running() != null)
+                .max(Comparator.comparingLong(view -> view.status().term()))
+                .map(view -> routers.get(view.router()))
+                .orElse(replicasOf(shard).get(0));
+    }
+
+    List<SimRouter> replicasOf(int shard) {
+        return membership.replicasOf(shard).stream().map(routers::get).toList();
+    }
+
+    /** Returns what heals it. */
+    Runnable cut(Machine from, Machine to) {
+        world.cut(from, to);
+        return () -> world.heal(from, to);
+    }
+
+    Runnable isolate(SimRouter router) {
+        return each(
+                routers.stream().filter(other -> other != router).toList(),
+                other -> both(cut(router.machine, other.machine), cut(other.machine, router.machine)));
+    }
+
+    /** Does a fault to each, and returns what undoes them all. */
+    static <T> Runnable each(List<T> targets, Function<T, Runnable> fault) {
+        List<Runnable> undos = targets.stream().map(fault).toList();
+        return () -> undos.forEach(Runnable::run);
+    }
+
+    static Runnable both(Runnable first, Runnable second) {
+        return each(List.of(first, second), undo -> undo);
+    }
+
+    @Override
+    public void warmupEnded() {
+        routers.forEach(
+                router -> disksAfterWarmup.put(router, router.machine.disk().copy()));
+    }
+
+    @Override
+    public Runnable strike(Event.AtRouters fault) {
+        return each(targets(fault.target()), router -> switch (fault.fault()) {
+            case KILL -> kill(router, fault.disk());
+            case PAUSE -> router.pause();
+            case ISOLATE -> isolate(router);
+            case CLOCK_SKEW -> router.skew(Math.round(fault.ms()));
+        });
+    }
+
+    @Override
+    public void play(String venue, VenueEvent event) {
+        venues.play(venue, event);
+    }
+
+    @Override
+    public void timeOver() {}
+
+    private Runnable kill(SimRouter router, Event.Disk disk) {
+        Runnable restart = router.kill();
+        switch (disk) {
+            case KEPT -> {}
+            case EMPTY -> router.tamper(Storage::erase);
+            case OLD -> router.tamper(storage -> storage.restore(Objects.requireNonNull(disksAfterWarmup.get(router))));
+        }
+        return restart;
+    }
+
+    private List<SimRouter> targets(String target) {
+        int shard = OrderIds.shardOfContract(Scenario.contractName(0), membership.shards());
+        SimRouter leader = leader(shard);
+        return switch (target) {
+            case Event.ALL -> routers;
+            case Event.AtRouters.LEADER -> List.of(leader);
+            case Event.AtRouters.FOLLOWER ->
+                replicasOf(shard).stream()
+                        .filter(router -> router != leader)
+                        .sorted(Comparator.comparing(router -> router.running() == null))
+                        .limit(1)
+                        .toList();
+            default -> List.of(routers.get(Integer.parseInt(target)));
+        };
+    }
+
+    private static DeskChange firstDesk(Scenario scenario) {
+        List<Contract> contracts = IntStream.range(0, scenario.contracts())
+                .mapToObj(number -> new Contract(Scenario.contractName(number), "", List.of()))
+                .toList();
+        List<Trader> traders = Stream.concat(
+                        Stream.of(OPERATOR),
+                        IntStream.range(0, scenario.traders()).mapToObj(Scenario::traderName))
+                .map(SimCluster::trader)
+                .toList();
+        return new DeskChange.Together(
+                List.of(new DeskChange.PutContracts(contracts), new DeskChange.PutTraders(traders)));
+    }
+}

@@ -1,0 +1,159 @@
+package io.crossvenue.lab.sim;
+
+import io.crossvenue.platform.Host;
+import io.crossvenue.router.Policy;
+import io.crossvenue.router.Router;
+import io.crossvenue.router.RouterSettings;
+import io.crossvenue.router.archive.OrderStore;
+import io.crossvenue.virtual.DiskTables;
+import io.crossvenue.virtual.Machine;
+import io.crossvenue.virtual.Storage;
+import io.crossvenue.virtual.VirtualHost;
+import io.crossvenue.virtual.World;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One router's machine, and the supervisor that starts its process again whenever no fault is holding it down. */
+final class SimRouter {
+    static final Path DATA = Path.of("/data");
+    private static final long RESTART_NS = 20_000_000;
+    private static final long READY_POLL_NS = 50_000_000;
+
+    final Machine machine;
+
+    private final World world;
+    private final RouterSettings settings;
+    private final Policy policy;
+    private final Referee referee;
+    private final Map<Path, OrderStore> stores = new TreeMap<>();
+    private Consumer<VirtualHost> onStart = host -> {};
+    private @Nullable Incarnation latest;
+    private @Nullable VirtualHost process;
+    private int holds;
+    private long skewMillis;
+    private boolean forgetful;
+
+    SimRouter(World world, Machine machine, RouterSettings settings, Policy policy, Referee referee) {
+        this.world = world;
+        this.machine = machine;
+        this.settings = settings;
+        this.policy = policy;
+        this.referee = referee;
+    }
+
+    /** Null while it is down. */
+    @Nullable
+    Incarnation running() {
+        return latest != null && latest.host.alive() ? latest : null;
+    }
+
+    /** Its archives, by folder. */
+    Map<Path, OrderStore> stores() {
+        return stores;
+    }
+
+    /** Whether it has lost data that it has not yet recovered. */
+    boolean forgetful() {
+        return forgetful;
+    }
+
+    /** Hears of each new process before that has done anything. */
+    void onStart(Consumer<VirtualHost> listener) {
+        onStart = listener;
+    }
+
+    void start() {
+        if (holds > 0 || (process != null && process.alive())) {
+            return;
+        }
+        if (latest != null) {
+            latest.resetConnections();
+        }
+        VirtualHost host = machine.start();
+        process = host;
+        host.skewClock(skewMillis);
+        host.onDeath(this::died);
+        onStart.accept(host);
+        host.boot(() -> {
+            latest = new Incarnation(host, new Router(host, settings, policy, folder -> openStore(host, folder)));
+            awaitRecovery(latest);
+        });
+    }
+
+    /** Returns what lets it start again. */
+    Runnable kill() {
+        holds++;
+        if (process != null) {
+            process.kill();
+        }
+        return () -> {
+            holds--;
+            start();
+        };
+    }
+
+    Runnable powerOff() {
+        machine.powerOff();
+        return kill();
+    }
+
+    Runnable pause() {
+        VirtualHost paused = Objects.requireNonNull(process);
+        paused.pause();
+        return paused::resume;
+    }
+
+    Runnable skew(long millis) {
+        addSkew(millis);
+        return () -> addSkew(-millis);
+    }
+
+    /** Changes the disk of a router that is down. */
+    void tamper(Consumer<Storage> change) {
+        change.accept(machine.disk());
+        forgetful = true;
+    }
+
+    /** Tells, unless it is down or paused, whether all of its replicas are caught up and voting. */
+    @SuppressWarnings("FutureReturnValueIgnored")
+    void askReady(Consumer<Boolean> answer) {
+        Incarnation asked = running();
+        if (asked != null) {
+            asked.router
+                    .localReplicas()
+                    .thenAccept(views -> answer.accept(
+                            views.stream().allMatch(view -> view.status().ready())));
+        }
+    }
+
+    private void awaitRecovery(Incarnation started) {
+        if (forgetful && started.host.alive()) {
+            askReady(ready -> forgetful &= !(ready && started.host.alive()));
+            world.schedule(READY_POLL_NS, () -> awaitRecovery(started));
+        }
+    }
+
+    private void addSkew(long millis) {
+        skewMillis += millis;
+        Objects.requireNonNull(process).skewClock(skewMillis);
+    }
+
+    private OrderStore openStore(Host host, Path folder) {
+        OrderStore store = new OrderStore(new DiskTables(host.disk(), folder));
+        stores.put(folder, store);
+        return store;
+    }
+
+    private void died() {
+        stores.forEach((folder, store) -> referee.inspect(machine.name(), folder, store));
+        stores.clear();
+        if (latest != null && machine.powered()) {
+            latest.resetConnections();
+        }
+        world.schedule(RESTART_NS, this::start);
+    }
+}

@@ -1,0 +1,106 @@
+package io.crossvenue.lab.sim;
+
+import io.crossvenue.core.desk.VenueTerms;
+import io.crossvenue.lab.scenario.Scenario;
+import io.crossvenue.platform.Address;
+import io.crossvenue.platform.Disk;
+import io.crossvenue.router.RouterSettings;
+import io.crossvenue.router.config.FeeEntry;
+import io.crossvenue.router.config.VenueEntry;
+import io.crossvenue.venue.Venue;
+import io.crossvenue.venue.config.VenueEvent;
+import io.crossvenue.venue.config.VenueSettings;
+import io.crossvenue.virtual.Machine;
+import io.crossvenue.virtual.VirtualHost;
+import io.crossvenue.virtual.World;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+
+/** The scenario's venues, each on a machine of its own. */
+final class SimVenues {
+    /** Fair prices stand still until the traffic starts, so that no router's speed can change either. */
+    private static final long PRICES_WAIT = Long.MAX_VALUE;
+
+    private static final Path RECORD = Path.of("/record.jsonl");
+
+    private final Map<String, Running> venues = new LinkedHashMap<>();
+
+    private record Running(VirtualHost host, Venue venue, RouterSettings.VenueEndpoint endpoint) {}
+
+    SimVenues(World world, Scenario scenario) {
+        scenario.venues().forEach((name, settings) -> {
+            String machine = "venue-" + name;
+            VirtualHost host = world.machine(machine).start();
+            Address orders = new Address(machine, 1);
+            Address feed = new Address(machine, 2);
+            Venue venue = new Venue(
+                    host, scenario.venueConfig(name, PRICES_WAIT, orders, feed, new Address(machine, 3), RECORD));
+            venues.put(
+                    name,
+                    new Running(
+                            host,
+                            venue,
+                            new RouterSettings.VenueEndpoint(terms(name, settings, orders, feed), orders, feed, null)));
+        });
+    }
+
+    private static VenueTerms terms(String name, VenueSettings settings, Address orders, Address feed) {
+        com.fasterxml.jackson.databind.ObjectMapper json = new com.fasterxml.jackson.databind.ObjectMapper();
+        return new VenueEntry(
+                        orders,
+                        feed,
+                        settings.finality().name().toLowerCase(Locale.ROOT),
+                        settings.tick(),
+                        json.convertValue(settings.fee(), FeeEntry.class),
+                        settings.messagesPerSec() == null
+                                ? null
+                                : settings.messagesPerSec().intValue(),
+                        settings.queriesPerSec() == null
+                                ? null
+                                : settings.queriesPerSec().intValue(),
+                        null,
+                        null)
+                .terms(name);
+    }
+
+    List<RouterSettings.VenueEndpoint> endpoints() {
+        return venues.values().stream().map(Running::endpoint).toList();
+    }
+
+    List<Machine> machines() {
+        return venues.values().stream().map(running -> running.host.machine()).toList();
+    }
+
+    void play(String name, VenueEvent event) {
+        Venue venue = Objects.requireNonNull(venues.get(name)).venue;
+        venue.loop().execute(() -> venue.play(event));
+    }
+
+    /** Copies their records from the simulated disks to the real folder. */
+    void export(Path folder) throws IOException {
+        for (Map.Entry<String, Running> each : venues.entrySet()) {
+            Running running = each.getValue();
+            if (running.host.alive()) {
+                running.venue.flushRecord();
+            }
+            ByteBuffer buffer = ByteBuffer.allocate(1 << 16);
+            try (Disk.File record = running.host.machine().start().disk().open(RECORD);
+                    FileChannel copy = FileChannel.open(
+                            folder.resolve(each.getKey() + ".jsonl"),
+                            StandardOpenOption.CREATE_NEW,
+                            StandardOpenOption.WRITE)) {
+                while (record.read(buffer.clear(), copy.position()) > 0) {
+                    copy.write(buffer.flip());
+                }
+            }
+        }
+    }
+}

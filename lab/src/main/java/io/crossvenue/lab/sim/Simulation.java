@@ -1,0 +1,139 @@
+package io.crossvenue.lab.sim;
+
+import io.crossvenue.lab.audit.Audit;
+import io.crossvenue.lab.audit.Report;
+import io.crossvenue.lab.client.ClientRecord;
+import io.crossvenue.lab.client.Floor;
+import io.crossvenue.lab.cluster.Folders;
+import io.crossvenue.lab.scenario.Scenario;
+import io.crossvenue.lab.scenario.Timetable;
+import io.crossvenue.platform.Loop;
+import io.crossvenue.router.archive.OrderStore;
+import io.crossvenue.venue.config.VenueEvent;
+import io.crossvenue.virtual.World;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** One scenario, played by the real routers, venues and traders on a seeded world, and then audited. */
+public final class Simulation {
+    /** For routers to log on to venues and read their books, before the first order. */
+    private static final Duration LEAD = Duration.ofMillis(500);
+
+    private static final Duration SLICE = Duration.ofSeconds(1);
+    private static final Duration RECOVERY_LIMIT = Duration.ofSeconds(30);
+    /** Long enough for every archive to write what it has gathered. */
+    private static final Duration ARCHIVE_PAUSE = Duration.ofMillis(200);
+
+    private final Setup setup;
+    private final World world;
+    private final Referee referee = new Referee();
+    private final List<String> story = new ArrayList<>();
+    private final SimCluster cluster;
+    private final Loop desk;
+
+    private Simulation(Setup setup) {
+        this.setup = setup;
+        world = new World(setup.scenario().seed());
+        world.setConditions(setup.conditions());
+        world.onHalt(referee::halted);
+        desk = world.machine("traders").start().newLoop("traders");
+        cluster = new SimCluster(world, setup, new SimVenues(world, setup.scenario()), referee);
+    }
+
+    /** Leaves the records in the folder, in place of any earlier run's. {@code progress} hears each virtual second. */
+    public static Verdict run(Setup setup, Path folder, Consumer<String> progress) {
+        try {
+            Folders.delete(folder.resolve(Audit.VENUE_RECORDS));
+            Files.createDirectories(folder.resolve(Audit.VENUE_RECORDS));
+            return new Simulation(setup).runInto(folder, progress);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private Verdict runInto(Path folder, Consumer<String> progress) throws IOException {
+        try (PrintWriter record = new PrintWriter(Files.newBufferedWriter(folder.resolve(Audit.CLIENT_RECORD)))) {
+            trade(new ClientRecord(line -> record.append(line).append('\n')), progress);
+            if (record.checkError()) {
+                throw new IOException("cannot write " + folder.resolve(Audit.CLIENT_RECORD));
+            }
+        }
+        boolean settled = !referee.sawHalt() && awaitReplicas();
+        cluster.routers.forEach(router ->
+                router.stores().forEach((path, store) -> referee.inspect(router.machine.name(), path, store)));
+        cluster.venues.export(folder.resolve(Audit.VENUE_RECORDS));
+        Report report = Audit.of(folder, Audit.Options.STRICT, referee.findings(world.counts(), settled));
+        return new Verdict(report, story, world.countsByEvent(), world.fingerprint());
+    }
+
+    private void trade(ClientRecord record, Consumer<String> progress) {
+        Scenario scenario = setup.scenario();
+        Whims whims = new Whims(world, desk, cluster, referee, setup);
+        Floor floor =
+                new Floor(scenario, Floor.Plan.WHOLE, desk, new FrontDialer(desk, cluster.routers, whims), record);
+        CompletableFuture<Void> connected = floor.connect();
+        if (!world.runUntil(connected::isDone, RECOVERY_LIMIT)) {
+            referee.notRecovered("the traders could not connect; last failure: " + floor.lastFailure());
+            return;
+        }
+        world.runFor(LEAD);
+        long startMicros = world.wallMicros();
+        scenario.venueNames().forEach(venue -> cluster.play(venue, new VenueEvent.Start(startMicros)));
+        new Timetable(scenario, desk, startMicros, cluster).start();
+        if (setup.varied()) {
+            new Mischief(world, desk, cluster, scenario, story::add).start();
+        }
+        CompletableFuture<Void> finished = floor.trade(startMicros);
+        for (int second = 1; !world.runUntil(() -> finished.isDone() || referee.sawHalt(), SLICE); second++) {
+            progress.accept(second + " s: " + floor.tally().progress());
+        }
+    }
+
+    /** With the faults over, every replica must come back, and store all that the others have. */
+    private boolean awaitReplicas() {
+        long endNs = world.nowNs() + RECOVERY_LIMIT.toNanos();
+        String behind;
+        do {
+            Set<SimRouter> ready = new HashSet<>();
+            cluster.routers.forEach(router -> router.askReady(answer -> {
+                if (answer) {
+                    ready.add(router);
+                }
+            }));
+            world.runFor(ARCHIVE_PAUSE);
+            behind = firstBehind(ready);
+        } while (!behind.isEmpty() && world.nowNs() < endNs && !referee.sawHalt());
+        if (!behind.isEmpty()) {
+            referee.notRecovered(behind + ", " + RECOVERY_LIMIT.toSeconds() + " s after the last order");
+        }
+        return behind.isEmpty();
+    }
+
+    private String firstBehind(Set<SimRouter> ready) {
+        Map<Path, Long> positions = new HashMap<>();
+        for (SimRouter router : cluster.routers) {
+            if (!ready.contains(router)) {
+                return router.machine + " is not ready";
+            }
+            for (Map.Entry<Path, OrderStore> store : router.stores().entrySet()) {
+                long through = store.getValue().through();
+                if (positions.computeIfAbsent(store.getKey(), unused -> through) != through) {
+                    return "the replicas' " + store.getKey() + " differ in length";
+                }
+            }
+        }
+        return "";
+    }
+}

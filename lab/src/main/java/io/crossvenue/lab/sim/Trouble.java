@@ -1,0 +1,25 @@
+package io.crossvenue.lab.sim;
+
+/** The kinds of fault that a campaign's seeds draw from. Each is counted when it really strikes. */
+enum Trouble {
+    CRASH_AT_A_STEP,
+    CRASH_BETWEEN_COMMIT_AND_WRITE,
+    CRASH_WHILE_STARTING,
+    PAUSE_AT_A_STEP,
+    PAUSE_BETWEEN_COMMIT_AND_WRITE,
+    POWER_CUT_AT_A_STEP,
+    POWER_CUT_OF_ALL,
+    MAJORITY_KILLED,
+    ISOLATED,
+    ONE_WAY_PARTITION,
+    CUT_FROM_A_VENUE,
+    SKEWED_CLOCK,
+    HANDOVER,
+    SLOW_DISK,
+    FULL_DISK,
+    OLD_DISK,
+    EMPTY_DISK,
+    DAMAGED_LOG,
+    VENUE_EVENT,
+    KILL_SWITCH
+}

@@ -1,0 +1,99 @@
+package io.crossvenue.lab.sim;
+
+import io.crossvenue.core.order.Amendment;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderRef;
+import io.crossvenue.core.order.Outcome;
+import io.crossvenue.core.order.Status;
+import io.crossvenue.core.order.Terms;
+import io.crossvenue.lab.client.Heard;
+import io.crossvenue.lab.traffic.PlannedOrder;
+import io.crossvenue.platform.Loop;
+import io.crossvenue.virtual.World;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+
+/**
+ * What a campaign's traders do beyond the scenario, in ways that leave the audit's view of an order true. Some send an
+ * order as its mirror image in NO, which venues cannot tell apart. Some amend, always within the submitted terms.
+ */
+final class Whims implements FrontDialer.Habits {
+    /** What traders did. */
+    enum Whim {
+        ORDER_FOR_NO,
+        AMENDED,
+        AMENDMENT_REFUSED
+    }
+
+    private static final int CENT = 100;
+    private static final long AMEND_WITHIN_NS = 400_000_000;
+
+    private final World world;
+    private final Loop loop;
+    private final SimCluster cluster;
+    private final Referee referee;
+    private final RandomGenerator random;
+    private final boolean mirrors;
+    private final double amendShare;
+    private final Set<String> considered = new HashSet<>();
+
+    Whims(World world, Loop loop, SimCluster cluster, Referee referee, Setup setup) {
+        this.world = world;
+        this.loop = loop;
+        this.cluster = cluster;
+        this.referee = referee;
+        random = world.newRandom();
+        mirrors = setup.varied() && random.nextBoolean();
+        amendShare = setup.varied() && random.nextBoolean() ? random.nextDouble(0.7) : 0;
+    }
+
+    @Override
+    public Terms terms(PlannedOrder order) {
+        Terms yes = order.terms();
+        if (!mirrors || order.clientOrderId().hashCode() % 2 == 0) {
+            return yes;
+        }
+        world.count(Whim.ORDER_FOR_NO);
+        return new Terms(
+                yes.side().opposite(),
+                Outcome.NO,
+                yes.size(),
+                Outcome.YES.price(yes.limit(), Outcome.NO),
+                yes.timeInForce(),
+                yes.expireAtMicros());
+    }
+
+    @Override
+    public Heard hear(Order order) {
+        referee.heard(order);
+        if (amendShare > 0 && !order.terms().immediate() && considered.add(order.id())) {
+            for (int number = 1; random.nextDouble() < amendShare; number++) {
+                amendLater(order, order.key().clientOrderId() + "." + number);
+            }
+        }
+        // By the submitted terms, an order that filled a reduced size had its rest cancelled.
+        boolean reduced = order.status() == Status.FILLED
+                && order.terms().size() < order.submitted().size();
+        return new Heard(
+                order.key().clientOrderId(), order.id(), reduced ? Status.CANCELLED : order.status(), order.filled());
+    }
+
+    private void amendLater(Order order, String id) {
+        Terms most = order.submitted();
+        long size = random.nextBoolean() ? most.size() : random.nextLong(most.size()) + 1;
+        long limit = most.limit() - most.side().cost(random.nextInt(4) * (long) CENT);
+        Amendment amendment = new Amendment(id, size, (int) Math.max(CENT, Math.min(99 * CENT, limit)));
+        loop.schedule(random.nextLong(AMEND_WITHIN_NS), () -> {
+            Channel channel = new Channel(loop, cluster.routers.get(random.nextInt(cluster.routers.size())), why -> {});
+            channel.call(
+                    front -> front.amend(
+                            SimCluster.trader(order.key().trader()), new OrderRef.ById(order.id()), amendment),
+                    accepted -> {
+                        world.count(Whim.AMENDED);
+                        referee.heard(accepted.order());
+                    },
+                    refusal -> world.count(Whim.AMENDMENT_REFUSED));
+        });
+    }
+}
