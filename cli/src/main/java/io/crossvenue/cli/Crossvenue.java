@@ -29,7 +29,6 @@ import picocli.CommandLine.ScopeType;
             DemoCommand.class,
             UpCommand.class,
             RunCommand.class,
-            InitCommand.class,
             SimCommand.class,
             AuditCommand.class,
             InitCommand.class,
