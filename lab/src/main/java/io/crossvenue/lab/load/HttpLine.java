@@ -5,8 +5,10 @@ import io.crossvenue.lab.client.Heard;
 import io.crossvenue.lab.client.TraderLine;
 import io.crossvenue.lab.traffic.PlannedOrder;
 import io.crossvenue.platform.Loop;
+import io.vertx.core.Future;
 import io.vertx.core.http.ClientWebSocket;
 import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.WebSocket;
 import io.vertx.core.http.WebSocketClient;
 import io.vertx.core.http.WebSocketConnectOptions;
 
@@ -16,7 +18,7 @@ final class HttpLine implements TraderLine {
     private final HttpCalls calls;
     private final String key;
     private final Listener listener;
-    private final ClientWebSocket stream;
+    private final Future<WebSocket> connected;
     private boolean closed;
 
     HttpLine(Loop loop, HttpCalls calls, WebSocketClient streams, String key, Resume resume, Listener listener) {
@@ -24,7 +26,7 @@ final class HttpLine implements TraderLine {
         this.calls = calls;
         this.key = key;
         this.listener = listener;
-        stream = streams.webSocket();
+        ClientWebSocket stream = streams.webSocket();
         stream.textMessageHandler(text -> whileOpen(() -> received(OrderJson.read(text))));
         stream.closeHandler(nothing -> whileOpen(() -> fail("the stream closed")));
         stream.exceptionHandler(failure -> whileOpen(() -> fail(String.valueOf(failure.getMessage()))));
@@ -32,7 +34,8 @@ final class HttpLine implements TraderLine {
                 .setURI("/v1/stream?live=true" + (resume.cursor().isEmpty() ? "" : "&cursor=" + resume.cursor()))
                 .setAllowOriginHeader(false);
         options.putHeader(HttpHeaders.AUTHORIZATION, "Bearer " + key);
-        stream.connect(options).onFailure(failure -> whileOpen(() -> fail(String.valueOf(failure.getMessage()))));
+        connected = stream.connect(options)
+                .onFailure(failure -> whileOpen(() -> fail(String.valueOf(failure.getMessage()))));
     }
 
     @Override
@@ -49,7 +52,7 @@ final class HttpLine implements TraderLine {
     public void close() {
         closed = true;
         calls.close();
-        stream.close();
+        connected.onSuccess(WebSocket::close);
     }
 
     private void received(OrderJson message) {
