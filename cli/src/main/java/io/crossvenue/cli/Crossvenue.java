@@ -9,7 +9,9 @@ import io.crossvenue.cli.trade.OrderCommands;
 import io.crossvenue.cli.trade.WatchCommand;
 import io.crossvenue.core.Refusal;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import picocli.CommandLine;
@@ -64,6 +66,7 @@ public final class Crossvenue {
         return new CommandLine(new Crossvenue())
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
+                .setOut(new PrintWriter(System.out, true, StandardCharsets.UTF_8))
                 .setUsageHelpWidth(100)
                 .setParameterExceptionHandler(Crossvenue::misused)
                 .setExecutionExceptionHandler(Crossvenue::failed);

@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiPredicate;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -62,30 +61,6 @@ final class DeskEditor {
                 });
     }
 
-    /**
-     * Reads a file off the loop, and sends only its rows that would change something.
-     *
-     * @param unchanged whether the desk already has a row
-     */
-    <T> CompletableFuture<Answer> upload(
-            Call call,
-            Function<byte[], List<T>> reader,
-            BiPredicate<Desk, T> unchanged,
-            Function<List<T>, DeskChange> put) {
-        Desk before = desk();
-        return call.offLoop(() -> {
-                    List<T> rows = reader.apply(call.bytes());
-                    return new Upload<>(
-                            rows.size(),
-                            rows.stream()
-                                    .filter(row -> !unchanged.test(before, row))
-                                    .toList());
-                })
-                .thenCompose(upload -> upload.changed().isEmpty()
-                        ? upload.answer(before).now()
-                        : amend(call, before, put.apply(upload.changed())).thenApply(upload::answer));
-    }
-
     CompletableFuture<Answer> history(Call call) {
         Query query = call.query("before", "limit");
         List<Revision> history = desk().history();
@@ -94,15 +69,5 @@ final class DeskEditor {
         Collections.reverse(page);
         return Answer.ok(page, (out, changes) -> out.list("changes", changes, ChangeSummary::revision))
                 .now();
-    }
-
-    private record Upload<T>(int rows, List<T> changed) {
-        Answer answer(Desk after) {
-            return Answer.ok(
-                    after,
-                    (out, desk) -> out.number("rows", rows)
-                            .number("changed", changed.size())
-                            .number("revision", desk.revision()));
-        }
     }
 }

@@ -39,11 +39,8 @@ final class ListingCalls {
     CompletableFuture<Answer> upload(Call call) {
         List<String> venues =
                 editor.desk().venues().stream().map(VenueTerms::name).toList();
-        return editor.upload(
-                call,
-                csv -> DeskCsv.contracts(csv, venues),
-                (desk, row) -> row.equals(desk.contract(row.name())),
-                DeskChange.PutContracts::new);
+        return new Upload<Contract>(editor, call, DeskChange.PutContracts::new)
+                .save(csv -> DeskCsv.contracts(csv, venues), (desk, row) -> row.equals(desk.contract(row.name())));
     }
 
     CompletableFuture<Answer> setVenueTerms(Call call) {

@@ -2,6 +2,7 @@ package io.crossvenue.api.http;
 
 import static io.vertx.core.http.HttpMethod.DELETE;
 import static io.vertx.core.http.HttpMethod.GET;
+import static io.vertx.core.http.HttpMethod.HEAD;
 import static io.vertx.core.http.HttpMethod.PATCH;
 import static io.vertx.core.http.HttpMethod.POST;
 import static io.vertx.core.http.HttpMethod.PUT;
@@ -14,6 +15,7 @@ import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.ext.web.Router;
+import java.util.stream.Stream;
 
 /** The API's table of contents, built once for each lane. */
 final class Routes {
@@ -139,12 +141,13 @@ final class Routes {
         anyone("/metrics", "getMetrics", status::metrics);
         anyone("/v1/openapi.json", "getOpenApi", files::openApi);
         router.getWithRegex(StaticFiles.CONSOLE_PATHS)
+                .method(HEAD)
                 .handler(new Gate(
                         new Operation("console", Access.ANYONE, null, 0, files::console), lane, local, metrics));
     }
 
     private void anyone(String path, String id, Operation.Work work) {
-        add(GET, path, new Operation(id, Access.ANYONE, null, 0, work));
+        Stream.of(GET, HEAD).forEach(method -> add(method, path, new Operation(id, Access.ANYONE, null, 0, work)));
     }
 
     private void trader(HttpMethod method, String path, String id, Operation.Work work) {

@@ -46,7 +46,8 @@ final class TraderCalls {
     }
 
     CompletableFuture<Answer> upload(Call call) {
-        return editor.upload(call, DeskCsv::traders, TraderCalls::unchanged, DeskChange.PutTraders::new);
+        return new Upload<Trader>(editor, call, DeskChange.PutTraders::new)
+                .save(DeskCsv::traders, TraderCalls::unchanged);
     }
 
     CompletableFuture<Answer> issueKey(Call call) {

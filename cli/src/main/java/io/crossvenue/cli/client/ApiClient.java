@@ -39,6 +39,8 @@ public final class ApiClient {
     /** A router answers within five seconds, if only with a 504. */
     private static final Duration ANSWER = Duration.ofSeconds(8);
 
+    private static final Duration UPLOAD = Duration.ofMinutes(1);
+    private static final String CSV = "text/csv";
     private static final Duration PATIENCE = Duration.ofSeconds(15);
     private static final long PAUSE_MILLIS = 200;
 
@@ -85,7 +87,7 @@ public final class ApiClient {
     }
 
     public JsonNode upload(String path, Path csv) throws IOException, InterruptedException {
-        return JSON.readTree(send("POST", path, "text/csv", Files.readAllBytes(csv), BodyHandlers.ofString()));
+        return JSON.readTree(send("POST", path, CSV, Files.readAllBytes(csv), BodyHandlers.ofString()));
     }
 
     /** Fills an existing file. A download that breaks off starts again on the next router. */
@@ -118,7 +120,7 @@ public final class ApiClient {
         for (int unreached = 0; ; current = (current + 1) % routers.size()) {
             String router = routers.get(current);
             HttpRequest request = HttpRequest.newBuilder(URI.create(router + path))
-                    .timeout(ANSWER)
+                    .timeout(type.equals(CSV) ? UPLOAD : ANSWER)
                     .headers("Authorization", authorization, "Content-Type", type)
                     .method(method, BodyPublishers.ofByteArray(body))
                     .build();

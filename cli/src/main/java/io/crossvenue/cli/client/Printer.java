@@ -8,12 +8,13 @@ import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Prints JSON for people. Control characters in other users' text never reach the terminal. */
 public final class Printer {
+    private static final String NOTHING = "-";
     private static final Pattern SLOT = Pattern.compile("\\{([\\w/]+)}");
-    private static final Pattern NUMBER = Pattern.compile("-|-?[0-9]+(\\.[0-9]+)?");
+    private static final Pattern NUMBER = Pattern.compile("-?[0-9]+(\\.[0-9]+)?");
     private static final Pattern CONTROL = Pattern.compile("[\\p{Cc}\\p{Cf}]");
 
     private final PrintWriter out;
@@ -47,27 +48,40 @@ public final class Printer {
      *
      * @param columns fields with spaces between, each a path such as {@code limits/position} or {@code HEADING=path} */
     public Printer table(Iterable<JsonNode> rows, String columns) {
-        List<String> fields = List.of(columns.split(" ", -1));
-        List<List<String>> lines = new ArrayList<>();
-        lines.add(fields.stream().map(Printer::heading).toList());
-        rows.forEach(row -> lines.add(fields.stream()
-                .map(field -> cell(row, field.substring(field.indexOf('=') + 1)))
-                .toList()));
-        String format = IntStream.range(0, fields.size())
-                .mapToObj(column -> format(lines, column))
-                .collect(Collectors.joining("  "));
-        lines.forEach(line -> out.println(format.formatted(line.toArray()).stripTrailing()));
+        List<List<String>> cells = Stream.of(columns.split(" ", -1))
+                .map(field -> column(rows, field))
+                .toList();
+        for (int line = 0; line < cells.get(0).size(); line++) {
+            int at = line;
+            out.println(cells.stream()
+                    .map(column -> column.get(at))
+                    .collect(Collectors.joining("  "))
+                    .stripTrailing());
+        }
         return this;
     }
 
-    /** Numbers line up on the right. */
-    private static String format(List<List<String>> lines, int column) {
-        int width =
-                lines.stream().mapToInt(line -> line.get(column).length()).max().orElseThrow();
-        boolean numbers = lines.stream()
-                .skip(1)
-                .allMatch(line -> NUMBER.matcher(line.get(column)).matches());
-        return "%" + (numbers ? "" : "-") + width + "s";
+    /** Its heading and cells, all of one width. Numbers line up on the right, with the same number of decimals. */
+    private static List<String> column(Iterable<JsonNode> rows, String field) {
+        List<String> cells = new ArrayList<>();
+        rows.forEach(row -> cells.add(cell(row, field.substring(field.indexOf('=') + 1))));
+        List<String> given =
+                cells.stream().filter(cell -> !cell.equals(NOTHING)).toList();
+        boolean numbers = !given.isEmpty() && given.stream().allMatch(NUMBER.asMatchPredicate());
+        if (numbers) {
+            int decimals = given.stream().mapToInt(Printer::decimals).max().orElseThrow();
+            cells.replaceAll(cell -> cell.contains(".") ? cell + "0".repeat(decimals - decimals(cell)) : cell);
+        }
+        cells.add(0, heading(field));
+        int width = cells.stream().mapToInt(String::length).max().orElseThrow();
+        return cells.stream()
+                .map(cell ->
+                        numbers ? " ".repeat(width - cell.length()) + cell : cell + " ".repeat(width - cell.length()))
+                .toList();
+    }
+
+    private static int decimals(String number) {
+        return number.contains(".") ? number.length() - number.indexOf('.') - 1 : 0;
     }
 
     private static String heading(String field) {
@@ -79,7 +93,7 @@ public final class Printer {
 
     private static String cell(JsonNode row, String path) {
         String text = CONTROL.matcher(text(row.at("/" + path))).replaceAll("?");
-        return text.isEmpty() ? "-" : text;
+        return text.isEmpty() ? NOTHING : text;
     }
 
     private static String text(JsonNode value) {

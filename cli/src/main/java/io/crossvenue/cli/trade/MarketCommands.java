@@ -30,7 +30,7 @@ public final class MarketCommands {
                     out.line(quote, "No venue shows free size in {contract} within {limit}.");
                     return;
                 }
-                out.table(quote.path("children"), "venue price size fee netPrice")
+                out.table(quote.path("children"), "venue worstPrice=price size fee netPrice")
                         .gap()
                         .line(
                                 quote,

@@ -75,7 +75,9 @@ public final class WatchCommand extends ApiCommand {
                                 order,
                                 "{updatedAt}  {orderId}  {side} {contract} {outcome} {limit}  {status}"
                                         + OrderView.progress(order)));
-                out().flush();
+                if (out().checkError()) {
+                    count = 0; // Whatever read our output has gone.
+                }
             }
             if (message.path("serving").asBoolean(true)) {
                 heardNs = System.nanoTime();

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -130,7 +131,7 @@ public final class Desk {
             venues = with(venues, put.venues(), VenueTerms::name);
         } else if (change instanceof DeskChange.PutContracts put) {
             contracts = with(contracts, put.contracts(), Contract::name);
-            checkListings();
+            checkListings(put.contracts());
         } else if (change instanceof DeskChange.PutTraders put) {
             putTraders(put.traders().stream().map(this::keepingKeys).toList());
         } else if (change instanceof DeskChange.AddKey add) {
@@ -158,20 +159,33 @@ public final class Desk {
     }
 
     /** Two contracts on one symbol would each count the other's size as free, and could trade with each other. */
-    private void checkListings() {
-        Map<String, String> owners = new HashMap<>();
-        for (Contract contract : contracts.values()) {
+    private void checkListings(List<Contract> changed) {
+        // Only the changed symbols are indexed, since this runs on a shard's thread.
+        Map<String, Map<String, String>> owners = new HashMap<>();
+        for (Contract contract : changed) {
             contract.listings().forEach(listing -> known("venue", venues, listing.venue()));
-            for (String venue : venues.keySet()) {
-                Listing listing = contract.on(venue);
-                String other = listing == null ? null : owners.put(venue + " " + listing.symbol(), contract.name());
-                if (other != null) {
+            eachSymbol(
+                    contract,
+                    (venue, symbol) -> owners.computeIfAbsent(symbol, unused -> new HashMap<>())
+                            .putIfAbsent(venue, contract.name()));
+        }
+        for (Contract contract : contracts.values()) {
+            eachSymbol(contract, (venue, symbol) -> {
+                String other = owners.getOrDefault(symbol, Map.of()).get(venue);
+                if (other != null && !other.equals(contract.name())) {
                     throw new Refusal(
                             Refusal.Kind.INVALID,
                             other + " and " + contract.name() + " have the same symbol on " + venue);
                 }
-            }
+            });
         }
+    }
+
+    private void eachSymbol(Contract contract, BiConsumer<String, String> venueAndSymbol) {
+        if (contract.listings().isEmpty()) {
+            venues.keySet().forEach(venue -> venueAndSymbol.accept(venue, contract.name()));
+        }
+        contract.listings().forEach(listing -> venueAndSymbol.accept(listing.venue(), listing.symbol()));
     }
 
     private Trader keepingKeys(Trader trader) {

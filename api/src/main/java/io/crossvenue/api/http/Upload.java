@@ -1,0 +1,84 @@
+package io.crossvenue.api.http;
+
+import io.crossvenue.core.Refusal;
+import io.crossvenue.core.desk.Desk;
+import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.Revision;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
+import java.util.function.Function;
+
+/**
+ * A CSV file on its way into the desk. It is checked whole, off the loop, and its changed rows are then saved in steps:
+ * 30,000 contracts in one entry held a shard's thread for so long that its followers elected another leader.
+ */
+final class Upload<T> {
+    private static final int STEP_ROWS = 500;
+
+    private final DeskEditor editor;
+    private final Call call;
+    private final Function<List<T>, DeskChange> put;
+    private final Desk before;
+
+    private record Plan(int rows, int changed, List<DeskChange> steps) {}
+
+    Upload(DeskEditor editor, Call call, Function<List<T>, DeskChange> put) {
+        this.editor = editor;
+        this.call = call;
+        this.put = put;
+        this.before = editor.desk();
+    }
+
+    CompletableFuture<Answer> save(Function<byte[], List<T>> reader, BiPredicate<Desk, T> alreadyHas) {
+        return call.offLoop(() -> {
+                    List<T> rows = reader.apply(call.bytes());
+                    List<T> changed = rows.stream()
+                            .filter(row -> !alreadyHas.test(before, row))
+                            .toList();
+                    return new Plan(rows.size(), changed.size(), steps(changed));
+                })
+                .thenCompose(this::carryOut);
+    }
+
+    /** Rows that are valid only together, such as two contracts that swap symbols, make it one step. */
+    private List<DeskChange> steps(List<T> changed) {
+        DeskChange whole = put.apply(changed);
+        after(before, whole);
+        List<DeskChange> steps = new ArrayList<>();
+        try {
+            Desk desk = before;
+            for (int from = 0; from < changed.size(); from += STEP_ROWS) {
+                DeskChange step =
+                        put.apply(List.copyOf(changed.subList(from, Math.min(from + STEP_ROWS, changed.size()))));
+                desk = after(desk, step);
+                steps.add(step);
+            }
+            return steps;
+        } catch (Refusal e) {
+            return List.of(whole);
+        }
+    }
+
+    private CompletableFuture<Answer> carryOut(Plan plan) {
+        CompletableFuture<Desk> saved = CompletableFuture.completedFuture(before);
+        for (DeskChange step : plan.steps()) {
+            saved = saved.thenCompose(desk -> editor.amend(call, desk, step).exceptionally(failure -> {
+                Problem problem = Problem.of(failure);
+                throw desk.revision() == before.revision()
+                        ? problem
+                        : new Problem(504, "part of the file is saved, so send it again: " + problem.getMessage());
+            }));
+        }
+        return saved.thenApply(last -> Answer.ok(
+                last,
+                (out, desk) -> out.number("rows", plan.rows())
+                        .number("changed", plan.changed())
+                        .number("revision", desk.revision())));
+    }
+
+    private static Desk after(Desk desk, DeskChange change) {
+        return desk.after(new Revision(desk.revision() + 1, 0, "", 0, change));
+    }
+}
