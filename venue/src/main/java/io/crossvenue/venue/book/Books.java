@@ -42,6 +42,10 @@ public final class Books {
     }
 
     public boolean validPrice(int price) {
-        return price > 0 && price < DOLLAR && price % tick == 0;
+        return inRange(price) && price % tick == 0;
+    }
+
+    public static boolean inRange(int price) {
+        return price > 0 && price < DOLLAR;
     }
 }

@@ -1,5 +1,8 @@
 package io.crossvenue.venue.market;
 
+import io.crossvenue.venue.book.BookSide;
+import io.crossvenue.venue.book.Books;
+
 /** What other firms quote on one side of one contract: evenly spaced levels, outward from the touch. */
 final class Ladder {
     private static final int USUAL = 0;
@@ -11,6 +14,7 @@ final class Ladder {
 
     final int contract;
     final boolean bid;
+    private final BookSide book;
     private final Shape shape;
     private final Poster poster;
     /** The fields of each level side by side, which makes an update one cache miss instead of three. */
@@ -19,9 +23,10 @@ final class Ladder {
     private int touch;
 
     /** Shows nothing until the first {@link #moveTo}. */
-    Ladder(int contract, boolean bid, int phase, Shape shape, Poster poster) {
+    Ladder(int contract, boolean bid, BookSide book, int phase, Shape shape, Poster poster) {
         this.contract = contract;
         this.bid = bid;
+        this.book = book;
         this.shape = shape;
         this.poster = poster;
         levels = new int[FIELDS * shape.levels];
@@ -44,7 +49,7 @@ final class Ladder {
         int moved = Math.abs(shift);
         int firstDropped = shift > 0 ? 0 : count - moved;
         for (int level = firstDropped; level < firstDropped + moved; level++) {
-            poster.post(this, price(level), 0);
+            post(level, 0);
         }
         System.arraycopy(
                 levels, FIELDS * Math.max(0, shift), levels, FIELDS * Math.max(0, -shift), FIELDS * (count - moved));
@@ -63,13 +68,14 @@ final class Ladder {
     void churn(int level, boolean renew) {
         int at = FIELDS * level;
         int missing = levels[at + MISSING];
-        if (levels[at + QUOTED] > missing) {
+        if (levels[at + QUOTED] > missing && Books.inRange(price(level))) {
             if (renew && missing == 0) {
                 levels[at + USUAL] = shape.levelSize();
             }
             int size = Math.max(missing + 1, shape.near(levels[at + USUAL]));
             levels[at + QUOTED] = size == levels[at + QUOTED] ? size + 1 : size;
-            show(level);
+            // A level that is already showing crosses nothing, so the other side need not be looked at.
+            book.setOthers(price(level), levels[at + QUOTED] - missing);
         }
     }
 
@@ -87,7 +93,13 @@ final class Ladder {
     }
 
     private void show(int level) {
-        poster.post(this, price(level), levels[FIELDS * level + QUOTED] - levels[FIELDS * level + MISSING]);
+        post(level, levels[FIELDS * level + QUOTED] - levels[FIELDS * level + MISSING]);
+    }
+
+    private void post(int level, long size) {
+        if (Books.inRange(price(level))) {
+            poster.post(this, price(level), size);
+        }
     }
 
     private int price(int level) {
@@ -98,7 +110,7 @@ final class Ladder {
         return (bid ? touch - price : price - touch) / shape.step;
     }
 
-    /** Puts a ladder's size in the book. The price may lie outside what a book can hold. */
+    /** Puts a ladder's size in the book. */
     interface Poster {
         void post(Ladder ladder, int price, long size);
     }

@@ -5,6 +5,7 @@ import io.crossvenue.venue.book.Matcher;
 import io.crossvenue.venue.random.Streams;
 import io.crossvenue.venue.runtime.Context;
 import io.crossvenue.wire.feed.FeedSession.Trading;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.PriorityQueue;
@@ -28,6 +29,9 @@ public final class Makers implements Matcher.OtherFirms {
     private final RandomGenerator reactions;
 
     private final @Nullable Quotes[] quotes;
+    /** The same ladders, two to a contract. An update is mostly cache misses, and this saves one. */
+    private final @Nullable Ladder[] ladders;
+
     private final Ladder.Poster poster = this::post;
     private final PriorityQueue<Due> due = new PriorityQueue<>(Comparator.comparingLong(Due::atNs));
     private final BitSet retired = new BitSet();
@@ -42,12 +46,14 @@ public final class Makers implements Matcher.OtherFirms {
         reactions = context.random("reactions");
         shape = new Shape(context.config().market(), books.tick(), random, reshapes);
         quotes = new Quotes[context.config().contracts()];
+        ladders = new Ladder[2 * quotes.length];
     }
 
     /** Stops quoting a contract for good, and takes all other firms' orders out of its book. */
     public void leave(int contract) {
         retired.set(contract);
         quotes[contract] = null;
+        Arrays.fill(ladders, 2 * contract, 2 * contract + 2, null);
         books.side(contract, true).removeOthers();
         books.side(contract, false).removeOthers();
     }
@@ -78,8 +84,10 @@ public final class Makers implements Matcher.OtherFirms {
     void open() {
         for (int contract = 0; contract < quotes.length; contract++) {
             if (books.trading(contract) == Trading.OPEN && !retired.get(contract)) {
-                Quotes opened = new Quotes(contract, shape, poster);
+                Quotes opened = new Quotes(contract, books, shape, poster);
                 quotes[contract] = opened;
+                ladders[2 * contract] = opened.side(true);
+                ladders[2 * contract + 1] = opened.side(false);
                 opened.follow(fair.price(contract));
             }
         }
@@ -98,10 +106,9 @@ public final class Makers implements Matcher.OtherFirms {
     }
 
     void churn(int contract) {
-        Quotes quoted = quotes[contract];
-        if (quoted != null) {
-            quoted.side(random.nextBoolean())
-                    .churn(random.nextInt(shape.levels), random.nextInt(UPDATES_PER_RENEWAL) == 0);
+        Ladder ladder = ladders[2 * contract + random.nextInt(2)];
+        if (ladder != null) {
+            ladder.churn(random.nextInt(shape.levels), random.nextInt(UPDATES_PER_RENEWAL) == 0);
         }
     }
 
@@ -117,11 +124,9 @@ public final class Makers implements Matcher.OtherFirms {
 
     /** A quote that crosses a resting child trades with it first. */
     private void post(Ladder ladder, int price, long size) {
-        if (price > 0 && price < Books.DOLLAR) {
-            long left = matcher.get().take(ladder.contract, ladder.bid, price, size);
-            books.side(ladder.contract, ladder.bid).setOthers(price, left);
-            lost(ladder.contract, ladder.bid, price, size - left);
-        }
+        long left = matcher.get().take(ladder.contract, ladder.bid, price, size);
+        books.side(ladder.contract, ladder.bid).setOthers(price, left);
+        lost(ladder.contract, ladder.bid, price, size - left);
     }
 
     private record Due(long atNs, Runnable task) {}

@@ -10,13 +10,14 @@ final class Quotes {
     private double spread;
     private double offset;
 
-    Quotes(int contract, Shape shape, Ladder.Poster poster) {
+    Quotes(int contract, Books books, Shape shape, Ladder.Poster poster) {
         this.shape = shape;
         reshape();
         int phase = shape.phase();
         int spreadOnTicks = shape.tick * (int) Math.max(1, Math.round(spread / shape.tick));
-        bids = new Ladder(contract, true, phase, shape, poster);
-        asks = new Ladder(contract, false, (phase + spreadOnTicks) % shape.step, shape, poster);
+        bids = new Ladder(contract, true, books.side(contract, true), phase, shape, poster);
+        asks = new Ladder(
+                contract, false, books.side(contract, false), (phase + spreadOnTicks) % shape.step, shape, poster);
     }
 
     Ladder side(boolean bid) {
