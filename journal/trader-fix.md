@@ -63,6 +63,17 @@ how much has been told and derives the reports in between. ExecIDs are made from
 - **Cursors and NO in standard fields.** User-defined tags fail QuickFIX/J's default validation, so they travel in
   SecondaryExecID, RawData and SecuritySubType.
 
+## What trying it found
+
+- QuickFIX/J, in each of its three ways of numbering, follows a killed leader to another router (`FixFailoverTest`). `jspurefix`
+  5.11.4 did the same by hand over TLS, with stored numbers: its Logon at 11 was answered at 1,100, and it took the gap fill.
+- A Logon sent in the clear to a TLS port put the trader's key in the router's log, in hex, inside Netty's error message. That
+  message is now replaced.
+- A Logout behind a backlog was dropped with the backlog, so a trader with too old a cursor would never have learned why it was
+  cut off. A session that is ending now has 5 s to be read.
+- A connection holds about 44 KB, nearly all of it Philadelphia's preallocated fields, so the limit of 10,000 stands for 440 MB.
+  Sharing one parser and writer on each loop would remove most of that.
+
 ## What fuzzing found
 
 `FuzzTest` has two parts: damaged messages, and random trading with held answers, a held stream, unknown outcomes and

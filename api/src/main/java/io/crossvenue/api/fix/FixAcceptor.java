@@ -66,7 +66,7 @@ public final class FixAcceptor implements AutoCloseable {
         }
 
         void empty() {
-            visitors.forEach(visitor -> visitor.session().logout("this router is stopping; connect to another"));
+            visitors.forEach(visitor -> visitor.session().end("this router is stopping; connect to another"));
         }
     }
 

@@ -14,13 +14,13 @@ record Tasks(Host host, Loop loop, Session session) {
     private static final Logger LOG = LoggerFactory.getLogger(Tasks.class);
 
     void run(Runnable task) {
-        if (session.isOpen()) {
+        if (session.active()) {
             try {
                 task.run();
             } catch (RuntimeException e) {
                 LOG.error("A FIX session failed", e);
                 host.count(FixEvent.SESSION_FAILED);
-                session.logout("internal error; log on again");
+                session.end("internal error; log on again");
             }
         }
     }

@@ -22,7 +22,7 @@ final class Trading implements Front.StreamListener {
     /** Higher, so that a trader who has been told to wait can still cancel. */
     private static final int REQUESTS_AND_CANCELS_MAX = 10_000;
     /** Finished orders that one logon may replay. Their stories stay in memory until the replay ends. */
-    private static final int OPENING_ORDERS_MAX = 20_000;
+    static final int OPENING_ORDERS_MAX = 20_000;
     /** The name under which long answers take turns. */
     private static final String LISTING = "listing";
 
@@ -59,7 +59,7 @@ final class Trading implements Front.StreamListener {
         tasks.run(() -> {
             if (!live && order.isFinal() && ++openingOrders > OPENING_ORDERS_MAX) {
                 tasks.session()
-                        .logout("over " + OPENING_ORDERS_MAX + " orders have ended since this cursor; "
+                        .end("over " + OPENING_ORDERS_MAX + " orders have ended since this cursor; "
                                 + "log on without it, and ask for fills with a TradeCaptureReportRequest");
             } else {
                 seat.reporter().streamed(order, after);
@@ -75,7 +75,7 @@ final class Trading implements Front.StreamListener {
                 .allMatch(shard -> at.covers(shard, from.positions().get(shard)))) {
             tasks.run(() -> seat.reporter().live(at));
         } else {
-            tasks.session().logout("the cursor in RawData(96) is not from this cluster");
+            tasks.session().end("the cursor in RawData(96) is not from this cluster");
         }
     }
 

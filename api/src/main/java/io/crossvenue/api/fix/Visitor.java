@@ -79,10 +79,10 @@ final class Visitor implements Session.Application {
     void checkKey() {
         Trader holder = front.desk().traderWithKeyHash(keyHash);
         if (trading != null
-                && session.isOpen()
+                && session.active()
                 && (holder == null || !holder.name().equals(trader))) {
             host.count(FixEvent.KEY_REVOKED);
-            session.logout("the key has been revoked");
+            session.end("the key has been revoked");
         }
     }
 

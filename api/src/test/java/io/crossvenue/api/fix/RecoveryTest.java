@@ -4,6 +4,7 @@ import static io.crossvenue.api.fix.Bench.BUY_100;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.core.Refusal;
+import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Stop;
@@ -54,6 +55,21 @@ class RecoveryTest {
         assertThat(bench.logOn("alice", "zzz").heard(35, 58))
                 .containsExactly("35=5 58=the cursor in RawData(96) is not from this cluster");
         assertThat(bench.logOn("alice", "1.2.3").heard(35)).containsExactly("35=5");
+        assertThat(bench.acceptor.sessions()).isZero();
+    }
+
+    @Test
+    void aCursorTooOldToReplayEndsTheSessionAndStillStands() {
+        for (int i = 0; i < Trading.OPENING_ORDERS_MAX; i++) {
+            cluster.enter("n" + i, new Terms(Side.BUY, Outcome.YES, 1, 5_000, TimeInForce.GTC, 0));
+            cluster.apply(new Command.StopOrder(4 + i, Stop.EXPIRY, ""));
+        }
+
+        RawTrader alice = bench.logOn("alice", cursor);
+        bench.pass(1);
+
+        assertThat(alice.heard(35, 58)).last().asString().startsWith("35=5 58=over 20000 orders have ended");
+        assertThat(alice.cursor).isEqualTo(cursor);
         assertThat(bench.acceptor.sessions()).isZero();
     }
 

@@ -3,6 +3,7 @@ package io.crossvenue.platform.real;
 import io.crossvenue.platform.Connection;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.util.Objects;
@@ -28,6 +29,10 @@ final class Opening extends ChannelInboundHandlerAdapter {
     }
 
     static String describe(Throwable cause) {
+        // Netty's message for this is a hex dump of what arrived, which may be a logon with its key.
+        if (cause instanceof NotSslRecordException || cause.getCause() instanceof NotSslRecordException) {
+            return "the other end is not using TLS";
+        }
         return Objects.requireNonNullElse(cause.getMessage(), cause.getClass().getSimpleName());
     }
 

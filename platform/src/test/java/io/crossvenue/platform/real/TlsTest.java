@@ -7,6 +7,7 @@ import io.crossvenue.platform.Address;
 import io.crossvenue.platform.Tls;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyStore;
@@ -116,6 +117,16 @@ class TlsTest {
 
         client.closed.get();
         assertThat(server.opened).isNotDone();
+    }
+
+    @Test
+    @SuppressWarnings("FutureReturnValueIgnored")
+    void whatAnEndWithoutTlsSentIsNotRepeatedInTheReason() throws Exception {
+        server.opened.thenAccept(connection -> connection.send(StandardCharsets.UTF_8.encode("554=a secret key")));
+
+        connect(null, ours);
+
+        assertThat(client.closed.get()).isEqualTo("TLS handshake failed: the other end is not using TLS");
     }
 
     @Test

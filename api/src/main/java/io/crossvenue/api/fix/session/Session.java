@@ -24,6 +24,7 @@ public final class Session extends FixLink implements Outbox {
     private static final int HEARTBEAT_SEC_MAX = 120;
     private static final int CROWDED_BYTES = 256 << 10;
     private static final int HELD_MAX = 50_000;
+    private static final long LINGER_NS = TimeUnit.SECONDS.toNanos(5);
     private static final long HOLD_NS = TimeUnit.SECONDS.toNanos(1);
 
     private final Loop loop;
@@ -32,6 +33,7 @@ public final class Session extends FixLink implements Outbox {
     /** 0 until a Logon has been accepted. */
     private long nextIn;
 
+    private boolean ending;
     private long logonIn;
     private long logonOut;
     /** The first number for which a gap fill would hide something from the trader. */
@@ -49,6 +51,9 @@ public final class Session extends FixLink implements Outbox {
 
     @Override
     public void send(String type, Consumer<FixWriter> body) {
+        if (ending) {
+            return;
+        }
         if (held != null && held.size() < HELD_MAX) {
             held.add(() -> send(type, body));
             return;
@@ -86,10 +91,14 @@ public final class Session extends FixLink implements Outbox {
     @Override
     protected void unreadable(String why) {
         end(why);
+        close(why);
     }
 
     @Override
     protected void heard(FixFields fields) {
+        if (ending) {
+            return;
+        }
         Inbound message = new Inbound(fields);
         try {
             if (heardLogon()) {
@@ -104,11 +113,30 @@ public final class Session extends FixLink implements Outbox {
         }
     }
 
-    private void end(String why) {
-        if (!heardLogon()) {
-            application.logonRefused(why);
+    /** Whether the session is open and has not begun to end. */
+    public boolean active() {
+        return isOpen() && !ending;
+    }
+
+    /** Sends a Logout and takes nothing more. A trader who is behind gets a few seconds to read as far as the reason. */
+    public void end(String why) {
+        if (active()) {
+            if (!heardLogon()) {
+                application.logonRefused(why);
+            }
+            ending = true;
+            begin('5').text(Tag.TEXT, why).send();
+            closeOnceRead(why, loop.nowNs() + LINGER_NS);
         }
-        logout(why);
+    }
+
+    private void closeOnceRead(String why, long deadlineNs) {
+        flush();
+        if (backlogBytes() == 0 || loop.nowNs() - deadlineNs >= 0) {
+            close(why);
+        } else {
+            loop.schedule(LINGER_NS / 100, () -> closeOnceRead(why, deadlineNs));
+        }
     }
 
     private void logon(Inbound message) {
@@ -157,9 +185,9 @@ public final class Session extends FixLink implements Outbox {
                 "SenderCompID(49) and TargetCompID(56) must be those of the Logon");
         numbering.heard(sequence);
         if (type.equals("5")) {
-            logout("logged out");
+            end("logged out");
         } else if (type.equals("A")) {
-            logout("already logged on; to reset sequence numbers, connect again");
+            end("already logged on; to reset sequence numbers, connect again");
         } else if (type.equals("4") && !message.flag(Tag.GAP_FILL_FLAG)) {
             handle(message);
         } else if (sequence == nextIn) {
