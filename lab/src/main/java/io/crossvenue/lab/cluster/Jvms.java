@@ -22,8 +22,8 @@ import java.util.stream.Stream;
 public record Jvms(String mainClass, List<String> routerOptions, List<String> otherOptions, int routerCores) {
     /** For short, light work on few cores, where ten optimising compilers would crowd out the work itself. */
     public static Jvms frugal(String mainClass) {
-        List<String> options =
-                List.of("-XX:TieredStopAtLevel=1", "-XX:-UseZGC", "-XX:+UseSerialGC", "-Xms128m", "-Xmx512m");
+        List<String> options = List.of(
+                "-XX:TieredStopAtLevel=1", "-XX:-UseZGC", "-XX:-UseG1GC", "-XX:+UseSerialGC", "-Xms128m", "-Xmx512m");
         return new Jvms(mainClass, options, options, 0);
     }
 
