@@ -38,10 +38,11 @@ public record Offer(Book book, VenueTerms venue, List<Level> levels) {
             int yesPrice = ladder.price(rank);
             // A child is admitted whole, so its size so far counts against each further level.
             long room = worst.sizeAt(Outcome.YES.price(yesPrice, terms.outcome()), false, wanted) - total;
-            if (room <= 0) {
+            long size = Math.min(wanted - total, claims.unclaimed(venue.name(), side, yesPrice, ladder.size(rank)));
+            // A fee that rounds down may admit a contract or two. Taking a level in such bites costs a child for each.
+            if (room <= 0 || room < size) {
                 break;
             }
-            long size = Math.min(room, claims.unclaimed(venue.name(), side, yesPrice, ladder.size(rank)));
             if (size > 0) {
                 levels.add(level(book, venue.feeAt(wallMicros), terms.outcome(), terms.side(), yesPrice, size));
                 total += size;

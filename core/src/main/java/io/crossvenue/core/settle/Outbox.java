@@ -47,8 +47,9 @@ final class Outbox {
         queries = bucket(queriesPerSec(venue), shards);
     }
 
+    /** Any child may need queries, so none is sent while those already waiting would take over a second to ask. */
     boolean roomForChild() {
-        return cancels.isEmpty() && messages.has(KEPT_FROM_CHILDREN, time.nowNs());
+        return cancels.isEmpty() && urgent.size() <= queries.perSec() && messages.has(KEPT_FROM_CHILDREN, time.nowNs());
     }
 
     /** Whether queries are so plentiful that some may be spent on a hunch. */

@@ -22,6 +22,10 @@ public final class TokenBucket {
         return tokens >= 1 + keptShare * (capacity - 1);
     }
 
+    double perSec() {
+        return perNs * 1e9;
+    }
+
     public void take() {
         tokens--;
     }

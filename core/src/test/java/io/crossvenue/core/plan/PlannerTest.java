@@ -75,13 +75,13 @@ class PlannerTest {
                 int size = random.nextInt(4);
                 int own = terms.outcome().price(price, listed);
                 market.feed(venue.name()).level(0, terms.outcome().side(terms.side(), listed) == Side.SELL, own, size);
-                for (int i = 0; i < size && safe; i++) {
-                    safe = largestSafe(venue, listings.get(v), terms, price, false) >= costOfFirst.size();
-                    if (safe) {
-                        costOfFirst.add(costOfFirst.get(costOfFirst.size() - 1)
-                                + terms.side().cost(100L * price)
-                                + venue.fee().expectedMicros(venue.fee().taker(), own));
-                    }
+                // A level is taken whole, as far as the order needs it, or not at all.
+                long through = Math.min(terms.size(), costOfFirst.size() - 1 + size);
+                safe &= size == 0 || largestSafe(venue, listings.get(v), terms, price, false) >= through;
+                while (safe && costOfFirst.size() <= through) {
+                    costOfFirst.add(costOfFirst.get(costOfFirst.size() - 1)
+                            + terms.side().cost(100L * price)
+                            + venue.fee().expectedMicros(venue.fee().taker(), own));
                 }
             }
             costs.add(costOfFirst);
