@@ -95,7 +95,7 @@ final class RocksTables implements Tables {
         }
     }
 
-    /** Drops whole files. Tombstones would make every new file overlap all the old ones, and be merged with them. */
+    /** Drops whole files. Tombstones would make new files overlap old ones, and have both rewritten. */
     @Override
     public void discardBelow(byte[] key) {
         try {
