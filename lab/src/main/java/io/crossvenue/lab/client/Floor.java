@@ -19,6 +19,7 @@ public final class Floor {
 
     private static final long TICK_NS = 20_000_000;
     private static final int DIALS_PER_TICK = 50;
+    private static final int IDLE_MOVES_PER_TICK = 10;
     private static final int RETURNS_PER_TICK = 2;
     private static final int VISITS_PER_TICK = 20;
 
@@ -40,12 +41,7 @@ public final class Floor {
         this.loop = loop;
         this.dialer = dialer;
         this.record = record;
-        watch = new RouterWatch(
-                loop,
-                dialer,
-                routers(),
-                unfit -> traders.forEach(trader -> trader.leave(unfit)),
-                () -> traders.forEach(Trader::wakeIfWaiting));
+        watch = new RouterWatch(loop, dialer, routers(), this::evacuate, () -> traders.forEach(Trader::wakeIfWaiting));
     }
 
     /** Completes once every trader is connected. Call it before {@link #trade}. */
@@ -117,6 +113,14 @@ public final class Floor {
             order = traffic.next();
         }
         return order;
+    }
+
+    /** Idle traders follow a few at a time, so that their reconnecting delays no order. */
+    private void evacuate(int unfit) {
+        int moved = 0;
+        for (Trader trader : traders) {
+            moved += trader.leave(unfit, moved < IDLE_MOVES_PER_TICK) ? 1 : 0;
+        }
     }
 
     private void rebalance() {

@@ -10,9 +10,12 @@ import java.util.function.IntConsumer;
 final class RouterWatch {
     private static final long TICK_NS = 25_000_000;
     private static final int SILENT_TICKS = 6;
+    /** A silence that ends sooner than this was only slowness, which moving traders about would make worse. */
+    private static final int SLOW_TICKS = 40;
     /** Longer than an election, in which every router is unready and there is nowhere better to go. */
     private static final int UNREADY_TICKS = 16;
 
+    private static final double PATIENCE_KEPT_PER_TICK = 0.995;
     private static final int PROBE_AGAIN_TICKS = 80;
 
     private final Loop loop;
@@ -20,6 +23,9 @@ final class RouterWatch {
     private final IntConsumer leave;
     private final Runnable back;
     private final Watched[] routers;
+    /** Doubles after each false alarm, and creeps back. */
+    private double patienceTicks = SILENT_TICKS;
+
     private boolean stopped;
 
     /** {@code leave} is told, on every tick, of each router that is unfit while another is ready, and {@code back} when a suspected one is ready again. */
@@ -38,6 +44,7 @@ final class RouterWatch {
         if (stopped) {
             return;
         }
+        patienceTicks = Math.max(SILENT_TICKS, patienceTicks * PATIENCE_KEPT_PER_TICK);
         boolean anyReady = false;
         for (int router = 0; router < routers.length; router++) {
             probe(router);
@@ -81,7 +88,7 @@ final class RouterWatch {
 
     boolean fit(int router) {
         Watched watched = routers[router];
-        return !watched.suspected && watched.silentTicks < SILENT_TICKS && watched.unreadyTicks < UNREADY_TICKS;
+        return !watched.suspected && watched.silentTicks < patienceTicks && watched.unreadyTicks < UNREADY_TICKS;
     }
 
     private void probe(int router) {
@@ -94,7 +101,10 @@ final class RouterWatch {
             boolean returned = ready && watched.suspected;
             watched.asking = false;
             watched.ready = ready;
-            watched.suspected = !ready && (watched.suspected || watched.silentTicks >= SILENT_TICKS);
+            watched.suspected = !ready && (watched.suspected || watched.silentTicks >= patienceTicks);
+            if (watched.silentTicks >= patienceTicks && watched.silentTicks < SLOW_TICKS) {
+                patienceTicks = Math.min(SLOW_TICKS, 2 * patienceTicks);
+            }
             watched.silentTicks = 0;
             if (returned && !stopped) {
                 watched.unreadyTicks = 0;

@@ -68,16 +68,19 @@ final class Trader implements TraderLine.Listener {
         List.copyOf(tickets.values()).forEach(Ticket::lineReplaced);
     }
 
-    void leave(int unfit) {
-        if (router == unfit && line != null) {
-            hangUp();
-            redial();
+    /** Leaves an unfit router, if there is news to wait for or {@code evenIfIdle}. Returns whether this one moved. */
+    boolean leave(int unfit, boolean evenIfIdle) {
+        boolean move = router == unfit && line != null && (evenIfIdle || isWaiting());
+        if (move) {
+            dial(nextRouter());
         }
+        return move;
     }
 
-    /** Dials now, if there is no line and a router to go to. */
+    /** Dials now, if there is no line to a fit router and one could be had. */
     void wake() {
-        if (line == null && failedDials <= floor.routers() && floor.watch().fit(nextRouter())) {
+        RouterWatch watch = floor.watch();
+        if ((line == null || !watch.fit(router)) && failedDials <= floor.routers() && watch.fit(nextRouter())) {
             dial(nextRouter());
         }
     }

@@ -51,6 +51,9 @@ final class ClusterStage extends VenueStage {
         guarded(() -> {
             targets(fault.target()).forEach(router -> struck.add(new InForce(router, fault)));
             inForce.addAll(struck);
+            if (fault.fault() == Event.Fault.KILL) {
+                struck.forEach(one -> cluster.router(one.router).sendKill());
+            }
             struck.forEach(one -> apply(one.router, fault.fault()));
             struck.forEach(one -> swapDisk(one.router, fault.disk()));
         });

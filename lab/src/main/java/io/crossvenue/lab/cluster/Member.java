@@ -59,11 +59,15 @@ public final class Member {
 
     /** SIGKILL. Returns once it is gone. */
     public synchronized void kill() {
+        sendKill();
+        process().onExit().join();
+    }
+
+    /** Without waiting, so that several can die in the same instant. */
+    synchronized void sendKill() {
         earlierCpu = cpu();
         killed = true;
-        if (process != null) {
-            process.destroyForcibly().onExit().join();
-        }
+        process().destroyForcibly();
     }
 
     /** SIGSTOP or SIGCONT. */
@@ -99,7 +103,9 @@ public final class Member {
 
     /** Over all its lives. */
     synchronized Duration cpu() {
-        return isAlive() ? earlierCpu.plus(process().info().totalCpuDuration().orElse(Duration.ZERO)) : earlierCpu;
+        return isAlive() && !killed
+                ? earlierCpu.plus(process().info().totalCpuDuration().orElse(Duration.ZERO))
+                : earlierCpu;
     }
 
     List<String> command() {

@@ -47,7 +47,8 @@ public final class Timetable {
             Runnable undo = stage.strike(fault);
             undos.add(undo);
             if (fault.forSec() != null) {
-                add(scenario.sinceStartMicros(fault.atSec() + fault.forSec()), () -> {
+                // From now, not from atSec: a fault that had to wait for its target still lasts its whole time.
+                add(loop.wallMicros() - startMicros + Scenario.micros(fault.forSec()), () -> {
                     undos.remove(undo);
                     undo.run();
                 });
