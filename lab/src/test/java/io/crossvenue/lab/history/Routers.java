@@ -98,7 +98,7 @@ final class Routers {
     }
 
     static Terms buy(long size) {
-        return new Terms(Side.BUY, Outcome.YES, size, 5_000, TimeInForce.IOC, 0);
+        return new Terms(Side.BUY, Outcome.YES, size, 6_000, TimeInForce.IOC, 0);
     }
 
     void startVenue() {

@@ -59,7 +59,6 @@ class StoredFormatsTest {
             venues: {alder: {orders: alder:1, feed: alder:2, finality: ordered, fee: {}}}
             contracts: [C0]
             traders: [{name: ann}]
-            snapshotEntries: 40
             tls: false
             """;
     private static final int FINISHED = 25;
@@ -80,6 +79,7 @@ class StoredFormatsTest {
     Path folder;
 
     private final List<OrderStore> stores = new ArrayList<>();
+    private RouterConfig config;
 
     @AfterEach
     void closeStores() {
@@ -99,28 +99,42 @@ class StoredFormatsTest {
         }
     }
 
-    /** Leaves orders in the archive, the snapshot and the log. The last ones are finished, and not yet archived. */
     private void write(Path home, Path zip) throws IOException {
-        RouterConfig config = config(home);
+        config = config(home, CONFIG + "snapshotEntries: 20\n");
         ClusterInit.inPlace(config);
-        Routers routers = start(config);
-        routers.startVenue();
+        Routers routers = start();
+        Routers.Node router = routers.nodes.get(0);
+        CHANGES.subList(0, 6).forEach(change -> routers.ask(front -> front.change("operator", change)));
+        routers.ask(front -> front.submit(key("open"), RESTING));
+        routers.ask(front -> front.amend(Routers.ANN, ref("open"), new Amendment("larger", 150, 0)));
+        trade(routers, 1, 15, 500);
+
+        // With no more snapshots, all that follows must be read from the log.
+        router.host.kill();
+        closeStores();
+        config = config(home, CONFIG);
+        router.start();
         routers.awaitReady();
+        routers.ask(front -> front.change("operator", CHANGES.get(6)));
         routers.ask(front -> front.submit(key("cancelled"), RESTING));
         routers.ask(front -> front.amend(Routers.ANN, ref("cancelled"), new Amendment("smaller", 60, 0)));
         routers.runFor(100);
         routers.ask(front -> front.cancel(Routers.ANN, ref("cancelled")));
-        routers.ask(front -> front.submit(key("open"), RESTING));
-        for (int n = 1; n <= FINISHED; n++) {
-            routers.runFor(n < FINISHED - 2 ? 400 : 0);
-            routers.trade("o" + n, n);
-        }
-        routers.ask(front -> front.amend(Routers.ANN, ref("open"), new Amendment("larger", 150, 0)));
-        CHANGES.forEach(change -> routers.ask(front -> front.change("operator", change)));
-        Machine machine = routers.nodes.get(0).machine;
-        routers.nodes.get(0).host.kill();
+        trade(routers, 16, FINISHED - 2, 1_000);
+        trade(routers, FINISHED - 1, FINISHED, 0); // These have not reached the archive.
+        router.host.kill();
         closeStores();
+        pack(router.machine, zip);
+    }
 
+    private static void trade(Routers routers, int first, int last, long pauseMillis) {
+        for (int n = first; n <= last; n++) {
+            routers.trade("o" + n, n);
+            routers.runFor(pauseMillis);
+        }
+    }
+
+    private void pack(Machine machine, Path zip) throws IOException {
         Disk disk = machine.start().disk();
         Files.createDirectories(RELEASES);
         Files.deleteIfExists(zip);
@@ -143,16 +157,14 @@ class StoredFormatsTest {
     }
 
     private void check(Path zip, Path home) throws IOException {
-        RouterConfig config = config(home);
+        config = config(home, CONFIG);
         try (FileSystem from = FileSystems.newFileSystem(zip)) {
             for (Path file : filesIn(from.getPath(""))) {
                 put(config.dataDir(0).resolve(file.toString()), Files.readAllBytes(file));
             }
         }
         assertThat(config.dataDir(0).resolve("shard-0/raft/snapshot")).exists();
-        Routers routers = start(config);
-        routers.startVenue();
-        routers.awaitReady();
+        Routers routers = start();
 
         Desk desk = routers.ask(front -> CompletableFuture.completedFuture(front.desk()));
         assertThat(desk.history().stream().skip(1).map(Revision::change)).isEqualTo(CHANGES);
@@ -181,8 +193,8 @@ class StoredFormatsTest {
     }
 
     /** RocksDB works in the real data folder, and all else in a copy of it on the virtual disk. */
-    private Routers start(RouterConfig config) throws IOException {
-        Routers routers = new Routers(1, config::settings, host -> archive -> {
+    private Routers start() throws IOException {
+        Routers routers = new Routers(1, id -> config.settings(id), host -> archive -> {
             stores.add(OrderStore.ROCKSDB.open(archive));
             return stores.get(stores.size() - 1);
         });
@@ -193,11 +205,13 @@ class StoredFormatsTest {
             }
         }
         routers.nodes.get(0).start();
+        routers.startVenue();
+        routers.awaitReady();
         return routers;
     }
 
-    private static RouterConfig config(Path home) throws IOException {
-        return RouterConfig.read(Files.writeString(Files.createDirectories(home).resolve("cluster.yaml"), CONFIG));
+    private static RouterConfig config(Path home, String yaml) throws IOException {
+        return RouterConfig.read(Files.writeString(Files.createDirectories(home).resolve("cluster.yaml"), yaml));
     }
 
     private static OrderRef ref(String clientOrderId) {

@@ -17,8 +17,8 @@ final class Figures {
 
     /** @param commaSeparated spreadsheets save such files only where the decimal mark is a point */
     static BigDecimal read(String column, String cell, boolean commaSeparated) {
-        String text = DECORATION.matcher(cell).replaceAll("");
-        boolean plausible = text.length() <= LENGTH_MAX && text.matches("\\.?\\d.*");
+        String text = cell.length() <= LENGTH_MAX ? DECORATION.matcher(cell).replaceAll("") : "";
+        boolean plausible = text.matches("\\.?\\d.*");
         BigDecimal point =
                 plausible && WITH_POINT.matcher(text).matches() ? new BigDecimal(text.replace(",", "")) : null;
         BigDecimal comma = plausible && WITH_COMMA.matcher(text).matches()

@@ -95,6 +95,19 @@ class RouterConfigTest {
     }
 
     @Test
+    void theDesksOwnCertificateServesTradersUnderItsName() throws IOException {
+        Path certificate = Files.createFile(folder.resolve("own.pem"));
+        Path key = Files.createFile(folder.resolve("own.key"));
+        RouterConfig config = read(
+                LOCAL.replace("dataDir: r0", "dataDir: r0, names: [r0.example], certificate: own.pem, key: own.key"));
+
+        assertThat(List.of(config.httpTls(0), config.fixTls(0)))
+                .allMatch(tls ->
+                        tls.certificate().equals(certificate) && tls.key().equals(key) && !tls.mutual());
+        assertThat(config.httpUrl(0)).isEqualTo("https://r0.example:8100");
+    }
+
+    @Test
     void aFileWrittenByCodeReadsBack() {
         Address any = new Address("127.0.0.1", 0);
         RouterEntry router = new RouterEntry(
