@@ -66,7 +66,7 @@ how much has been told and derives the reports in between. ExecIDs are made from
 ## What trying it found
 
 - QuickFIX/J, in each of its three ways of numbering, follows a killed leader to another router (`FixFailoverTest`). `jspurefix`
-  5.11.4 did the same by hand over TLS, with stored numbers: its Logon at 11 was answered at 1,100, and it took the gap fill.
+  5.11.4, run once over TLS, moved between routers with stored numbers: its Logon at 11 was answered at 1,100, and it took the gap fill.
 - A Logon sent in the clear to a TLS port put the trader's key in the router's log, in hex, inside Netty's error message. That
   message is now replaced.
 - A Logout behind a backlog was dropped with the backlog, so a trader with too old a cursor would never have learned why it was
