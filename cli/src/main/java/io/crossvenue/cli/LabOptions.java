@@ -34,6 +34,9 @@ final class LabOptions {
     @Option(names = "--other-jvm", paramLabel = "OPTION", description = "One more JVM option for venues and load.")
     List<String> otherOptions = new ArrayList<>();
 
+    @Option(names = "--frugal", description = "Start small JVMs that compile little, for light work on few cores.")
+    boolean frugal;
+
     List<String> sets() {
         List<String> all = new ArrayList<>(sets);
         if (seed != null) {
@@ -46,7 +49,10 @@ final class LabOptions {
         if (routerCores < 0) {
             throw new IllegalArgumentException("--router-cores must be at least 1");
         }
-        List<String> forRouters = new ArrayList<>();
+        List<String> forAll = frugal ? Jvms.FRUGAL : List.of();
+        List<String> forOthers = new ArrayList<>(forAll);
+        forOthers.addAll(otherOptions);
+        List<String> forRouters = new ArrayList<>(forAll);
         if (routerHeap != null) {
             if (!routerHeap.matches("[1-9][0-9]*[mMgG]")) {
                 throw new IllegalArgumentException("--router-heap must be like 512m or 4g, not " + routerHeap);
@@ -54,6 +60,6 @@ final class LabOptions {
             forRouters.addAll(List.of("-Xms" + routerHeap, "-Xmx" + routerHeap));
         }
         forRouters.addAll(routerOptions);
-        return new Jvms(Crossvenue.class.getName(), forRouters, otherOptions, routerCores);
+        return new Jvms(Crossvenue.class.getName(), forRouters, forOthers, routerCores);
     }
 }

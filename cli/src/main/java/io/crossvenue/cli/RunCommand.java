@@ -34,11 +34,14 @@ final class RunCommand implements Callable<Integer> {
             description = "Where to leave the report, records and logs. An earlier run there is replaced.")
     Path dir;
 
+    @Option(names = "--probe-commit", description = "Afterwards, time a bare synced commit on the same disk, for 20 s.")
+    boolean probeCommit;
+
     @Mixin
     LabOptions options;
 
     @Override
-    public Integer call() throws IOException {
+    public Integer call() throws IOException, InterruptedException {
         PrintWriter out = spec.commandLine().getOut();
         Scenario scenario = ScenarioFile.read(file, options.sets());
         try (LocalCluster cluster = new LocalCluster(scenario, dir, options.jvms(), true)) {
@@ -52,7 +55,12 @@ final class RunCommand implements Callable<Integer> {
                     "Connecting %,d traders, for %.0f s of warm-up and %.0f s of timed traffic...%n",
                     scenario.traders(), scenario.warmupSec(), scenario.durationSec());
             run.play();
-            out.printf("Routers: %s%nAuditing...%n%n", run.usage());
+            out.println("Routers: " + run.usage());
+            if (probeCommit) {
+                Report.Times commit = run.probeCommit();
+                out.printf("A bare synced commit: %.2f ms (p50), %.2f ms (p99)%n", commit.p50(), commit.p99());
+            }
+            out.printf("Auditing...%n%n");
             Report report = run.audit();
             report.print(out);
             out.println("The full report is " + dir.resolve(Report.FILE));

@@ -79,7 +79,17 @@ public record Report(
     public record Violation(String kind, long count, List<String> examples) {}
 
     /** In milliseconds. */
-    public record Times(double p50, double p99, double p999, double max) {}
+    public record Times(double p50, double p99, double p999, double max) {
+        /** By nearest rank. */
+        public static Times of(long[] sortedMicros) {
+            return new Times(
+                    at(sortedMicros, 500), at(sortedMicros, 990), at(sortedMicros, 999), at(sortedMicros, 1000));
+        }
+
+        private static double at(long[] sorted, long perMille) {
+            return (double) sorted[(int) ((sorted.length * perMille + 999) / 1000 - 1)] / 1000;
+        }
+    }
 
     /** The main figures for some of the timed orders. */
     public record Slice(

@@ -5,12 +5,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Every value, kept so that ranks are exact. */
 final class Samples {
-    private long[] values = new long[16];
+    private long[] values = {};
     private int count;
 
     void add(long value) {
         if (count == values.length) {
-            values = Arrays.copyOf(values, count + count / 2);
+            values = Arrays.copyOf(values, 16 + count + count / 2);
         }
         values[count++] = value;
     }
@@ -20,20 +20,13 @@ final class Samples {
     }
 
     long[] sorted() {
-        values = values.length == count || count < 2 ? values : Arrays.copyOf(values, count);
-        Arrays.sort(values, 0, count);
-        return values.length == count ? values : Arrays.copyOf(values, count);
+        values = Arrays.copyOf(values, count);
+        Arrays.sort(values);
+        return values;
     }
 
-    /** Of microseconds, in milliseconds, by nearest rank. Null if there are none. */
+    /** Of values in microseconds. Null if there are none. */
     Report.@Nullable Times times() {
-        long[] micros = sorted();
-        return count == 0
-                ? null
-                : new Report.Times(at(micros, 500), at(micros, 990), at(micros, 999), at(micros, 1000));
-    }
-
-    private static double at(long[] sorted, long perMille) {
-        return (double) sorted[(int) ((sorted.length * perMille + 999) / 1000 - 1)] / 1000;
+        return count == 0 ? null : Report.Times.of(sorted());
     }
 }

@@ -21,10 +21,13 @@ import java.util.stream.Stream;
  */
 public record Jvms(String mainClass, List<String> routerOptions, List<String> otherOptions, int routerCores) {
     /** For short, light work on few cores, where ten optimising compilers would crowd out the work itself. */
+    public static final List<String> FRUGAL =
+            List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-Xms128m", "-Xmn64m", "-Xmx1g");
+
+    private static final String COLLECTOR = "-XX:\\+Use\\w+GC";
+
     public static Jvms frugal(String mainClass) {
-        List<String> options = List.of(
-                "-XX:TieredStopAtLevel=1", "-XX:-UseZGC", "-XX:-UseG1GC", "-XX:+UseSerialGC", "-Xms128m", "-Xmx512m");
-        return new Jvms(mainClass, options, options, 0);
+        return new Jvms(mainClass, FRUGAL, FRUGAL, 0);
     }
 
     List<String> router(int id, int routers, Path scratch, Path config) {
@@ -55,7 +58,11 @@ public record Jvms(String mainClass, List<String> routerOptions, List<String> ot
                 .forEach(command::add);
         // Native libraries are unpacked there, and a killed process cannot clear them away.
         command.add("-Djava.io.tmpdir=" + scratch);
-        command.addAll(options);
+        for (String option : options) {
+            // Of other options the last one wins, but two collectors are an error.
+            command.removeIf(earlier -> option.matches(COLLECTOR) && earlier.matches(COLLECTOR));
+            command.add(option);
+        }
         command.addAll(List.of("-cp", classPath(), mainClass, role));
         command.addAll(arguments);
         return command;

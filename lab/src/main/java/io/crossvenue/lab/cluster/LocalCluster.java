@@ -207,6 +207,10 @@ public final class LocalCluster implements AutoCloseable {
         return blueprint().created().operatorKey();
     }
 
+    Path witnessDir() {
+        return blueprint().routers().witnessDir();
+    }
+
     ClusterFolder folder() {
         return folder;
     }

@@ -5,7 +5,11 @@ import io.crossvenue.lab.audit.Report;
 import io.crossvenue.lab.scenario.Timetable;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.platform.real.RealHost;
+import io.crossvenue.replication.probe.CommitProbe;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -17,12 +21,15 @@ public final class ScenarioRun {
     /** Time for every process to hear when the traffic starts. */
     private static final long LEAD_MICROS = 500_000;
 
+    private static final int PROBES_PER_SEC = 3_000;
+    private static final int PROBE_BYTES = 200;
+    private static final Duration PROBE_TIME = Duration.ofSeconds(10);
     private static final long CHECK_EVERY_MS = 500;
     private static final int CHECKS_PER_MEMORY_SAMPLE = 240;
 
     private final LocalCluster cluster;
     private final Consumer<String> say;
-    private Map<String, Object> usageFigures = Map.of();
+    private final Map<String, Object> moreFigures = new TreeMap<>();
 
     public ScenarioRun(LocalCluster cluster, Consumer<String> say) {
         this.cluster = cluster;
@@ -52,21 +59,32 @@ public final class ScenarioRun {
             loop.execute(new Timetable(cluster.scenario(), loop, startMicros, stage)::start);
             watch(traded, stage.over(), usage);
         }
-        usageFigures = new TreeMap<>(usage.figures());
+        moreFigures.putAll(usage.figures());
         cluster.close();
+    }
+
+    /** Times a bare synced commit on the same disk, as the floor under the routers' own time. Call it after play. */
+    public Report.Times probeCommit() throws InterruptedException {
+        Path scratch = cluster.folder().scratch();
+        long[] ns = new CommitProbe(PROBES_PER_SEC, PROBE_BYTES, PROBE_TIME, PROBE_TIME, scratch, cluster.witnessDir())
+                .run();
+        Report.Times times = Report.Times.of(
+                Arrays.stream(ns).map(each -> each / 1000).sorted().toArray());
+        moreFigures.put("bareCommit", times);
+        return times;
     }
 
     /** Writes {@code report.json} too. */
     public Report audit() {
         Report report = Audit.of(cluster.folder().root());
-        report.write(cluster.folder().root(), usageFigures);
+        report.write(cluster.folder().root(), moreFigures);
         return report;
     }
 
     /** The routers' cost and elections, in a line. */
     public String usage() {
-        return String.valueOf(usageFigures.get("routers")).replaceAll("^\\[|]$", "") + "; "
-                + usageFigures.get("elections") + " elections";
+        return String.valueOf(moreFigures.get("routers")).replaceAll("^\\[|]$", "") + "; elections: "
+                + moreFigures.get("elections") + " in the timed part";
     }
 
     private void watch(CompletableFuture<Void> traded, CompletableFuture<Void> played, Usage usage) {

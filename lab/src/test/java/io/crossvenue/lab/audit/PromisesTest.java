@@ -1,0 +1,164 @@
+package io.crossvenue.lab.audit;
+
+import static io.crossvenue.lab.audit.RunRecords.oneGoodOrder;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class PromisesTest {
+    @TempDir
+    Path folder;
+
+    /** Order L is for 100, and its first child, for 60, reaches birch at 21 ms. */
+    private static RunRecords withL() {
+        return oneGoodOrder().order(20, "L", 100).child(21, "birch", "L-1", 60);
+    }
+
+    private static RunRecords withLFilled60() {
+        return withL().fill(22, "birch", "L-1", 60, "0.50", "0").done(22, "birch", "L-1", "filled");
+    }
+
+    static Stream<Arguments> brokenRuns() {
+        return Stream.of(
+                arguments("vacuous", new RunRecords().order(1, "L", 5).report(3, "L", "cancelled", 0)),
+                arguments(
+                        "overfill",
+                        withLFilled60()
+                                .child(23, "elm", "L-2", 60)
+                                .fill(24, "elm", "L-2", 60, "0.50", "0")
+                                .report(30, "L", "cancelled", 120)),
+                arguments(
+                        "duplicate-child",
+                        oneGoodOrder().child(14, "elm", "K-1", 1).done(14, "elm", "K-1", "rejected")),
+                arguments(
+                        "duplicate-child",
+                        oneGoodOrder().child(14, "alder", "K-1", 1).done(14, "alder", "K-1", "rejected")),
+                arguments(
+                        "bad-child-id",
+                        oneGoodOrder().child(14, "elm", "K-0", 1).done(14, "elm", "K-0", "rejected")),
+                arguments(
+                        "limit-broken",
+                        withL().fill(22, "birch", "L-1", 60, "0.52", "0.600001").report(30, "L", "cancelled", 60)),
+                arguments(
+                        "wrong-side-or-contract",
+                        oneGoodOrder()
+                                .venue(
+                                        14,
+                                        "elm",
+                                        "order",
+                                        "K-2",
+                                        "'contract':'C0','side':'sell','size':1,'timeInForce':'ioc'")
+                                .done(14, "elm", "K-2", "rejected")),
+                arguments("ahead-of-venues", oneGoodOrder().report(12, "K", "working", 100)),
+                arguments(
+                        "filled-decreased",
+                        oneGoodOrder().report(13, "K", "working", 100).report(14, "K", "working", 99)),
+                arguments(
+                        "filled-decreased",
+                        oneGoodOrder().report(13, "K", "working", 100).read(14, 14, "K", "working", 0)),
+                arguments("final-changed", oneGoodOrder().read(16, 17, "K", "working", 100)),
+                arguments("final-changed", oneGoodOrder().report(16, "K", "cancelled", 100)),
+                arguments("final-total", withLFilled60().report(30, "L", "cancelled", 59)),
+                arguments("final-status", withLFilled60().report(30, "L", "filled", 60)),
+                arguments("open-child", withL().report(30, "L", "cancelled", 0)),
+                arguments("open-child", withL().report(30, "L", "cancelled", 0).done(31, "birch", "L-1", "cancelled")),
+                arguments("not-final", withLFilled60().report(30, "L", "paused", 60)),
+                arguments("late-final", withLFilled60().report(40_001, "L", "cancelled", 60)),
+                arguments("orphan", oneGoodOrder().child(20, "elm", "M-1", 1)),
+                arguments(
+                        "orphan",
+                        oneGoodOrder()
+                                .submit(19, "b", 5)
+                                .child(20, "elm", "M-1", 1)
+                                .child(20, "elm", "N-1", 1)),
+                arguments(
+                        "orphan",
+                        oneGoodOrder()
+                                .submit(19, "b", 5)
+                                .client(19, "refused", "'key':'b'")
+                                .child(20, "elm", "M-1", 1)),
+                arguments("key-has-two-orders", oneGoodOrder().ack(16, "a", "M")),
+                arguments(
+                        "order-has-two-keys",
+                        oneGoodOrder().submit(16, "b", 100).ack(17, "b", "K")),
+                arguments("refused-yet-saved", oneGoodOrder().client(16, "refused", "'key':'a'")),
+                arguments("order-denied", oneGoodOrder().client(16, "denied", "'orderId':'K','reason':'404'")),
+                arguments("bad-record", oneGoodOrder().client(16, "report", "'orderId':")),
+                arguments("bad-record", oneGoodOrder().report(16, "K", "asleep", 100)),
+                arguments("bad-record", oneGoodOrder().ack(16, "never", "M")),
+                arguments("bad-record", oneGoodOrder().submit(16, "a", 99)),
+                arguments("bad-record", oneGoodOrder().done(16, "alder", "K-2", "filled")),
+                arguments(
+                        "bad-record",
+                        withL().fill(22, "birch", "L-1", 30, "0.50", "0")
+                                .fill(22, "birch", "L-1", 30, "0.50", "0")
+                                .report(30, "L", "cancelled", 60)));
+    }
+
+    @ParameterizedTest(name = "{index}: {0}")
+    @MethodSource("brokenRuns")
+    void eachBrokenPromiseIsCaughtAndNothingElseIsBlamed(String kind, RunRecords records) {
+        assertThat(kinds(records, Audit.Options.STRICT)).containsExactly(kind);
+    }
+
+    @Test
+    void aFillAfterTheEndIsCaught() {
+        RunRecords records = withL().report(30, "L", "cancelled", 0).fill(31, "birch", "L-1", 60, "0.50", "0");
+
+        assertThat(kinds(records, Audit.Options.STRICT)).containsExactly("fill-after-final", "final-total");
+    }
+
+    @Test
+    void whatOnlyLooksWrongPasses() {
+        RunRecords records = withL().fill(22, "birch", "L-1", 60, "0.52", "0.60") // exactly at the limit
+                .read(22, 25, "L", "cancelled", 60)
+                .read(21, 26, "L", "working", 0) // asked before the other was heard
+                .report(27, "L", "working", 0) // the stream, which the read overtook
+                .child(23, "elm", "L-2", 40)
+                .done(2_000, "elm", "L-2", "rejected") // late, and never live
+                .submit(40, "unanswered", 5)
+                .child(41, "elm", "M-1", 5);
+
+        assertThat(kinds(records, Audit.Options.STRICT)).isEmpty();
+    }
+
+    @Test
+    void anOrphanGivesWayWhenAnotherFitsOnlyItsSubmit() {
+        RunRecords records = oneGoodOrder()
+                .submit(20, "large", 50)
+                .submit(21, "small", 5)
+                .child(22, "elm", "M-1", 5)
+                .child(23, "elm", "N-1", 50)
+                .fill(24, "elm", "N-1", 50, "0.50", "0");
+
+        assertThat(kinds(records, Audit.Options.STRICT)).isEmpty();
+    }
+
+    @Test
+    void pausedOrdersAndAClockThatIsOffPassOnlyWhenAllowed() {
+        RunRecords records = withLFilled60().report(21, "L", "paused", 60);
+
+        assertThat(kinds(records, Audit.Options.STRICT)).containsExactly("ahead-of-venues", "not-final");
+        assertThat(kinds(records, new Audit.Options(true, 1000))).isEmpty();
+        assertThat(Audit.of(folder, new Audit.Options(true, 1000)).pausedOrders())
+                .containsExactly("L");
+    }
+
+    private List<String> kinds(RunRecords records, Audit.Options options) {
+        Report report = Audit.of(records.writeTo(folder), options);
+        assertThat(Audit.of(folder, options, new Violations(), 200).violations())
+                .as("through scratch files")
+                .extracting(Report.Violation::kind)
+                .isEqualTo(
+                        report.violations().stream().map(Report.Violation::kind).toList());
+        return report.violations().stream().map(Report.Violation::kind).toList();
+    }
+}
