@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.crossvenue.platform.Address;
 import io.crossvenue.platform.Host;
 import io.crossvenue.platform.Loop;
+import io.crossvenue.replication.peer.Identity;
+import io.crossvenue.replication.peer.PeerPort;
 import io.crossvenue.virtual.Machine;
 import io.crossvenue.virtual.VirtualHost;
 import io.crossvenue.virtual.World;
@@ -21,8 +23,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Routers that run nothing but replication, in a seeded world. */
-final class Cluster {
-    static final String IDENTITY = "TESTTEST";
+public final class Cluster {
+    public static final String IDENTITY = "TESTTEST";
     static final Path DATA = Path.of("/data");
     static final Path WITNESSES = Path.of("/shm");
     static final Options SMALL = Options.DEFAULT.withSnapshotEntries(200).withSegmentBytes(4096);
@@ -30,7 +32,7 @@ final class Cluster {
 
     Duration recoveryTime = Duration.ofMillis(3);
 
-    final World world;
+    public final World world;
     final List<Referee> referees = new ArrayList<>();
     /** Every process ever started, replaced ones included. */
     final List<Run> runs = new ArrayList<>();
@@ -67,18 +69,26 @@ final class Cluster {
     }
 
     /** One shard on all the routers, running, with some entries committed. */
-    static Cluster running(int routers) {
+    public static Cluster running(int routers) {
         return new Cluster(1, routers, 1, routers, SMALL)
                 .startAll()
                 .awaitReady()
                 .commit(50);
     }
 
+    /** An open peer port with no replica behind it. */
+    public static PeerPort barePort(Host host, Membership membership, String identity) {
+        PeerPort port = new PeerPort(host, host.newLoop("peers"), host.network(null), membership, news -> {});
+        port.identify(new Identity(identity, 0, List.of()));
+        port.open();
+        return port;
+    }
+
     int size() {
         return machines.size();
     }
 
-    Machine machine(int router) {
+    public Machine machine(int router) {
         return machines.get(router);
     }
 
@@ -86,7 +96,7 @@ final class Cluster {
         return current.get(router);
     }
 
-    VirtualHost host(int router) {
+    public VirtualHost host(int router) {
         return run(router).host;
     }
 
@@ -94,7 +104,7 @@ final class Cluster {
         return run(router).ledgers.get(0);
     }
 
-    ReplicaStatus status(int router) {
+    public ReplicaStatus status(int router) {
         Ledger ledger = ledger(router);
         return ledger == null ? run(router).replication.unidentifiedStatus() : ledger.replica.status();
     }
@@ -108,7 +118,7 @@ final class Cluster {
         machines.set(router, world.machine("n" + router + "-" + runs.size()));
     }
 
-    Membership membership(int router, Machine on) {
+    public Membership membership(int router, Machine on) {
         List<Address> known = configurations.computeIfAbsent(
                 on,
                 unused -> machines.stream()
@@ -122,7 +132,7 @@ final class Cluster {
         return this;
     }
 
-    void start(int router) {
+    public void start(int router) {
         current.put(router, startOn(router, machine(router)));
     }
 
@@ -176,7 +186,7 @@ final class Cluster {
         return (leader() + places) % size();
     }
 
-    Cluster commit(int entries) {
+    public Cluster commit(int entries) {
         for (int shard = 0; shard < referees.size(); shard++) {
             Referee referee = referees.get(shard);
             long goal = referee.count() + entries;
@@ -192,7 +202,7 @@ final class Cluster {
     }
 
     /** Whether anything commits, though every leader is asked for some seconds. */
-    boolean commitsAnything() {
+    public boolean commitsAnything() {
         long before = referees.get(0).count();
         for (int attempt = 0; attempt < 100; attempt++) {
             leaders(0).forEach(ledger -> ledger.propose(40));
@@ -230,7 +240,7 @@ final class Cluster {
     }
 
     /** Lets the longer timeouts of a cold start run out. */
-    Cluster warm() {
+    public Cluster warm() {
         world.runFor(Duration.ofSeconds(6));
         return this;
     }

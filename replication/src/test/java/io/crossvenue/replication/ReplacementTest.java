@@ -65,7 +65,12 @@ class ReplacementTest {
 
         assertThat(cluster.commitsAnything()).isFalse();
         assertThat(halts).singleElement().extracting(Halt::why).asString().contains("taken the place of router 0");
-        List.of(0, 2).forEach(cluster::start);
+        cluster.start(0);
+        assertThat(cluster.commitsAnything())
+                .as("its witness no longer vouches for it")
+                .isFalse();
+        assertThat(halts).hasSize(1);
+        cluster.start(2);
         cluster.commit(10).awaitReady();
     }
 

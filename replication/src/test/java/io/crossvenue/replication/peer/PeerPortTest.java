@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.crossvenue.platform.Address;
 import io.crossvenue.platform.Connection;
 import io.crossvenue.platform.Loop;
+import io.crossvenue.replication.Cluster;
 import io.crossvenue.replication.Fuzz;
 import io.crossvenue.replication.Membership;
 import io.crossvenue.replication.format.Fields;
@@ -133,14 +134,7 @@ class PeerPortTest {
         End(int router, String cluster, int shards) {
             host = world.machine("n" + router).start();
             loop = host.newLoop("service");
-            port = new PeerPort(
-                    host,
-                    host.newLoop("peers"),
-                    host.network(null),
-                    new Membership(router, ROUTERS, shards, 3),
-                    news -> {});
-            port.identify(new Identity(cluster, 0, List.of()));
-            port.open();
+            port = Cluster.barePort(host, new Membership(router, ROUTERS, shards, 3), cluster);
         }
 
         Recorder serve() {

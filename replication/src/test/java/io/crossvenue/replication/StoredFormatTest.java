@@ -1,0 +1,34 @@
+package io.crossvenue.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossvenue.platform.Disk;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class StoredFormatTest {
+    private static final Path VERSION_1 = Path.of("src/test/resources/data-v1");
+
+    @Test
+    void aFolderOfVersion1StillOpensWithItsSnapshotAndEntries() throws IOException {
+        Cluster cluster = new Cluster(1, 1, 1, 1, Cluster.SMALL).startAll().commit(35);
+        cluster.machine(0).powerOff();
+        cluster.machine(0).disk().erase();
+        Disk disk = cluster.machine(0).start().disk();
+        try (Stream<Path> files = Files.walk(VERSION_1)) {
+            for (Path file : files.filter(Files::isRegularFile).toList()) {
+                disk.open(Cluster.DATA.resolve(VERSION_1.relativize(file)))
+                        .write(ByteBuffer.wrap(Files.readAllBytes(file)), 0);
+            }
+        }
+
+        cluster.startAll().awaitReady();
+
+        assertThat(cluster.ledger(0).restores).isEqualTo(1);
+        assertThat(cluster.ledger(0).hash).isEqualTo(-6772599405112992302L);
+    }
+}
