@@ -21,6 +21,7 @@ final class CampaignLog implements Campaign.Listener {
     private long failed;
     private long orders;
     private long children;
+    private long fingerprint;
 
     CampaignLog(PrintWriter out, PrintWriter progress, long seeds, LongFunction<String> replayCommand) {
         this.out = out;
@@ -32,6 +33,7 @@ final class CampaignLog implements Campaign.Listener {
     @Override
     public void finished(long seed, Verdict verdict) {
         done++;
+        fingerprint += verdict.fingerprint();
         orders += verdict.report().counts().getOrDefault("submitted", 0L);
         children += verdict.report().counts().getOrDefault("children", 0L);
         if (!verdict.clean()) {
@@ -50,6 +52,7 @@ final class CampaignLog implements Campaign.Listener {
 
     /** Returns whether every seed passed. */
     boolean summarise() {
+        out.println("Fingerprint " + Long.toHexString(fingerprint));
         out.printf(
                 Locale.ROOT,
                 "%,d of %,d seeds passed in %,.0f s, with %,d orders and %,d children audited.%n",

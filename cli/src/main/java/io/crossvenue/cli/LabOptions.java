@@ -4,19 +4,13 @@ import io.crossvenue.lab.cluster.Jvms;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options of the commands that start a local cluster. */
 final class LabOptions {
-    @Option(names = "--seed", paramLabel = "N", description = "Use this seed in place of the scenario's.")
-    @Nullable
-    Long seed;
-
-    @Option(
-            names = "--set",
-            paramLabel = "KEY=VALUE",
-            description = "Change a key of the scenario, such as orders.perSec=2000. May be repeated.")
-    List<String> sets = new ArrayList<>();
+    @Mixin
+    ScenarioOptions scenario = new ScenarioOptions();
 
     @Option(names = "--router-heap", paramLabel = "SIZE", description = "Each router's heap, such as 4g. Default: 2g.")
     @Nullable
@@ -38,11 +32,7 @@ final class LabOptions {
     boolean frugal;
 
     List<String> sets() {
-        List<String> all = new ArrayList<>(sets);
-        if (seed != null) {
-            all.add("seed=" + seed);
-        }
-        return all;
+        return scenario.sets();
     }
 
     Jvms jvms() {

@@ -1,5 +1,7 @@
 package io.crossvenue.cli;
 
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.LoggerContext;
 import io.crossvenue.lab.cluster.Folders;
 import io.crossvenue.lab.policy.Baseline;
 import io.crossvenue.lab.scenario.Scenario;
@@ -23,6 +25,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -68,15 +71,12 @@ final class SimCommand implements Callable<Integer> {
             description = "How many seeds run at once. Default: one for each core.")
     int threads = Runtime.getRuntime().availableProcessors();
 
-    @Option(
-            names = "--set",
-            paramLabel = "KEY=VALUE",
-            description = "Changes a key of the scenario, such as orders.perSec=100.")
-    List<String> sets = new ArrayList<>();
+    @Mixin
+    ScenarioOptions changes;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        Scenario scenario = ScenarioFile.read(file, sets);
+        Scenario scenario = ScenarioFile.read(file, changes.sets());
         Policy chosen = Baseline.named(policy);
         if (threads < 1) {
             throw new IllegalArgumentException("--threads must be at least 1");
@@ -103,7 +103,7 @@ final class SimCommand implements Callable<Integer> {
     private int inFolder(Job job) throws IOException, InterruptedException {
         Path folder = out == null ? Files.createTempDirectory("crossvenue-sim") : Files.createDirectories(out);
         if (out == null) {
-            Runtime.getRuntime().addShutdownHook(new Thread(() -> Folders.delete(folder)));
+            Lifetime.atExit(() -> Folders.delete(folder));
         }
         return job.passesIn(folder) ? 0 : 1;
     }
@@ -144,7 +144,7 @@ final class SimCommand implements Callable<Integer> {
         if (!policy.equals(Baseline.STANDARD_NAME)) {
             words.addAll(List.of("--policy", policy));
         }
-        sets.forEach(set -> words.addAll(List.of("--set", set)));
+        changes.sets().forEach(set -> words.addAll(List.of("--set", set)));
         return words.stream()
                 .map(word -> word.matches("[\\w./=-]+") ? word : "'" + word.replace("'", "'\\''") + "'")
                 .collect(Collectors.joining(" "));
@@ -153,9 +153,9 @@ final class SimCommand implements Callable<Integer> {
     /** Their warnings are about faults that were dealt to them on purpose. */
     private static void quietenSimulatedProcesses() {
         if (System.getenv("CROSSVENUE_LOG") == null) {
-            ((ch.qos.logback.classic.LoggerContext) LoggerFactory.getILoggerFactory())
+            ((LoggerContext) LoggerFactory.getILoggerFactory())
                     .getLoggerList()
-                    .forEach(logger -> logger.setLevel(ch.qos.logback.classic.Level.OFF));
+                    .forEach(logger -> logger.setLevel(Level.OFF));
         }
     }
 }

@@ -149,10 +149,6 @@ public final class World {
         return fingerprint;
     }
 
-    public long eventCount() {
-        return eventsMade;
-    }
-
     Event at(long atNs, @Nullable Strand strand, Runnable task) {
         Event event = new Event(atNs, eventsMade++, strand, task);
         events.add(event);

@@ -1,7 +1,7 @@
 package io.crossvenue.lab.cluster;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.crossvenue.lab.load.TraderKeys;
+import io.crossvenue.lab.scenario.PublishedTerms;
 import io.crossvenue.lab.scenario.Scenario;
 import io.crossvenue.lab.scenario.ScenarioFile;
 import io.crossvenue.router.config.ClusterInit;
@@ -9,7 +9,6 @@ import io.crossvenue.router.config.Keys;
 import io.crossvenue.router.config.RouterConfig;
 import io.crossvenue.router.config.YamlFile;
 import io.crossvenue.venue.config.VenueConfig;
-import io.crossvenue.venue.config.VenueSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,9 +30,6 @@ record Blueprint(
         List<VenueConfig> venues,
         List<String> keys,
         ClusterInit.Result created) {
-    /** As a venue's start: its fair prices stand still until it is told when to start them. */
-    static final long PRICES_WAIT = Long.MAX_VALUE;
-
     /** Creates the cluster, unless the folder holds one. The ports are always chosen afresh. */
     static Blueprint write(Scenario scenario, ClusterFolder folder, Ports ports, long pricesStartMicros)
             throws IOException {
@@ -83,7 +79,7 @@ record Blueprint(
             Scenario scenario, List<Map<String, Object>> routers, List<VenueConfig> venues, ClusterFolder folder)
             throws IOException {
         Map<String, Object> venueEntries = new LinkedHashMap<>();
-        venues.forEach(venue -> venueEntries.put(venue.name(), entry(venue)));
+        venues.forEach(venue -> venueEntries.put(venue.name(), PublishedTerms.of(venue)));
         Map<String, Object> keys = new LinkedHashMap<>();
         keys.put("routers", routers);
         keys.put("shards", scenario.cluster().shards());
@@ -101,20 +97,6 @@ record Blueprint(
                                 .toList()));
         keys.put("venues", venueEntries);
         return keys;
-    }
-
-    /** What a desk would be told of the venue: its published terms, and none of its faults or delays. */
-    private static ObjectNode entry(VenueConfig config) {
-        VenueSettings venue = config.venue();
-        ObjectNode entry = Calls.JSON.<ObjectNode>valueToTree(venue).retain("finality", "tick", "fee");
-        if (venue.messagesPerSec() != null) {
-            entry.put("messagesPerSec", Math.max(1, venue.messagesPerSec().intValue()));
-        }
-        if (venue.queriesPerSec() != null) {
-            entry.put("queriesPerSec", Math.max(1, venue.queriesPerSec().intValue()));
-        }
-        return entry.put("orders", config.fix().toString())
-                .put("feed", config.feed().toString());
     }
 
     /** The routers took these from the first scenario and will not read them again. */

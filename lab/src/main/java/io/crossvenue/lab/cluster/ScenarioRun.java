@@ -2,6 +2,7 @@ package io.crossvenue.lab.cluster;
 
 import io.crossvenue.lab.audit.Audit;
 import io.crossvenue.lab.audit.Report;
+import io.crossvenue.lab.scenario.Scenario;
 import io.crossvenue.lab.scenario.Timetable;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.platform.real.RealHost;
@@ -38,7 +39,7 @@ public final class ScenarioRun {
 
     /** Starts the cluster, with its fair prices waiting for the traffic. */
     public void start() throws IOException {
-        cluster.start(Blueprint.PRICES_WAIT);
+        cluster.start(Scenario.PRICES_WAIT);
     }
 
     /** Throws {@link IllegalStateException} if a process crashes or an event cannot be played. */

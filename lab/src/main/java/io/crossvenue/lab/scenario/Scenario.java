@@ -32,6 +32,9 @@ public record Scenario(
         List<Event> events,
         JsonNode source) {
 
+    /** As a venue's start: its fair prices stand still until it is told when to start them. */
+    public static final long PRICES_WAIT = Long.MAX_VALUE;
+
     public Scenario {
         Bounds.within("warmupSec", warmupSec, 0, 1e6);
         Bounds.within("durationSec", durationSec, 0.001, 1e7);

@@ -5,6 +5,8 @@ import io.crossvenue.platform.Host;
 import io.crossvenue.replication.ReplicationEvent;
 import io.crossvenue.router.RouterEvent;
 import io.crossvenue.router.archive.ArchiveEvent;
+import io.crossvenue.venue.config.Fault;
+import io.crossvenue.venue.runtime.VenueBranch;
 import io.crossvenue.virtual.Storage;
 import java.io.PrintWriter;
 import java.util.List;
@@ -20,6 +22,8 @@ public final class Coverage {
             RouterEvent.class,
             ArchiveEvent.class,
             ReplicationEvent.class,
+            VenueBranch.class,
+            Fault.class,
             Trouble.class,
             Whims.Whim.class,
             Storage.PowerCut.class);

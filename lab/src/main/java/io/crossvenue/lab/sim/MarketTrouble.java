@@ -10,6 +10,7 @@ import io.crossvenue.venue.config.VenueEvent;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /** A campaign's faults that leave the routers' machines alone: events at venues, and an operator's kill switches. */
@@ -19,12 +20,15 @@ final class MarketTrouble {
     private final Loop desk;
     private final SimCluster cluster;
     private final Scenario scenario;
+    private final Referee referee;
     private final RandomGenerator random;
+    private boolean switched;
 
-    MarketTrouble(Loop desk, SimCluster cluster, Scenario scenario, RandomGenerator random) {
+    MarketTrouble(Loop desk, SimCluster cluster, Scenario scenario, Referee referee, RandomGenerator random) {
         this.desk = desk;
         this.cluster = cluster;
         this.scenario = scenario;
+        this.referee = referee;
         this.random = random;
     }
 
@@ -50,18 +54,26 @@ final class MarketTrouble {
         return event + " at " + venues;
     }
 
-    /** Returns what it did. */
-    String throwKillSwitch(long forNs) {
+    /** Only once in a run: a late copy of the request to turn one switch off could undo the next. */
+    void throwKillSwitch(long forNs, Consumer<String> story) {
+        if (switched) {
+            return;
+        }
+        switched = true;
         Kill kill = switch (random.nextInt(4)) {
             case 0 -> Kill.DESK;
             case 1 -> new Kill(Kill.Scope.TRADER, Scenario.traderName(random.nextInt(scenario.traders())));
             case 2 -> new Kill(Kill.Scope.CONTRACT, anyContract());
             default -> new Kill(Kill.Scope.VENUE, anyVenue());
         };
-        insist(
-                new DeskChange.SetKill(kill, true),
-                () -> desk.schedule(forNs, () -> insist(new DeskChange.SetKill(kill, false), () -> {})));
-        return kill.describe() + " for " + forNs / 1_000_000 + " ms";
+        story.accept(kill.describe() + " for " + forNs / 1_000_000 + " ms");
+        insist(new DeskChange.SetKill(kill, true), () -> {
+            referee.killSwitch(kill);
+            desk.schedule(forNs, () -> {
+                referee.killSwitch(null);
+                insist(new DeskChange.SetKill(kill, false), () -> {});
+            });
+        });
     }
 
     private void insist(DeskChange change, Runnable then) {

@@ -2,7 +2,6 @@ package io.crossvenue.lab.sim;
 
 import io.crossvenue.lab.scenario.Event;
 import io.crossvenue.lab.scenario.Scenario;
-import io.crossvenue.platform.Loop;
 import io.crossvenue.virtual.Delay;
 import io.crossvenue.virtual.Machine;
 import io.crossvenue.virtual.Step;
@@ -40,12 +39,12 @@ final class Mischief {
     private final long endNs;
 
     /** Make it when the traffic starts. */
-    Mischief(World world, Loop desk, SimCluster cluster, Scenario scenario, Consumer<String> story) {
+    Mischief(World world, SimCluster cluster, MarketTrouble market, Scenario scenario, Consumer<String> story) {
         this.world = world;
         this.cluster = cluster;
         this.story = story;
         random = world.newRandom();
-        market = new MarketTrouble(desk, cluster, scenario, random);
+        this.market = market;
         disksAreOurs = scenario.events().stream()
                 .noneMatch(event -> event instanceof Event.AtRouters fault && fault.disk() != Event.Disk.KEPT);
         startNs = world.nowNs();
@@ -100,8 +99,9 @@ final class Mischief {
             case OLD_DISK -> oldDisk(someone);
             case EMPTY_DISK -> () -> tamper(kind, victim.get(), Storage::erase);
             case DAMAGED_LOG -> () -> tamper(kind, victim.get(), this::damageLog);
+            case DAMAGED_ARCHIVE -> () -> tamper(kind, someone, disk -> someone.damageAnArchive());
             case VENUE_EVENT -> () -> tell(kind, market.playVenueEvent(lastingNs()));
-            case KILL_SWITCH -> () -> tell(kind, market.throwKillSwitch(lastingNs()));
+            case KILL_SWITCH -> () -> market.throwKillSwitch(lastingNs(), what -> tell(kind, what));
         };
     }
 

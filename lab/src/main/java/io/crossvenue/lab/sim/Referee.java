@@ -1,25 +1,38 @@
 package io.crossvenue.lab.sim;
 
+import io.crossvenue.core.Refusal;
 import io.crossvenue.core.RoutingEvent;
+import io.crossvenue.core.desk.Kill;
+import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.Fill;
 import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.Status;
 import io.crossvenue.lab.audit.Violations;
+import io.crossvenue.lab.scenario.Scenario;
 import io.crossvenue.platform.Host;
 import io.crossvenue.replication.ReplicationEvent;
 import io.crossvenue.router.archive.OrderStore;
+import io.crossvenue.router.front.Front;
+import io.crossvenue.venue.config.VenueSettings;
 import io.crossvenue.virtual.DiskFullException;
 import io.crossvenue.virtual.Halt;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Checks what the audit cannot see from outside: that replicas agree, and that no process found itself broken. */
+/**
+ * Checks what the audit cannot see in the records: that replicas agree, that no process found itself broken, and that
+ * amendments, late repeats and kill switches did what they should.
+ */
 final class Referee {
     /** Simulated venues never lie, so the router can only reach these branches by a mistake of its own. */
     static final List<Enum<?>> BUGS = List.of(
@@ -30,7 +43,15 @@ final class Referee {
     private final Map<Path, List<Order>> histories = new HashMap<>();
 
     private final Map<String, Order> newestHeard = new LinkedHashMap<>();
+    private final Scenario scenario;
+    private final Set<String> submitted = new HashSet<>();
+    private final Set<String> submittedUnderKill = new HashSet<>();
+    private @Nullable Kill kill;
     private boolean halted;
+
+    Referee(Scenario scenario) {
+        this.scenario = scenario;
+    }
 
     void halted(Halt halt) {
         for (Throwable cause = halt.cause(); cause != null; cause = cause.getCause()) {
@@ -47,7 +68,34 @@ final class Referee {
         return halted;
     }
 
+    /** From when the operator hears that a switch is on, until they first ask to turn it off, when it is null. */
+    void killSwitch(@Nullable Kill inForce) {
+        kill = inForce;
+    }
+
+    void submitting(String clientOrderId) {
+        if (submitted.add(clientOrderId) && kill != null) {
+            submittedUnderKill.add(clientOrderId);
+        }
+    }
+
+    void repeated(Order finished, Front.Accepted answer) {
+        if (answer.changed() || !answer.order().equals(finished)) {
+            violations.add("repeat-not-recognised", "a repeat of " + finished.id() + " was answered with " + answer);
+        }
+    }
+
+    void repeatRefused(Order finished, Refusal refusal) {
+        if (refusal.kind() != Refusal.Kind.UNAVAILABLE && refusal.kind() != Refusal.Kind.OUTCOME_UNKNOWN) {
+            violations.add(
+                    "repeat-not-recognised", "a repeat of " + finished.id() + " was refused: " + refusal.detail());
+        }
+    }
+
     void heard(Order order) {
+        if (kill != null && submittedUnderKill.contains(order.key().clientOrderId()) && defies(kill, order)) {
+            violations.add("kill-switch-ignored", order.id() + " traded although " + kill.describe() + " was stopped");
+        }
         Order before = newestHeard.get(order.id());
         if (before != null && before.version() == order.version() && !before.equals(order)) {
             violations.add("diverged", order.id() + " was told in two ways at version " + order.version());
@@ -84,6 +132,11 @@ final class Referee {
                 .filter(counts::containsKey)
                 .forEach(name -> violations.add("bug-branch", name + " was reached"));
         if (settled) {
+            newestHeard.values().stream()
+                    .filter(order -> order.status() == Status.PAUSED
+                            && order.children().stream().noneMatch(this::awaitsOperator))
+                    .forEach(order -> violations.add(
+                            "paused-without-cause", order.id() + " has no child that only an operator could settle"));
             histories.values().forEach(history -> history.forEach(stored -> newestHeard.remove(stored.id(), stored)));
             newestHeard.values().stream()
                     .filter(Order::isFinal)
@@ -91,6 +144,22 @@ final class Referee {
                             violations.add("not-archived", order.id() + " is not stored as its trader heard it"));
         }
         return violations;
+    }
+
+    private boolean awaitsOperator(Child child) {
+        return !child.settled()
+                && Objects.requireNonNull(scenario.venues().get(child.venue())).finality()
+                        == VenueSettings.Finality.NONE;
+    }
+
+    private static boolean defies(Kill kill, Order order) {
+        return switch (kill.scope()) {
+            case DESK -> true;
+            case TRADER -> order.key().trader().equals(kill.name());
+            case CONTRACT -> order.key().contract().equals(kill.name());
+            case VENUE ->
+                order.children().stream().anyMatch(child -> child.venue().equals(kill.name()));
+        };
     }
 
     /** The audit knows only the submitted terms. It does check that these fills are the venues' own. */

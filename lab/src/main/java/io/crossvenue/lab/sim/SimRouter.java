@@ -1,6 +1,7 @@
 package io.crossvenue.lab.sim;
 
 import io.crossvenue.platform.Host;
+import io.crossvenue.platform.Tables;
 import io.crossvenue.router.Policy;
 import io.crossvenue.router.Router;
 import io.crossvenue.router.RouterSettings;
@@ -36,6 +37,7 @@ final class SimRouter {
     private int holds;
     private long skewMillis;
     private boolean forgetful;
+    private boolean archiveDamaged;
 
     SimRouter(World world, Machine machine, RouterSettings settings, Policy policy, Referee referee) {
         this.world = world;
@@ -118,6 +120,11 @@ final class SimRouter {
         forgetful = true;
     }
 
+    /** The next one that it opens fails its checksums, as RocksDB would report it. */
+    void damageAnArchive() {
+        archiveDamaged = true;
+    }
+
     /** Tells, unless it is down or paused, whether all of its replicas are caught up and voting. */
     @SuppressWarnings("FutureReturnValueIgnored")
     void askReady(Consumer<Boolean> answer) {
@@ -143,6 +150,10 @@ final class SimRouter {
     }
 
     private OrderStore openStore(Host host, Path folder) {
+        if (archiveDamaged && host.disk().exists(folder)) {
+            archiveDamaged = false;
+            throw new Tables.Damaged(folder + " is damaged", null);
+        }
         OrderStore store = new OrderStore(new DiskTables(host.disk(), folder));
         stores.put(folder, store);
         return store;

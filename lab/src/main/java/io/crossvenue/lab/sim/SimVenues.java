@@ -1,15 +1,14 @@
 package io.crossvenue.lab.sim;
 
 import io.crossvenue.core.desk.VenueTerms;
+import io.crossvenue.lab.scenario.PublishedTerms;
 import io.crossvenue.lab.scenario.Scenario;
 import io.crossvenue.platform.Address;
 import io.crossvenue.platform.Disk;
 import io.crossvenue.router.RouterSettings;
-import io.crossvenue.router.config.FeeEntry;
-import io.crossvenue.router.config.VenueEntry;
 import io.crossvenue.venue.Venue;
+import io.crossvenue.venue.config.VenueConfig;
 import io.crossvenue.venue.config.VenueEvent;
-import io.crossvenue.venue.config.VenueSettings;
 import io.crossvenue.virtual.Machine;
 import io.crossvenue.virtual.VirtualHost;
 import io.crossvenue.virtual.World;
@@ -20,15 +19,11 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 
 /** The scenario's venues, each on a machine of its own. */
 final class SimVenues {
-    /** Fair prices stand still until the traffic starts, so that no router's speed can change either. */
-    private static final long PRICES_WAIT = Long.MAX_VALUE;
-
     private static final Path RECORD = Path.of("/record.jsonl");
 
     private final Map<String, Running> venues = new LinkedHashMap<>();
@@ -36,39 +31,21 @@ final class SimVenues {
     private record Running(VirtualHost host, Venue venue, RouterSettings.VenueEndpoint endpoint) {}
 
     SimVenues(World world, Scenario scenario) {
-        scenario.venues().forEach((name, settings) -> {
+        scenario.venueNames().forEach(name -> {
             String machine = "venue-" + name;
             VirtualHost host = world.machine(machine).start();
             Address orders = new Address(machine, 1);
             Address feed = new Address(machine, 2);
-            Venue venue = new Venue(
-                    host, scenario.venueConfig(name, PRICES_WAIT, orders, feed, new Address(machine, 3), RECORD));
+            VenueConfig config =
+                    scenario.venueConfig(name, Scenario.PRICES_WAIT, orders, feed, new Address(machine, 3), RECORD);
+            VenueTerms terms = PublishedTerms.of(config).terms(name);
             venues.put(
                     name,
                     new Running(
                             host,
-                            venue,
-                            new RouterSettings.VenueEndpoint(terms(name, settings, orders, feed), orders, feed, null)));
+                            new Venue(host, config),
+                            new RouterSettings.VenueEndpoint(terms, orders, feed, null)));
         });
-    }
-
-    private static VenueTerms terms(String name, VenueSettings settings, Address orders, Address feed) {
-        com.fasterxml.jackson.databind.ObjectMapper json = new com.fasterxml.jackson.databind.ObjectMapper();
-        return new VenueEntry(
-                        orders,
-                        feed,
-                        settings.finality().name().toLowerCase(Locale.ROOT),
-                        settings.tick(),
-                        json.convertValue(settings.fee(), FeeEntry.class),
-                        settings.messagesPerSec() == null
-                                ? null
-                                : settings.messagesPerSec().intValue(),
-                        settings.queriesPerSec() == null
-                                ? null
-                                : settings.queriesPerSec().intValue(),
-                        null,
-                        null)
-                .terms(name);
     }
 
     List<RouterSettings.VenueEndpoint> endpoints() {

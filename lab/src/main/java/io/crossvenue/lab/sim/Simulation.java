@@ -31,6 +31,7 @@ public final class Simulation {
     /** For routers to log on to venues and read their books, before the first order. */
     private static final Duration LEAD = Duration.ofMillis(500);
 
+    private static final String MARKER = ".simulated";
     private static final Duration SLICE = Duration.ofSeconds(1);
     private static final Duration RECOVERY_LIMIT = Duration.ofSeconds(30);
     /** Long enough for every archive to write what it has gathered. */
@@ -38,13 +39,14 @@ public final class Simulation {
 
     private final Setup setup;
     private final World world;
-    private final Referee referee = new Referee();
+    private final Referee referee;
     private final List<String> story = new ArrayList<>();
     private final SimCluster cluster;
     private final Loop desk;
 
     private Simulation(Setup setup) {
         this.setup = setup;
+        referee = new Referee(setup.scenario());
         world = new World(setup.scenario().seed());
         world.setConditions(setup.conditions());
         world.onHalt(referee::halted);
@@ -55,12 +57,25 @@ public final class Simulation {
     /** Leaves the records in the folder, in place of any earlier run's. {@code progress} hears each virtual second. */
     public static Verdict run(Setup setup, Path folder, Consumer<String> progress) {
         try {
-            Folders.delete(folder.resolve(Audit.VENUE_RECORDS));
+            clearEarlierRun(folder);
             Files.createDirectories(folder.resolve(Audit.VENUE_RECORDS));
             return new Simulation(setup).runInto(folder, progress);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** Records that the simulator did not write may be a real desk's, and are never replaced. */
+    private static void clearEarlierRun(Path folder) throws IOException {
+        boolean ours = Files.exists(folder.resolve(MARKER));
+        for (String name : List.of(Audit.VENUE_RECORDS, Audit.CLIENT_RECORD, Report.FILE)) {
+            if (!ours && Files.exists(folder.resolve(name))) {
+                throw new IllegalArgumentException(folder + " already has '" + name
+                        + "', which the simulator did not make; choose another folder");
+            }
+            Folders.delete(folder.resolve(name));
+        }
+        Files.write(Files.createDirectories(folder).resolve(MARKER), new byte[0]);
     }
 
     private Verdict runInto(Path folder, Consumer<String> progress) throws IOException {
@@ -93,7 +108,13 @@ public final class Simulation {
         scenario.venueNames().forEach(venue -> cluster.play(venue, new VenueEvent.Start(startMicros)));
         new Timetable(scenario, desk, startMicros, cluster).start();
         if (setup.varied()) {
-            new Mischief(world, desk, cluster, scenario, story::add).start();
+            new Mischief(
+                            world,
+                            cluster,
+                            new MarketTrouble(desk, cluster, scenario, referee, world.newRandom()),
+                            scenario,
+                            story::add)
+                    .start();
         }
         CompletableFuture<Void> finished = floor.trade(startMicros);
         for (int second = 1; !world.runUntil(() -> finished.isDone() || referee.sawHalt(), SLICE); second++) {

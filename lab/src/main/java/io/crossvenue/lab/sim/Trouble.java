@@ -20,6 +20,7 @@ enum Trouble {
     OLD_DISK,
     EMPTY_DISK,
     DAMAGED_LOG,
+    DAMAGED_ARCHIVE,
     VENUE_EVENT,
     KILL_SWITCH
 }

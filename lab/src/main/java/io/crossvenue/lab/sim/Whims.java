@@ -12,22 +12,25 @@ import io.crossvenue.platform.Loop;
 import io.crossvenue.virtual.World;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /**
  * What a campaign's traders do beyond the scenario, in ways that leave the audit's view of an order true. Some send an
  * order as its mirror image in NO, which venues cannot tell apart. Some amend, always within the submitted terms.
+ * Some submit an order again just after it has finished, when it may be leaving memory.
  */
 final class Whims implements FrontDialer.Habits {
     /** What traders did. */
     enum Whim {
         ORDER_FOR_NO,
+        LATE_REPEAT,
         AMENDED,
         AMENDMENT_REFUSED
     }
 
     private static final int CENT = 100;
-    private static final long AMEND_WITHIN_NS = 400_000_000;
+    private static final long SOON_NS = 1_000_000_000;
 
     private final World world;
     private final Loop loop;
@@ -36,6 +39,7 @@ final class Whims implements FrontDialer.Habits {
     private final RandomGenerator random;
     private final boolean mirrors;
     private final double amendShare;
+    private final double lateRepeatShare;
     private final Set<String> considered = new HashSet<>();
 
     Whims(World world, Loop loop, SimCluster cluster, Referee referee, Setup setup) {
@@ -46,10 +50,12 @@ final class Whims implements FrontDialer.Habits {
         random = world.newRandom();
         mirrors = setup.varied() && random.nextBoolean();
         amendShare = setup.varied() && random.nextBoolean() ? random.nextDouble(0.7) : 0;
+        lateRepeatShare = setup.varied() && random.nextBoolean() ? random.nextDouble(0.7) : 0;
     }
 
     @Override
     public Terms terms(PlannedOrder order) {
+        referee.submitting(order.clientOrderId());
         Terms yes = order.terms();
         if (!mirrors || order.clientOrderId().hashCode() % 2 == 0) {
             return yes;
@@ -72,6 +78,9 @@ final class Whims implements FrontDialer.Habits {
                 amendLater(order, order.key().clientOrderId() + "." + number);
             }
         }
+        while (order.isFinal() && random.nextDouble() < lateRepeatShare) {
+            repeatLater(order);
+        }
         // By the submitted terms, an order that filled a reduced size had its rest cancelled.
         boolean reduced = order.status() == Status.FILLED
                 && order.terms().size() < order.submitted().size();
@@ -84,16 +93,27 @@ final class Whims implements FrontDialer.Habits {
         long size = random.nextBoolean() ? most.size() : random.nextLong(most.size()) + 1;
         long limit = most.limit() - most.side().cost(random.nextInt(4) * (long) CENT);
         Amendment amendment = new Amendment(id, size, (int) Math.max(CENT, Math.min(99 * CENT, limit)));
-        loop.schedule(random.nextLong(AMEND_WITHIN_NS), () -> {
-            Channel channel = new Channel(loop, cluster.routers.get(random.nextInt(cluster.routers.size())), why -> {});
-            channel.call(
-                    front -> front.amend(
-                            SimCluster.trader(order.key().trader()), new OrderRef.ById(order.id()), amendment),
-                    accepted -> {
-                        world.count(Whim.AMENDED);
-                        referee.heard(accepted.order());
-                    },
-                    refusal -> world.count(Whim.AMENDMENT_REFUSED));
-        });
+        soon(channel -> channel.call(
+                front -> front.amend(SimCluster.trader(order.key().trader()), new OrderRef.ById(order.id()), amendment),
+                accepted -> {
+                    world.count(Whim.AMENDED);
+                    referee.heard(accepted.order());
+                },
+                refusal -> world.count(Whim.AMENDMENT_REFUSED)));
+    }
+
+    private void repeatLater(Order finished) {
+        world.count(Whim.LATE_REPEAT);
+        soon(channel -> channel.call(
+                front -> front.submit(finished.key(), finished.submitted()),
+                accepted -> referee.repeated(finished, accepted),
+                refusal -> referee.repeatRefused(finished, refusal)));
+    }
+
+    private void soon(Consumer<Channel> request) {
+        loop.schedule(
+                random.nextLong(SOON_NS),
+                () -> request.accept(
+                        new Channel(loop, cluster.routers.get(random.nextInt(cluster.routers.size())), why -> {})));
     }
 }

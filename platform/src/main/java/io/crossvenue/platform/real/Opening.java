@@ -50,7 +50,8 @@ final class Opening extends ChannelInboundHandlerAdapter {
                 open(context);
             } else {
                 String why = "TLS handshake failed: " + describe(handshake.cause());
-                LOG.info("{} with {}", why, context.channel().remoteAddress());
+                // Whoever dialled hears why, and knows how often that is worth saying.
+                LOG.debug("{} with {}", why, context.channel().remoteAddress());
                 fail(why);
             }
         }

@@ -1,0 +1,45 @@
+package io.crossvenue.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossvenue.router.Policy;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class CampaignTest {
+    /** Branches that these seeds cannot or need not reach. docs/simulator.md says why. */
+    private static final List<String> RARER = List.of(
+            "ArchiveEvent.BACKLOG_LEFT_TO_PEERS",
+            "ArchiveEvent.COPY_INTERRUPTED",
+            "ArchiveEvent.HOLDINGS_COPIED",
+            "ArchiveEvent.ORDERS_REMOVED",
+            "ArchiveEvent.READ_REFUSED",
+            "ReplicationEvent.LOG_BACKED_UP",
+            "ReplicationEvent.OLD_GENERATION_REFUSED",
+            "ReplicationEvent.PEER_MOVED",
+            "ReplicationEvent.PEER_REFUSED",
+            "ReplicationEvent.TOO_MANY_DISKS_LOST",
+            "ReplicationEvent.WITNESS_AHEAD_OF_ALL",
+            "RouterEvent.ARCHIVE_CHECK_REPEATED",
+            "RouterEvent.OVERLOADED");
+
+    @Test
+    void everyPromiseHoldsUnderEverySeedsFaults(@TempDir Path folder) throws InterruptedException {
+        List<String> failures = new ArrayList<>();
+        Campaign campaign = new Campaign(Runs.campaign(), Policy.STANDARD, (seed, verdict) -> {
+            if (!verdict.clean()) {
+                failures.add("./crossvenue sim scenarios/campaign.yaml --seeds " + seed + ".." + seed + ": "
+                        + verdict.report().violations());
+            }
+        });
+
+        Coverage coverage =
+                campaign.run(1, 300, Math.min(8, Runtime.getRuntime().availableProcessors()), folder);
+
+        assertThat(failures).isEmpty();
+        assertThat(coverage.neverReached()).isSubsetOf(RARER);
+    }
+}
