@@ -14,17 +14,19 @@ record Terminal(TestCluster cluster) {
     record Run(int exit, String out, String err) {}
 
     /** Words are split at spaces. */
-    Run run(String line) {
+    static Run execute(String line, String... more) {
         StringWriter out = new StringWriter();
         StringWriter err = new StringWriter();
         int exit = Crossvenue.commandLine()
                 .setOut(new PrintWriter(out))
                 .setErr(new PrintWriter(err, true))
-                .execute(Stream.concat(
-                                Stream.of(line.split(" ")),
-                                Stream.of("--cluster", cluster.file().toString()))
+                .execute(Stream.concat(Stream.of(line.split(" ")), Stream.of(more))
                         .toArray(String[]::new));
         return new Run(exit, out.toString(), err.toString());
+    }
+
+    Run run(String line) {
+        return execute(line, "--cluster", cluster.file().toString());
     }
 
     String ok(String line) {

@@ -32,7 +32,7 @@ class OrderStreamTest {
 
     @Test
     void aClientThatAskedForNothingElseHearsOnlyOrders() throws Exception {
-        WebSocket socket = open("", builder -> builder.header("Authorization", "Bearer " + ALICE));
+        WebSocket socket = open(server, "", builder -> builder.header("Authorization", "Bearer " + ALICE));
         socket.request(Long.MAX_VALUE);
         Front.StreamListener stream = server.front.streams.take();
         server.onLoop(() -> {
@@ -52,7 +52,7 @@ class OrderStreamTest {
     void aBrowserSendsItsKeyAsASubprotocolAndRevokingItEndsTheStream() throws Exception {
         String offer = "bearer."
                 + Base64.getUrlEncoder().withoutPadding().encodeToString(ALICE.getBytes(StandardCharsets.UTF_8));
-        WebSocket socket = open("?live=true", builder -> builder.subprotocols("crossvenue", offer));
+        WebSocket socket = open(server, "?live=true", builder -> builder.subprotocols("crossvenue", offer));
         socket.request(Long.MAX_VALUE);
         Front.StreamListener stream = server.front.streams.take();
         server.onLoop(() -> stream.live(cursor(1)));
@@ -66,9 +66,19 @@ class OrderStreamTest {
     }
 
     @Test
+    void aRouterThatStopsSaysSo() throws Exception {
+        try (TestServer stopping = new TestServer()) {
+            open(stopping, "", builder -> builder.header("Authorization", "Bearer " + ALICE))
+                    .request(Long.MAX_VALUE);
+        }
+
+        assertThat(heard.take()).isEqualTo("closed 1000");
+    }
+
+    @Test
     void aReaderThatLagsSkipsStatesButEndsWithTheNewestAndNoCursorGoesBack() throws Exception {
         int updates = 100_000;
-        WebSocket socket = open("", builder -> builder.header("Authorization", "Bearer " + ALICE));
+        WebSocket socket = open(server, "", builder -> builder.header("Authorization", "Bearer " + ALICE));
         Front.StreamListener stream = server.front.streams.take();
         server.onLoop(() ->
                 IntStream.rangeClosed(1, updates).forEach(n -> stream.changed(order(n % 3, "a", 1), cursor(n))));
@@ -112,10 +122,10 @@ class OrderStreamTest {
     }
 
     /** It reads nothing until the test asks it to. */
-    private WebSocket open(String query, Function<WebSocket.Builder, WebSocket.Builder> key) {
-        return key.apply(server.client.newWebSocketBuilder())
+    private WebSocket open(TestServer router, String query, Function<WebSocket.Builder, WebSocket.Builder> key) {
+        return key.apply(router.client.newWebSocketBuilder())
                 .buildAsync(
-                        URI.create("ws://127.0.0.1:" + server.port() + "/v1/stream" + query), new WebSocket.Listener() {
+                        URI.create("ws://127.0.0.1:" + router.port() + "/v1/stream" + query), new WebSocket.Listener() {
                             private final StringBuilder parts = new StringBuilder();
 
                             @Override

@@ -117,6 +117,7 @@ public final class ApiClient {
             throws IOException, InterruptedException {
         long deadlineNs = System.nanoTime() + PATIENCE.toNanos();
         String doubt = "";
+        String reached = "";
         for (int unreached = 0; ; current = (current + 1) % routers.size()) {
             String router = routers.get(current);
             HttpRequest request = HttpRequest.newBuilder(URI.create(router + path))
@@ -156,8 +157,10 @@ public final class ApiClient {
             if (unknown && !method.equals("GET")) {
                 doubt = ". An attempt may have been saved: check before you do otherwise, or repeat it unchanged";
             }
+            // What a live router said tells more than that another is down.
+            reached = unreached == 0 || unknown ? trouble : reached;
             if (unreached >= routers.size() || System.nanoTime() - deadlineNs > 0) {
-                throw new IOException(trouble + doubt);
+                throw new IOException((unreached >= routers.size() || reached.isEmpty() ? trouble : reached) + doubt);
             }
             Thread.sleep(unreached > 0 ? 0 : PAUSE_MILLIS);
         }

@@ -1,0 +1,93 @@
+package io.crossvenue.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossvenue.api.RouterProcess;
+import io.crossvenue.router.config.ClusterInit;
+import io.crossvenue.router.config.RouterConfig;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** One router of three, with TLS, whose peers and venue never answer. */
+@Timeout(120)
+class LoneRouterTest {
+    private final List<ServerSocket> silent = new ArrayList<>();
+
+    @TempDir
+    Path folder;
+
+    private RouterConfig config;
+    private String operatorKey;
+    private RouterProcess router;
+
+    @BeforeEach
+    void start() throws IOException {
+        List<Map<String, String>> routers = new ArrayList<>();
+        for (int id = 0; id < 3; id++) {
+            routers.add(Map.of("peer", address(), "http", address(), "fix", address(), "dataDir", "router-" + id));
+        }
+        Map<String, Object> venue = Map.of(
+                "orders",
+                address(),
+                "feed",
+                address(),
+                "finality",
+                "ordered",
+                "tick",
+                "0.01",
+                "fee",
+                Map.of(),
+                "messagesPerSec",
+                100);
+        config = RouterConfig.write(
+                folder.resolve("cluster.yaml"),
+                Map.of("routers", routers, "venues", Map.of("alder", venue), "tls", true, "witnessDir", "."));
+        operatorKey = ClusterInit.inPlace(config).operatorKey();
+        for (ServerSocket itsOwn : silent.subList(0, 3)) {
+            itsOwn.close();
+        }
+        router = RouterProcess.start(config, 0);
+    }
+
+    @AfterEach
+    void stop() throws IOException {
+        router.close();
+        for (ServerSocket socket : silent) {
+            socket.close();
+        }
+    }
+
+    @Test
+    void aClientMustTrustTheClusterAndWithNoLeaderOnlyTheRescueKeyCanVouch() throws IOException {
+        String vouch = "admin vouch 0 --without 1 --url " + config.httpUrl(0);
+        String trusting = vouch + " --ca " + config.credentials().authority();
+        Path rescueKey = config.dataDir(0).resolve("rescue.key");
+
+        assertThat(config.httpUrl(0)).startsWith("https://");
+        assertThat(Terminal.execute(vouch + " --key " + operatorKey).err()).contains("TLS", "--ca");
+        assertThat(rescueKey).doesNotExist();
+        assertThat(Terminal.execute(trusting + " --key " + operatorKey).err()).contains("rescue.key");
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(rescueKey)))
+                .isEqualTo("rw-------");
+        assertThat(Terminal.execute(trusting + " --key-file " + rescueKey).out())
+                .contains("no longer waits for router 1");
+    }
+
+    private String address() throws IOException {
+        ServerSocket socket = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+        silent.add(socket);
+        return "127.0.0.1:" + socket.getLocalPort();
+    }
+}
