@@ -2,16 +2,23 @@ package io.crossvenue.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import ch.qos.logback.classic.Logger;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.classic.spi.ThrowableProxyUtil;
+import ch.qos.logback.core.read.ListAppender;
 import io.crossvenue.api.RouterProcess;
 import io.crossvenue.router.config.ClusterInit;
 import io.crossvenue.router.config.RouterConfig;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
@@ -19,6 +26,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.slf4j.LoggerFactory;
 
 /** One router of three, with TLS, whose peers and venue never answer. */
 @Timeout(120)
@@ -83,6 +91,32 @@ class LoneRouterTest {
                 .isEqualTo("rw-------");
         assertThat(Terminal.execute(trusting + " --key-file " + rescueKey).out())
                 .contains("no longer waits for router 1");
+    }
+
+    @Test
+    void aKeySentInTheClearByMistakeStaysOutOfTheLog() throws IOException {
+        Logger root = (Logger) LoggerFactory.getLogger(Logger.ROOT_LOGGER_NAME);
+        ListAppender<ILoggingEvent> log = new ListAppender<>();
+        log.start();
+        root.addAppender(log);
+        try (Socket plain = new Socket(
+                InetAddress.getLoopbackAddress(), config.routers().get(0).http().port())) {
+            plain.getOutputStream()
+                    .write(("GET /v1/me HTTP/1.1\r\nAuthorization: Bearer " + operatorKey + "\r\n\r\n")
+                            .getBytes(StandardCharsets.UTF_8));
+            plain.getInputStream().readAllBytes();
+        } finally {
+            router.close();
+            root.detachAppender(log);
+        }
+
+        assertThat(log.list)
+                .extracting(
+                        event -> event.getFormattedMessage() + ThrowableProxyUtil.asString(event.getThrowableProxy()))
+                .isNotEmpty()
+                .allSatisfy(line -> assertThat(line)
+                        .doesNotContain(
+                                operatorKey, HexFormat.of().formatHex(operatorKey.getBytes(StandardCharsets.UTF_8))));
     }
 
     private String address() throws IOException {
