@@ -63,5 +63,6 @@ export function startContracts(ticket) {
     else openWhenFound = true;
   });
   ticket.addEventListener("market", () => list.mark(ticket.contract.name));
+  list.mark(ticket.contract.name);
   poll.restart();
 }

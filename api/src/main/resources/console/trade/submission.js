@@ -85,6 +85,7 @@ export function startSubmission(trader, ticket, orders, onAccepted) {
     const terms = ticket.terms();
     if (terms && !unconfirmed) send({ ...terms, clientOrderId: ticket.value("clientOrderId") || newId() }, false);
   });
+  ticket.addEventListener("change", () => unconfirmed || fill(byId("ticket-result")));
   if (unconfirmed) {
     ticket.lock(unconfirmed);
     askWhatNext(unconfirmed);

@@ -23,6 +23,7 @@ export class Ticket extends EventTarget {
   form = formById("ticket-form");
   #locked = false;
   #market = "";
+  #side = "";
 
   constructor() {
     super();
@@ -48,9 +49,10 @@ export class Ticket extends EventTarget {
     this.#changed();
   }
 
-  /** @param {string} side @param {string} limit */
-  begin(side, limit = this.value("limit")) {
-    this.set({ side, limit });
+  /** @param {string} side @param {string} [limit] */
+  begin(side, limit) {
+    this.set({ side });
+    if (limit) this.set({ limit });
     this.#field("size").focus();
     this.#field("size").select();
   }
@@ -58,8 +60,8 @@ export class Ticket extends EventTarget {
   /** Shows an order whose fate is not known yet, and takes no edits. @param {OrderRequest} request */
   lock({ contract, side, outcome, size, limit, timeInForce, clientOrderId }) {
     if (contract !== this.contract.name) this.choose({ name: contract, title: "" });
-    this.set({ outcome });
-    this.set({ side, size: String(size), limit, timeInForce, clientOrderId });
+    this.set({ outcome, side });
+    this.set({ size: String(size), limit, timeInForce, clientOrderId });
     this.#setLocked(true);
   }
 
@@ -67,6 +69,7 @@ export class Ticket extends EventTarget {
   unlock(spent) {
     this.#setLocked(false);
     this.set(spent ? { size: "", clientOrderId: newId() } : {});
+    if (document.activeElement?.matches("body, #ticket *")) this.#field("size").focus();
   }
 
   /** @returns {import("../net/types.js").Terms | null} null until the ticket is complete */
@@ -100,10 +103,11 @@ export class Ticket extends EventTarget {
 
   #changed() {
     const market = `${this.contract.name} ${this.value("outcome")}`;
+    // A cautious limit for one market or side could sweep the book of another.
+    if (market !== this.#market || this.value("side") !== this.#side) this.#field("limit").value = "";
+    this.#side = this.value("side");
     if (market !== this.#market) {
       this.#market = market;
-      // A limit that suited one market could sweep another.
-      this.#field("limit").value = "";
       say(byId("ticket-contract"), this.contract.name);
       this.dispatchEvent(new Event("market"));
     }
