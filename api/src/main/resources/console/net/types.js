@@ -55,7 +55,8 @@
  * @property {(Level & {fee: string})[]} children
  *
  * @typedef {Split & Comparison} Quote
- * @typedef {Comparison & {order: Order, seen: Level[], history: {at: string, text: string}[]}} Explanation
+ * @typedef {Comparison & {order: Order, seen: Level[], history: Step[]}} Explanation
+ * @typedef {{at: string, event: string, childId?: string, text: string}} Step
  *
  * @typedef {{scope: string, name?: string}} Kill
  * @typedef {{name: string, role: string, kills: Kill[]}} Me

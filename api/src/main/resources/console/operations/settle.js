@@ -38,7 +38,7 @@ export function askToSettle({ childId, venue, trader, contract, size }) {
 /** @param {string} childId */
 async function describeKnown(childId) {
   /** @type {import("../net/types.js").Order} */
-  const order = await get(path`/v1/orders/${childId.slice(0, childId.lastIndexOf("-"))}`);
+  const order = await get(path`/v1/orders/${childId.split("-")[0]}`);
   const fills = order.fills.filter((fill) => fill.childId === childId);
   const listed = fills.map(({ execId, size, price }) => `${count(size)} at ${price} (${execId})`).join(", ");
   return `It is to ${order.side} ${order.outcome.toUpperCase()}. Fills already known: ${listed || "none"}.`;

@@ -8,7 +8,7 @@ import { figures, table } from "../ui/table.js";
 import { venueLabel } from "../ui/venues.js";
 import { askToAmend } from "./amend.js";
 import { timeline } from "./timeline.js";
-import { isOpen, savingSentence, sideLabel, standing, statusLabel } from "./words.js";
+import { childNumber, isOpen, savingSentence, sideLabel, standing, statusLabel } from "./words.js";
 
 const EVENTS_SHOWN = 300;
 
@@ -111,10 +111,12 @@ function summary(order) {
 function explain(explanation) {
   const { order, seen, history } = explanation;
   const start = epochMillis(order.createdAt);
-  /** @type {import("../ui/table.js").Column<Explanation["history"][number]>[]} */
+  /** @type {import("../ui/table.js").Column<import("../net/types.js").Step>[]} */
   const events = [
     { title: "After", style: "number.faint.tight", cell: ({ at }) => duration(Math.max(0, epochMillis(at) - start)) },
-    { title: "Event", style: "prose", cell: ({ text }) => text },
+    { title: "Child", style: "number.faint.tight", cell: ({ childId }) => childId && childNumber(childId) },
+    { title: "Event", style: "tight", cell: ({ event }) => event },
+    { title: "Detail", style: "prose.faint", cell: ({ text }) => text },
   ];
   return [
     summary(order),

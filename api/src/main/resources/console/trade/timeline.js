@@ -4,7 +4,7 @@ import { element, tag } from "../ui/dom.js";
 import { count, counted, duration, epochMillis, price } from "../ui/format.js";
 import { table } from "../ui/table.js";
 import { venueClass, venueLabel } from "../ui/venues.js";
-import { isOpen } from "./words.js";
+import { childNumber, isOpen } from "./words.js";
 
 const CHILDREN_SHOWN = 100;
 
@@ -37,7 +37,7 @@ export function timeline(order) {
 
   /** @type {import("../ui/table.js").Column<Child>[]} */
   const columns = [
-    { title: "Child", style: "tight", cell: (child) => tag("span", number(child), venueLabel(child.venue)) },
+    { title: "Child", style: "tight", cell: (child) => label(child) },
     { title: "Price", style: "number.tight", cell: (child) => price(child.price) },
     { title: "Size", style: "number.tight", cell: (child) => count(child.size) },
     { title: "Filled", style: "number.tight", cell: (child) => count(child.filled) },
@@ -53,7 +53,7 @@ export function timeline(order) {
 }
 
 /** @param {Child} child */
-const number = ({ id }) => tag("span.child-number.faint", id.slice(id.lastIndexOf("-") + 1));
+const label = ({ id, venue }) => tag("span", tag("span.child-number.faint", childNumber(id)), venueLabel(venue));
 
 /** @param {Child} child @param {number} start */
 function story(child, start) {

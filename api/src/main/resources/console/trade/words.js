@@ -36,6 +36,9 @@ export const statusLabel = ({ status, amending }) =>
 /** @param {Summary} order */
 export const sideLabel = ({ side, outcome }) => tag(`span.${side}`, `${capitalised(side)} ${outcome.toUpperCase()}`);
 
+/** @param {string} childId */
+export const childNumber = (childId) => childId.split("-")[1];
+
 /** Why an order is not simply working or filled; else "". @param {Summary} order */
 export function standing({ status, reason, amending }) {
   if (reason) return REASONS[reason] ?? reason;

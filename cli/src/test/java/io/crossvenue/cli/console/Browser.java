@@ -1,0 +1,145 @@
+package io.crossvenue.cli.console;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.io.File;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.awaitility.core.ThrowingRunnable;
+import org.openqa.selenium.By;
+import org.openqa.selenium.Keys;
+import org.openqa.selenium.WebDriverException;
+import org.openqa.selenium.chrome.ChromeDriver;
+import org.openqa.selenium.chrome.ChromeDriverService;
+import org.openqa.selenium.chrome.ChromeOptions;
+import org.openqa.selenium.interactions.Actions;
+import org.openqa.selenium.logging.LogEntry;
+import org.openqa.selenium.logging.LogType;
+
+/** The installed Chromium, headless, used as a person would use it. Each step waits for the page to allow it. */
+final class Browser implements AutoCloseable {
+    private static final Duration PATIENCE = Duration.ofSeconds(60);
+
+    private final ChromeDriver driver;
+
+    Browser(Path downloads) {
+        ChromeOptions options = new ChromeOptions()
+                .setBinary(onPath("chromium"))
+                .setExperimentalOption("prefs", Map.of("download.default_directory", downloads.toString()))
+                .addArguments("--headless", "--window-size=1600,1000", "--disable-gpu", "--disable-quic")
+                .addArguments("--disable-background-networking", "--disable-component-update", "--disable-sync");
+        if (System.getProperty("user.name").equals("root")) {
+            options.addArguments("--no-sandbox"); // Chromium will not start as root without it.
+        }
+        // Given a driver, Selenium looks for no other and downloads nothing.
+        ChromeDriverService service = new ChromeDriverService.Builder()
+                .usingDriverExecutable(onPath("chromedriver"))
+                .build();
+        driver = new ChromeDriver(service, options);
+    }
+
+    /** Says why it is false, because Maven does not show why a test was skipped. */
+    static boolean installedOrRequired() {
+        if (Boolean.getBoolean("browser.required") || (find("chromium").isPresent() && find("chromedriver").isPresent())) {
+            return true;
+        }
+        System.err.println("Skipping the web console's tests: they need chromium and chromedriver on the PATH.");
+        return false;
+    }
+
+    static void eventually(ThrowingRunnable step) {
+        await().atMost(PATIENCE)
+                .pollDelay(Duration.ZERO)
+                .pollInSameThread()
+                .ignoreExceptionsInstanceOf(WebDriverException.class)
+                .untilAsserted(step);
+    }
+
+    void signIn(String routerUrl, String key) {
+        driver.get(routerUrl);
+        type("#key", key, Keys.ENTER);
+    }
+
+    void reload() {
+        driver.navigate().refresh();
+    }
+
+    String url() {
+        return driver.getCurrentUrl();
+    }
+
+    void click(String selector) {
+        eventually(() -> driver.findElement(By.cssSelector(selector)).click());
+    }
+
+    void doubleClick(String selector) {
+        new Actions(driver).doubleClick(driver.findElement(By.cssSelector(selector))).perform();
+    }
+
+    /** Replaces what a field holds. */
+    void type(String selector, CharSequence... keys) {
+        eventually(() -> {
+            driver.findElement(By.cssSelector(selector)).clear();
+            driver.findElement(By.cssSelector(selector)).sendKeys(keys);
+        });
+    }
+
+    /** Presses keys wherever the focus is. */
+    void press(CharSequence... keys) {
+        new Actions(driver).sendKeys(keys).perform();
+    }
+
+    /** What each visible match says, with its white space as single spaces. */
+    List<String> texts(String selector) {
+        List<?> texts = (List<?>) run("""
+                return [...document.querySelectorAll(arguments[0])]
+                    .filter(node => node.checkVisibility())
+                    .map(node => node.innerText.replace(/\\s+/g, " ").trim())
+                """, selector);
+        return texts.stream().map(String.class::cast).toList();
+    }
+
+    /** Waits until something that matches the selector says all of this. */
+    void sees(String selector, String... words) {
+        eventually(() -> assertThat(texts(selector))
+                .as(selector)
+                .anySatisfy(text -> assertThat(text).contains(words)));
+    }
+
+    void seesNo(String selector) {
+        eventually(() -> assertThat(texts(selector)).as(selector).isEmpty());
+    }
+
+    Object run(String script, Object... arguments) {
+        return driver.executeScript(script, arguments);
+    }
+
+    /** Script errors and breaches of the content security policy. Requests fail by design, so those are left out. */
+    List<String> errors() {
+        return driver.manage().logs().get(LogType.BROWSER).getAll().stream()
+                .map(LogEntry::getMessage)
+                .filter(line -> !line.contains("Failed to load resource") && !line.contains("WebSocket connection"))
+                .toList();
+    }
+
+    @Override
+    public void close() {
+        driver.quit();
+    }
+
+    private static File onPath(String program) {
+        return find(program).orElseThrow(() -> new IllegalStateException(program + " is not on the PATH"));
+    }
+
+    private static Optional<File> find(String program) {
+        return Arrays.stream(System.getenv("PATH").split(File.pathSeparator))
+                .map(folder -> new File(folder, program))
+                .filter(File::canExecute)
+                .findFirst();
+    }
+}
