@@ -37,7 +37,9 @@ export class Poll {
     const current = () => round === this.#round;
     clearTimeout(this.#timer);
     this.#again = false;
-    const request = !document.hidden && panels[0].checkVisibility() ? load() : null;
+    const inSight = !document.hidden && panels[0].checkVisibility();
+    const request = inSight ? load() : null;
+    if (inSight && !request) panels.forEach(markFresh);
     this.#waiting = request !== null;
     if (request) {
       this.#timer = setTimeout(() => panels.forEach(markStale), SLOW_MS);

@@ -15,5 +15,8 @@ export const saveKey = (key) => sessionStorage.setItem(KEY, key);
  */
 export function signOut(revoked) {
   sessionStorage.removeItem(KEY);
-  location.assign(`${routers.url}/${revoked ? "?revoked" : ""}`);
+  location.replace(`${routers.url}/?${revoked ? "revoked" : "signed-out"}`);
 }
+
+// Each router's address has its own storage, and this one may hold the key too.
+if (["?revoked", "?signed-out"].includes(location.search)) sessionStorage.removeItem(KEY);

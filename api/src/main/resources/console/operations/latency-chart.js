@@ -33,7 +33,7 @@ export function startLatencyChart() {
 function chart(points, last, width, height) {
   const end = Math.max(Date.now(), Date.parse(last.at));
   const span = Math.min(WINDOW_MS, Math.max(SHORTEST_WINDOW_MS, end - Date.parse(points[0].at)));
-  const low = Math.floor(Math.log10(Math.max(0.1, Math.min(...points.map((point) => point.p50Ms)))));
+  const low = Math.floor(Math.log10(Math.max(1, Math.min(...points.map((point) => point.p50Ms)))));
   const high = Math.max(low + 1, Math.ceil(Math.log10(Math.max(...points.map((point) => point.maxMs)))));
   const [right, bottom] = [width - MARGIN.right, height - MARGIN.bottom];
   const x = (/** @type {number} */ at) => right - (Math.min(span, end - at) / span) * (right - MARGIN.left);

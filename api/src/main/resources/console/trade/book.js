@@ -6,6 +6,8 @@ import { venueClass, venueLabel, venueNames } from "../ui/venues.js";
 import { parseLimit } from "./ticket.js";
 
 const LEVELS_SHOWN = 40;
+/** Bars are scaled to the levels near the top, so that one large order far away does not flatten them. */
+const LEVELS_SCALED = 15;
 const CENT = 10_000;
 
 /** @typedef {import("../net/types.js").Book} Book */
@@ -19,7 +21,7 @@ export function startBook(ticket) {
 
   function draw() {
     const shown = [book.bids, book.asks].map((levels) => levels.slice(0, LEVELS_SHOWN));
-    const largest = Math.max(...shown.flat().map(({ size }) => size));
+    const largest = Math.max(...shown.flatMap((levels) => levels.slice(0, LEVELS_SCALED)).map(({ size }) => size));
     fill(byId("bids"), ...rows(shown[0], "sell", largest, ticket));
     fill(byId("asks"), ...rows(shown[1], "buy", largest, ticket));
     fill(byId("tops"), ...venueNames().map((venue) => top(venue, book)));
@@ -64,7 +66,7 @@ function rows(levels, taker, largest, ticket) {
   return levels.map((level) => {
     total += level.size;
     const bar = tag(`span.depth.${venueClass(level.venue)}`);
-    bar.style.width = `${100 * Math.sqrt(level.size / largest)}%`;
+    bar.style.width = `${100 * Math.sqrt(Math.min(1, level.size / largest))}%`;
     const cells = [
       element("td.number.net", { title: level.netPrice }, price(level.netPrice)),
       tag("td.number.faint", price(level.price)),

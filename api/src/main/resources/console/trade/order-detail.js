@@ -58,11 +58,13 @@ export function startOrderDetail(orders) {
   async function cancel() {
     const order = changeable();
     if (!order) return;
-    say(byId("detail-problem"), "");
+    const problem = byId("detail-problem");
+    const onRepeat = () => say(problem, `No answer yet to the cancel of ${order.orderId}. Repeating it.`);
     try {
-      orders.merge((await deliver("DELETE", path`/v1/orders/${order.orderId}`)).body);
+      orders.merge((await deliver("DELETE", path`/v1/orders/${order.orderId}`, null, { onRepeat })).body);
+      say(problem, "");
     } catch (error) {
-      say(byId("detail-problem"), `Cancel of ${order.orderId} failed: ${/** @type {Error} */ (error).message}.`);
+      say(problem, `Cancel of ${order.orderId} failed: ${/** @type {Error} */ (error).message}.`);
     }
   }
 
@@ -81,6 +83,7 @@ export function startOrderDetail(orders) {
     show(orderId) {
       if (orderId === selected?.orderId) return;
       select(orderId);
+      say(byId("detail-problem"), "");
       finalShown = false;
       // The buttons act on the new order at once, so the old one must not stay on show.
       fill(body, selected && summary(selected));

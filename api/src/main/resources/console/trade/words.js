@@ -42,7 +42,7 @@ export const childNumber = (childId) => childId.split("-")[1];
 /** Why an order is not simply working or filled; else "". @param {Summary} order */
 export function standing({ status, reason, amending }) {
   if (reason) return REASONS[reason] ?? reason;
-  if (status === "paused") return "Paused until a venue says what became of a child, or an operator steps in.";
+  if (status === "paused") return "A venue has not answered for a child, or the order is at its cap on children.";
   return amending ? `Changing to ${count(amending.size)} at ${amending.limit} once its open children allow.` : "";
 }
 

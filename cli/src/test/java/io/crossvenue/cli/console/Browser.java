@@ -10,6 +10,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.logging.Level;
+import java.util.logging.Logger;
 import org.awaitility.core.ThrowingRunnable;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
@@ -24,10 +26,13 @@ import org.openqa.selenium.logging.LogType;
 /** The installed Chromium, headless, used as a person would use it. Each step waits for the page to allow it. */
 final class Browser implements AutoCloseable {
     private static final Duration PATIENCE = Duration.ofSeconds(60);
+    /** It warns that Selenium's DevTools bindings are missing. These tests do not use them. */
+    private static final Logger DEVTOOLS_LOG = Logger.getLogger("org.openqa.selenium.devtools");
 
     private final ChromeDriver driver;
 
     Browser(Path downloads) {
+        DEVTOOLS_LOG.setLevel(Level.OFF);
         ChromeOptions options = new ChromeOptions()
                 .setBinary(onPath("chromium"))
                 .setExperimentalOption("prefs", Map.of("download.default_directory", downloads.toString()))
@@ -45,7 +50,8 @@ final class Browser implements AutoCloseable {
 
     /** Says why it is false, because Maven does not show why a test was skipped. */
     static boolean installedOrRequired() {
-        if (Boolean.getBoolean("browser.required") || (find("chromium").isPresent() && find("chromedriver").isPresent())) {
+        if (Boolean.getBoolean("browser.required")
+                || (find("chromium").isPresent() && find("chromedriver").isPresent())) {
             return true;
         }
         System.err.println("Skipping the web console's tests: they need chromium and chromedriver on the PATH.");
@@ -78,7 +84,9 @@ final class Browser implements AutoCloseable {
     }
 
     void doubleClick(String selector) {
-        new Actions(driver).doubleClick(driver.findElement(By.cssSelector(selector))).perform();
+        new Actions(driver)
+                .doubleClick(driver.findElement(By.cssSelector(selector)))
+                .perform();
     }
 
     /** Replaces what a field holds. */

@@ -122,11 +122,13 @@ class ConsoleTest {
         restBuy();
         browser.sees(".timeline", "resting");
 
+        browser.run(
+                "WebSocket = class extends WebSocket { constructor(...all) { super(...all); window.opened = this.url; } }");
+
         CLUSTER.kill(first);
-        Browser.eventually(() -> assertThat(browser.texts("#connection.good"))
-                .singleElement()
-                .isNotEqualTo("Live on router " + first));
-        browser.sees(ORDER, "Working");
+        Browser.eventually(() ->
+                assertThat(browser.texts("#connection.good")).singleElement().isNotEqualTo("Live on router " + first));
+        assertThat(browser.run("return opened")).asString().contains("cursor=").doesNotContain(CLUSTER.key(3));
 
         CLUSTER.kill(second);
         browser.sees("#stale-banner", "no leader", "stale since");
@@ -153,7 +155,8 @@ class ConsoleTest {
         browser.sees("dialog", "Kill trading for the whole desk?");
         browser.press(ENTER);
         browser.seesNo("dialog");
-        assertThat(CLUSTER.call(0, "GET", "/v1/me", CLUSTER.key(0), null).get("kills")).isEmpty();
+        assertThat(CLUSTER.call(0, "GET", "/v1/me", CLUSTER.key(0), null).get("kills"))
+                .isEmpty();
 
         browser.click("#kill-desk");
         browser.click("dialog[open] [type=submit]");
@@ -211,7 +214,9 @@ class ConsoleTest {
 
     private List<String> downloaded() throws IOException {
         try (Stream<Path> files = Files.list(downloads)) {
-            Path csv = files.filter(file -> file.toString().endsWith(".csv")).findAny().orElse(null);
+            Path csv = files.filter(file -> file.toString().endsWith(".csv"))
+                    .findAny()
+                    .orElse(null);
             return csv == null ? List.of() : Files.readAllLines(csv);
         }
     }
