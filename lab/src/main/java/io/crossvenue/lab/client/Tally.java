@@ -15,8 +15,9 @@ public final class Tally {
         sent++;
     }
 
-    void refused() {
-        refused++;
+    /** Less than 0 when an order that was turned down proves to have been saved by another attempt. */
+    void gaveUp(int orders) {
+        refused += orders;
     }
 
     void ended(PlannedOrder order, long nowMicros) {
@@ -28,8 +29,8 @@ public final class Tally {
 
     /** The totals, and the times to done since the last call. */
     public String progress() {
-        String totals =
-                String.format(Locale.ROOT, "%,d sent, %,d open, %,d refused", sent, sent - ended - refused, refused);
+        String totals = String.format(
+                Locale.ROOT, "%,d sent, %,d open, %,d turned down", sent, sent - ended - refused, refused);
         if (recentMicros.getTotalCount() == 0) {
             return totals;
         }

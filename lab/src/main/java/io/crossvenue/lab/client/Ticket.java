@@ -68,6 +68,8 @@ final class Ticket {
         floor.record().report(now, state, askedMicros);
         if (first) {
             orderId = state.orderId();
+            floor.tally().gaveUp(givenUp ? -1 : 0);
+            givenUp = false;
         }
         if (!status.isFinal()) {
             status = state.status();
@@ -92,12 +94,10 @@ final class Ticket {
 
     /** When it must have ended, given when new orders stopped; 0 if nothing more is expected of it. */
     long deadlineMicros(long timeOverMicros) {
-        return givenUp && orderId == null
-                ? 0
-                : Math.max(timeOverMicros, order.terms().expireAtMicros()) + Floor.GRACE_MICROS;
+        return givenUp ? 0 : Math.max(timeOverMicros, order.terms().expireAtMicros()) + Floor.GRACE_MICROS;
     }
 
-    private boolean submitting() {
+    boolean submitting() {
         return orderId == null && !givenUp;
     }
 
@@ -164,10 +164,12 @@ final class Ticket {
         @Override
         public void refused(String reason) {
             inDoubt--;
-            givenUp = orderId == null;
-            if (givenUp && inDoubt == 0) {
+            if (submitting()) {
+                givenUp = true;
+                floor.tally().gaveUp(1);
+            }
+            if (orderId == null && inDoubt == 0) {
                 floor.record().refused(floor.now(), order, reason);
-                floor.tally().refused();
                 trader.forget(order);
             }
         }

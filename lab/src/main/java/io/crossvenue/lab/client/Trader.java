@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 /** One trader: a line to some router, which is replaced when it fails, and the orders that have not ended. */
 final class Trader implements TraderLine.Listener {
     private static final long REDIAL_NS = 200_000_000;
+    private static final long STAY_PER_SUBMIT_MICROS = 300_000;
+    private static final long STAY_MAX_MICROS = 6_000_000;
     private static final long REDIAL_STEP_NS = 1_000_000;
 
     private final Floor floor;
@@ -21,6 +23,7 @@ final class Trader implements TraderLine.Listener {
     private int router;
     private boolean up;
     private int failedDials;
+    private long dialledMicros;
     private String cursor = "";
 
     Trader(Floor floor, int number) {
@@ -62,6 +65,7 @@ final class Trader implements TraderLine.Listener {
     void dial(int to) {
         hangUp();
         router = to;
+        dialledMicros = floor.now();
         List<TraderLine.Open> open = new ArrayList<>();
         tickets.values().forEach(ticket -> ticket.addIfOpen(open));
         line = floor.dialer().open(number, router, new TraderLine.Resume(cursor, open), this);
@@ -70,7 +74,7 @@ final class Trader implements TraderLine.Listener {
 
     /** Leaves an unfit router, if there is news to wait for or {@code evenIfIdle}. Returns whether this one moved. */
     boolean leave(int unfit, boolean evenIfIdle) {
-        boolean move = router == unfit && line != null && (evenIfIdle || isWaiting());
+        boolean move = router == unfit && line != null && (evenIfIdle || isWaiting()) && mayMove();
         if (move) {
             dial(nextRouter());
         }
@@ -80,7 +84,9 @@ final class Trader implements TraderLine.Listener {
     /** Dials now, if there is no line to a fit router and one could be had. */
     void wake() {
         RouterWatch watch = floor.watch();
-        if ((line == null || !watch.fit(router)) && failedDials <= floor.routers() && watch.fit(nextRouter())) {
+        if ((line == null || (!watch.fit(router) && mayMove()))
+                && failedDials <= floor.routers()
+                && watch.fit(nextRouter())) {
             dial(nextRouter());
         }
     }
@@ -156,6 +162,12 @@ final class Trader implements TraderLine.Listener {
                 }
             });
         }
+    }
+
+    /** Each move repeats every unanswered submit, which would feed an overload. So the more there are, the rarer. */
+    private boolean mayMove() {
+        long unanswered = tickets.values().stream().filter(Ticket::submitting).count();
+        return floor.now() - dialledMicros >= Math.min(STAY_MAX_MICROS, unanswered * STAY_PER_SUBMIT_MICROS);
     }
 
     private boolean isWaiting() {

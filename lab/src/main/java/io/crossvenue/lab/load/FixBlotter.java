@@ -43,11 +43,15 @@ final class FixBlotter {
         if (heard.status().isFinal()) {
             open.remove(orderId);
             finished.add(orderId);
-            if (finished.size() > FINISHED_REMEMBERED) {
-                finished.remove(finished.iterator().next());
-            }
         }
         return heard;
+    }
+
+    /** Call it when a caught-up line's cursor has moved on. Until then a reconnection may resend any order's events. */
+    void forgetOldOrders() {
+        while (finished.size() > FINISHED_REMEMBERED) {
+            finished.remove(finished.iterator().next());
+        }
     }
 
     private static Heard heard(FixFields report, long filled) {

@@ -40,6 +40,8 @@ final class FixLine implements TraderLine, FixConnection.Listener {
     private final List<Runnable> early = new ArrayList<>();
 
     private boolean hungUp;
+    /** Null until the line has caught up. */
+    private @Nullable String liveCursor;
 
     /** What a trader takes from one line to the next. */
     record Account(String name, String key, FixBlotter blotter) {}
@@ -140,7 +142,8 @@ final class FixLine implements TraderLine, FixConnection.Listener {
     public void heartbeat(FixFields heartbeat) {
         String id = heartbeat.has(Tag.TEST_REQ_ID) ? heartbeat.text(Tag.TEST_REQ_ID) : "";
         if (id.startsWith(Reporter.LIVE)) {
-            listener.reached(id.substring(Reporter.LIVE.length()));
+            liveCursor = id.substring(Reporter.LIVE.length());
+            listener.reached(liveCursor);
             listener.up();
         }
     }
@@ -175,8 +178,16 @@ final class FixLine implements TraderLine, FixConnection.Listener {
                 listener.streamed(heard);
             }
             if (report.has(Tag.SECONDARY_EXEC_ID)) {
-                listener.reached(report.text(Tag.SECONDARY_EXEC_ID));
+                reached(report.text(Tag.SECONDARY_EXEC_ID));
             }
+        }
+    }
+
+    private void reached(String cursor) {
+        listener.reached(cursor);
+        if (liveCursor != null && !cursor.equals(liveCursor)) {
+            liveCursor = cursor;
+            account.blotter().forgetOldOrders();
         }
     }
 
