@@ -1,5 +1,7 @@
 package io.crossvenue.cli;
 
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.Logger;
 import io.crossvenue.lab.audit.Report;
 import io.crossvenue.lab.cluster.LocalCluster;
 import io.crossvenue.lab.cluster.ScenarioRun;
@@ -9,6 +11,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -57,6 +60,8 @@ final class RunCommand implements Callable<Integer> {
             run.play();
             out.println("Routers: " + run.usage());
             if (probeCommit) {
+                // The probe's replicas run in this process, and their elections are no news.
+                ((Logger) LoggerFactory.getLogger("io.crossvenue.replication")).setLevel(Level.ERROR);
                 Report.Times commit = run.probeCommit();
                 out.printf("A bare synced commit: %.2f ms (p50), %.2f ms (p99)%n", commit.p50(), commit.p99());
             }

@@ -4,6 +4,7 @@ import io.crossvenue.lab.scenario.Event;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +16,7 @@ import java.util.stream.IntStream;
 
 /** Plays every event on a local cluster. Faults may overlap: a router recovers when the last of a kind is undone. */
 final class ClusterStage extends VenueStage {
+    private static final Duration ELECTION_WITHIN = Duration.ofSeconds(10);
     private static final int HOOK_TRIES = 600;
     private static final long HOOK_RETRY_MS = 100;
 
@@ -72,10 +74,21 @@ final class ClusterStage extends VenueStage {
     private List<Integer> targets(String target) {
         return switch (target) {
             case Event.ALL -> allRouters();
-            case Event.AtRouters.LEADER -> List.of(cluster.leader());
-            case Event.AtRouters.FOLLOWER -> List.of(cluster.follower());
+            case Event.AtRouters.LEADER, Event.AtRouters.FOLLOWER -> holderOf(target);
             default -> List.of(Integer.parseInt(target));
         };
+    }
+
+    /** Waiting holds up the timetable, which alone can bring a majority back. So without one, it does not wait. */
+    private List<Integer> holderOf(String role) {
+        List<Integer> running = allRouters().stream()
+                .filter(router -> cluster.router(router).canAnswer())
+                .toList();
+        Duration patience = running.size() > allRouters().size() / 2 ? ELECTION_WITHIN : Duration.ZERO;
+        return cluster.holderOf(role, patience).map(List::of).orElseGet(() -> {
+            say.accept("there is no " + role + ", so the first running router, if any, stands in");
+            return running.stream().limit(1).toList();
+        });
     }
 
     /** Makes the router match the faults of this kind that are in force on it. */

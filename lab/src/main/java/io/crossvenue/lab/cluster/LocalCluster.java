@@ -89,28 +89,19 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Waits until every running router is caught up and serving, and every shard is in contact with every venue. */
     public void awaitReady() {
-        await("the routers to be ready", () -> {
-            List<JsonNode> statuses = statuses();
-            boolean ready = statuses.size()
-                            == routers.stream().filter(Member::canAnswer).count()
-                    && statuses.stream()
-                            .allMatch(status -> status.path("ready").asBoolean()
-                                    && status.path("serving").asBoolean());
-            return ready
-                            && !statuses.isEmpty()
-                            && venuesInContact(statuses.get(0).path("id").asInt())
-                    ? Optional.of(true)
-                    : Optional.empty();
-        });
+        if (poll(START_WITHIN, () -> Optional.of(statuses()).filter(this::allReady))
+                .isEmpty()) {
+            throw gaveUpOn("the routers to be ready");
+        }
     }
 
     /** The router that leads the shard of C0 now, once one does. */
     public int leader() {
-        return holderOf("leader");
+        return holderOf("leader", START_WITHIN).orElseThrow(() -> gaveUpOn("a leader"));
     }
 
     public int follower() {
-        return holderOf("follower");
+        return holderOf("follower", START_WITHIN).orElseThrow(() -> gaveUpOn("a follower"));
     }
 
     public Member router(int id) {
@@ -215,6 +206,15 @@ public final class LocalCluster implements AutoCloseable {
         return folder;
     }
 
+    private boolean allReady(List<JsonNode> statuses) {
+        return !statuses.isEmpty()
+                && statuses.size() == routers.stream().filter(Member::canAnswer).count()
+                && statuses.stream()
+                        .allMatch(status -> status.path("ready").asBoolean()
+                                && status.path("serving").asBoolean())
+                && venuesInContact(statuses.get(0).path("id").asInt());
+    }
+
     private boolean venuesInContact(int router) {
         try {
             JsonNode health = calls.call("GET", url(router) + "/v1/admin/health", operatorKey(), null);
@@ -230,11 +230,12 @@ public final class LocalCluster implements AutoCloseable {
         }
     }
 
-    private int holderOf(String role) {
+    /** The router with this role in the shard of C0, if there is one within the time. */
+    Optional<Integer> holderOf(String role, Duration patience) {
         int shard = OrderIds.shardOfContract(
                 Scenario.contractName(0), scenario.cluster().shards());
-        return await(
-                "a " + role,
+        return poll(
+                patience,
                 () -> statuses().stream()
                         .flatMap(status -> status.path("shards").valueStream())
                         .filter(replica -> replica.path("shard").asInt() == shard
@@ -244,17 +245,20 @@ public final class LocalCluster implements AutoCloseable {
                         .map(replica -> replica.path("router").asInt()));
     }
 
-    private <T> T await(String what, Supplier<Optional<T>> look) {
-        long deadline = System.nanoTime() + START_WITHIN.toNanos();
-        while (System.nanoTime() - deadline < 0) {
+    private <T> Optional<T> poll(Duration patience, Supplier<Optional<T>> look) {
+        long deadline = System.nanoTime() + patience.toNanos();
+        while (true) {
             checkNoneCrashed();
             Optional<T> found = look.get();
-            if (found.isPresent()) {
-                return found.get();
+            if (found.isPresent() || System.nanoTime() - deadline >= 0) {
+                return found;
             }
             LockSupport.parkNanos(POLL.toNanos());
         }
-        throw new IllegalStateException("gave up waiting for " + what + "; the routers say " + statuses());
+    }
+
+    private IllegalStateException gaveUpOn(String what) {
+        return new IllegalStateException("gave up waiting for " + what + "; the routers say " + statuses());
     }
 
     private Member member(String name, List<String> command, boolean piped) {
