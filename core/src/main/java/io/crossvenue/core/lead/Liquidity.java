@@ -1,5 +1,6 @@
 package io.crossvenue.core.lead;
 
+import io.crossvenue.core.Knobs;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.market.Claims;
 import io.crossvenue.core.market.Ladder;
@@ -128,7 +129,17 @@ final class Liquidity {
         if (tactics.respectsClaims()) {
             for (Level level : taken.levels()) {
                 int price = terms.outcome().price(level.price(), Outcome.YES);
-                claims(order.key().contract()).claim(level.venue(), owner, terms.yesSide(), price, level.size());
+                long size = (long) (level.size() * Knobs.CLAIM);
+                Ladder ladder = taken.book().side(terms.yesSide().opposite());
+                for (int rank = 0; rank < ladder.depth(); rank++) {
+                    if (ladder.price(rank) == price
+                            && claims(order.key().contract())
+                                            .unclaimed(level.venue(), terms.yesSide(), price, ladder.size(rank))
+                                    <= level.size()) {
+                        size += (long) (ladder.size(rank) * (Knobs.WHOLE - 1));
+                    }
+                }
+                claims(order.key().contract()).claim(level.venue(), owner, terms.yesSide(), price, size);
             }
         }
     }
@@ -147,7 +158,9 @@ final class Liquidity {
             return;
         }
         inPlay.release(child.venue(), child.id());
-        if (child.state() == ChildState.CANCELLED && !own.resting()) {
+        if (Knobs.NO_GONE > 0 && child.filled() > 0) {
+            inPlay.markGone(child.venue(), own.side(), own.price(), venueMicros - (long) (Knobs.NO_GONE * 1000));
+        } else if (child.state() == ChildState.CANCELLED && !own.resting()) {
             inPlay.markGone(child.venue(), own.side(), own.price(), venueMicros);
         }
     }

@@ -1,10 +1,12 @@
 package io.crossvenue.core.lead;
 
+import io.crossvenue.core.Knobs;
 import io.crossvenue.core.desk.WorstFill;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.market.Claims;
 import io.crossvenue.core.market.Ladder;
 import io.crossvenue.core.money.Dollars;
+import io.crossvenue.core.money.FeeSchedule;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Outcome;
@@ -46,12 +48,22 @@ final class Resting {
             Ladder queue = book.side(side);
             long front = side.cost(queue.depth() > 0 ? queue.price(0) : side == Side.BUY ? 0 : Dollars.ONE);
             long lead = side.cost(terms.outcome().price(price, Outcome.YES)) - front;
+            if (claims.own(book.feed().venue()).stream().anyMatch(own -> own.resting() && own.side() == side)) {
+                lead += (long) (Knobs.STICKY * 100);
+            }
+            long ownFront = -side.cost(claims.reach(book.feed().venue(), side.opposite(), false)) + 1;
+            if (-ownFront + 2 >= Math.min(front, side.cost(terms.outcome().price(price, Outcome.YES)))) {
+                lead += (long) (Knobs.SHIELDED * 100);
+            }
+            lead += (long) (Knobs.REST_SLOW * liquidity.gateway(book).timing().roundTripNs(0.5) / 1e4);
+            FeeSchedule fee = liquidity.gateway(book).terms().fee();
+            lead += (long) (Knobs.REST_FEE * fee.expectedMicros(fee.taker(), Math.max(1, price)) / 100);
             if (price != 0 && lead > bestLead) {
                 best = new Place(book, price);
                 bestLead = lead;
             }
         }
-        return best;
+        return Knobs.NO_REST > 0 ? null : best;
     }
 
     /** Whether a kill switch, a halt, a new listing or a new fee schedule rules this child out. */

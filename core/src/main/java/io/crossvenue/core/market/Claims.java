@@ -87,6 +87,12 @@ public final class Claims {
         on(book.feed().venue()).claims.removeIf(claim -> claim.untilMicros <= caughtUp);
     }
 
+    /** Whether the feed has yet to show what the desk's children took from this side. */
+    public boolean hides(Book book, Side taker) {
+        expire(book);
+        return on(book.feed().venue()).claims.stream().anyMatch(claim -> claim.taker == taker);
+    }
+
     /** What is left of a displayed level. */
     public long unclaimed(String venue, Side taker, int price, long displayed) {
         for (Claim claim : on(venue).claims) {

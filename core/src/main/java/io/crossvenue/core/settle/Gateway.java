@@ -1,6 +1,7 @@
 package io.crossvenue.core.settle;
 
 import io.crossvenue.core.Invariant;
+import io.crossvenue.core.Knobs;
 import io.crossvenue.core.RoutingEvent;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.desk.Finality;
@@ -149,7 +150,17 @@ public final class Gateway {
         watch.writtenNs = now;
         contact.sent();
         bound.place(watch.ticket);
-        await(watch, asking.firstAskNs(timing, watch.ticket.immediate()));
+        long delay = asking.firstAskNs(timing, watch.ticket.immediate());
+        if (Knobs.TARGET_MS > 0 && Knobs.BEHIND >= 0) {
+            long soonest = timing.statusLagNs() + (long) (Knobs.BEHIND * timing.roundTripNs(0.5));
+            long latest = 2 * timing.roundTripNs(0.9);
+            delay = watch.ageNs < 0
+                    ? latest
+                    : Math.max(
+                            soonest,
+                            Math.min(latest, (long) (Knobs.TARGET_MS * 1e6) - watch.ageNs - timing.roundTripNs(0.9)));
+        }
+        await(watch, delay);
     }
 
     /** Someone else proposed the child. It may have been sent or may yet be, so we only ask. */

@@ -25,6 +25,7 @@ final class Watch {
     boolean doubted;
 
     long proposedNs;
+    long ageNs;
     long writtenNs = NEVER;
     long cancelSentNs = NEVER;
     long waitingSinceNs = NEVER;
@@ -42,6 +43,7 @@ final class Watch {
         this.order = order.number();
         ticket = Ticket.of(order, child);
         proposedNs = nowNs;
+        ageNs = order.terms().immediate() ? (child.createdAtMicros() - order.createdAtMicros()) * 1_000 : -1;
         heardNs = nowNs;
         follow(child);
     }
