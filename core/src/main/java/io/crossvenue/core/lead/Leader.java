@@ -18,6 +18,7 @@ import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.plan.MergedBook;
 import io.crossvenue.core.plan.Quote;
 import io.crossvenue.core.settle.Gateway;
+import io.crossvenue.core.settle.Pace;
 import io.crossvenue.core.settle.VenueReport;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -44,6 +45,7 @@ public final class Leader {
     private final Admission admission;
     private final Routing routing;
     private final Standing standing;
+    private final Pace pace = new Pace();
     private final Map<String, Gateway> gateways = new LinkedHashMap<>();
     private final Set<Long> undecided = new LinkedHashSet<>();
 
@@ -64,7 +66,7 @@ public final class Leader {
         this.tactics = tactics;
         this.listener = listener;
         proposals = new Proposals(committed.copy(new Changes()), time, listener::entryWanted);
-        liquidity = new Liquidity(market, proposals, this::gateway, tactics);
+        liquidity = new Liquidity(market, proposals, this::gateway, tactics, time);
         admission = new Admission(proposals.ledger(), liquidity, time);
         routing = new Routing(proposals, liquidity, this::gateway, tactics, time, listener::count, this::attend);
         standing = new Standing(proposals, liquidity, routing, time, this::attend);
@@ -80,7 +82,13 @@ public final class Leader {
         Gateway known = gateways.get(venue);
         if (known == null) {
             known = new Gateway(
-                    Objects.requireNonNull(ahead().desk().venue(venue)), shards, term, time, tactics, new Reports());
+                    Objects.requireNonNull(ahead().desk().venue(venue)),
+                    shards,
+                    term,
+                    time,
+                    tactics,
+                    pace,
+                    new Reports());
             gateways.put(venue, known);
         }
         return known;

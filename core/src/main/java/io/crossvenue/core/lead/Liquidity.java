@@ -1,6 +1,7 @@
 package io.crossvenue.core.lead;
 
-import io.crossvenue.core.Knobs;
+import io.crossvenue.core.Time;
+import io.crossvenue.core.desk.WorstFill;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.market.Claims;
 import io.crossvenue.core.market.Ladder;
@@ -30,14 +31,19 @@ import java.util.function.Predicate;
 
 /** What a leader can trade with: the books, less the desk's claims, on the venues that it is in contact with. */
 final class Liquidity {
+    /** Other firms' size changes a little all the time. On a level that we take whole, that is not new size. */
+    private static final int WHOLE_LEVEL_MARGIN_DIVISOR = 4;
+
     private final Market market;
+    private final Shortfalls shortfalls;
     private final Proposals proposals;
     private final Function<String, Gateway> gateways;
     private final Tactics tactics;
     private final Map<String, Claims> claims = new HashMap<>();
 
-    Liquidity(Market market, Proposals proposals, Function<String, Gateway> gateways, Tactics tactics) {
+    Liquidity(Market market, Proposals proposals, Function<String, Gateway> gateways, Tactics tactics, Time time) {
         this.market = market;
+        shortfalls = new Shortfalls(time);
         this.proposals = proposals;
         this.gateways = gateways;
         this.tactics = tactics;
@@ -90,7 +96,7 @@ final class Liquidity {
     Quote quote(String contract, Terms terms) {
         List<Offer> offers = offers(contract, terms, terms.size(), this::inContact);
         long now = proposals.atMicros();
-        List<Quote.Leg> legs = tactics.split(offers, terms, terms.size(), now).stream()
+        List<Quote.Leg> legs = tactics.split(offers, terms, terms.size(), offer -> 0, now).stream()
                 .map(leg -> leg.priced(terms, now))
                 .toList();
         return new Quote(legs, arrival(contract, terms));
@@ -123,23 +129,46 @@ final class Liquidity {
         return levels;
     }
 
+    /** Whether children have often found less than the books showed, of late. */
+    boolean shifting() {
+        return shortfalls.frequent();
+    }
+
+    /** Whether some feed has yet to show what the desk's children on this side did to its book. */
+    boolean awaitsFeeds(String contract, Side taker) {
+        return books(contract).stream().anyMatch(book -> claims(contract).pending(book, taker));
+    }
+
+    /**
+     * The boldest price for a child of this size that is safe for the limit, clear of the desk's own orders and no dearer
+     * than {@code cost}, which is a {@link Side#cost}. It is 0 if there is none.
+     */
+    int boldestPrice(Order order, Book book, long cost, boolean resting, long size, long wallMicros) {
+        Terms terms = order.terms();
+        Side side = terms.side();
+        int clear = claims(order.key().contract()).reach(book.feed().venue(), terms.yesSide(), resting);
+        long reach = Math.min(
+                cost, Math.min(side.cost(terms.limit()), side.cost(Outcome.YES.price(clear, terms.outcome()))));
+        return new WorstFill(gateway(book).terms(), book.listing(), terms, wallMicros)
+                .boldestPrice((int) side.cost(reach), resting, size);
+    }
+
     /** Sets the size aside for a child, or for a parent that is fetching its size back from elsewhere. */
     void claim(String owner, Order order, Offer taken) {
         Terms terms = order.terms();
         if (tactics.respectsClaims()) {
             for (Level level : taken.levels()) {
                 int price = terms.outcome().price(level.price(), Outcome.YES);
-                long size = (long) (level.size() * Knobs.CLAIM);
-                Ladder ladder = taken.book().side(terms.yesSide().opposite());
-                for (int rank = 0; rank < ladder.depth(); rank++) {
-                    if (ladder.price(rank) == price
-                            && claims(order.key().contract())
-                                            .unclaimed(level.venue(), terms.yesSide(), price, ladder.size(rank))
-                                    <= level.size()) {
-                        size += (long) (ladder.size(rank) * (Knobs.WHOLE - 1));
-                    }
-                }
-                claims(order.key().contract()).claim(level.venue(), owner, terms.yesSide(), price, size);
+                Claims inPlay = claims(order.key().contract());
+                long shown = taken.book().side(terms.yesSide().opposite()).sizeAt(price);
+                boolean whole =
+                        shifting() && inPlay.unclaimed(level.venue(), terms.yesSide(), price, shown) <= level.size();
+                inPlay.claim(
+                        level.venue(),
+                        owner,
+                        terms.yesSide(),
+                        price,
+                        level.size() + (whole ? shown / WHOLE_LEVEL_MARGIN_DIVISOR : 0));
             }
         }
     }
@@ -158,9 +187,8 @@ final class Liquidity {
             return;
         }
         inPlay.release(child.venue(), child.id());
-        if (Knobs.NO_GONE > 0 && child.filled() > 0) {
-            inPlay.markGone(child.venue(), own.side(), own.price(), venueMicros - (long) (Knobs.NO_GONE * 1000));
-        } else if (child.state() == ChildState.CANCELLED && !own.resting()) {
+        if (child.state() == ChildState.CANCELLED && !own.resting()) {
+            shortfalls.add();
             inPlay.markGone(child.venue(), own.side(), own.price(), venueMicros);
         }
     }

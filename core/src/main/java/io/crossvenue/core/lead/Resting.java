@@ -1,9 +1,7 @@
 package io.crossvenue.core.lead;
 
-import io.crossvenue.core.Knobs;
 import io.crossvenue.core.desk.WorstFill;
 import io.crossvenue.core.market.Book;
-import io.crossvenue.core.market.Claims;
 import io.crossvenue.core.market.Ladder;
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.money.FeeSchedule;
@@ -12,11 +10,18 @@ import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.plan.Offer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses where a remainder rests, and when a resting child has to come back. */
 final class Resting {
+    /**
+     * A resting child keeps the desk's own takers off everything behind it. A venue where that is already so is worth
+     * this much more.
+     */
+    private static final long ALREADY_BLOCKED_MICROS = 30_000;
+
     private final Liquidity liquidity;
     private final Proposals proposals;
 
@@ -28,42 +33,38 @@ final class Resting {
         this.proposals = proposals;
     }
 
-    /** The venue where the order's boldest safe price stands furthest ahead of the others on its side, if any. */
+    /** The venue where the order stands furthest ahead of the others on its side, if it can rest anywhere. */
     @Nullable
     Place place(Order order, long size, Predicate<Book> usable) {
-        Terms terms = order.terms();
-        Side side = terms.yesSide();
-        Claims claims = liquidity.claims(order.key().contract());
         Place best = null;
         long bestLead = Long.MIN_VALUE;
         for (Book book : liquidity.books(order.key().contract())) {
-            if (!usable.test(book)) {
-                continue;
-            }
-            long reach = Math.min(
-                    side.cost(terms.yesLimit()),
-                    side.cost(claims.reach(book.feed().venue(), side, true)));
-            int from = Outcome.YES.price((int) side.cost(reach), terms.outcome());
-            int price = worstFill(book, terms).boldestPrice(from, true, size);
-            Ladder queue = book.side(side);
-            long front = side.cost(queue.depth() > 0 ? queue.price(0) : side == Side.BUY ? 0 : Dollars.ONE);
-            long lead = side.cost(terms.outcome().price(price, Outcome.YES)) - front;
-            if (claims.own(book.feed().venue()).stream().anyMatch(own -> own.resting() && own.side() == side)) {
-                lead += (long) (Knobs.STICKY * 100);
-            }
-            long ownFront = -side.cost(claims.reach(book.feed().venue(), side.opposite(), false)) + 1;
-            if (-ownFront + 2 >= Math.min(front, side.cost(terms.outcome().price(price, Outcome.YES)))) {
-                lead += (long) (Knobs.SHIELDED * 100);
-            }
-            lead += (long) (Knobs.REST_SLOW * liquidity.gateway(book).timing().roundTripNs(0.5) / 1e4);
-            FeeSchedule fee = liquidity.gateway(book).terms().fee();
-            lead += (long) (Knobs.REST_FEE * fee.expectedMicros(fee.taker(), Math.max(1, price)) / 100);
-            if (price != 0 && lead > bestLead) {
+            int price = usable.test(book)
+                    ? liquidity.boldestPrice(order, book, Long.MAX_VALUE, true, size, proposals.atMicros())
+                    : 0;
+            long lead = price == 0 ? Long.MIN_VALUE : leadMicros(order.terms(), book, price);
+            if (lead > bestLead) {
                 best = new Place(book, price);
                 bestLead = lead;
             }
         }
-        return Knobs.NO_REST > 0 ? null : best;
+        return best;
+    }
+
+    /** Counted with the taker fee, or every order would rest on the cheapest venue, which takers can least spare. */
+    private long leadMicros(Terms terms, Book book, int price) {
+        Side side = terms.yesSide();
+        int yesPrice = terms.outcome().price(price, Outcome.YES);
+        Ladder queue = book.side(side);
+        long front = side.cost(queue.depth() > 0 ? queue.price(0) : side == Side.BUY ? 0 : Dollars.ONE);
+        boolean blocked = liquidity.claims(book.contract()).own(book.feed().venue()).stream()
+                .anyMatch(own -> own.resting()
+                        && own.side() == side
+                        && side.cost(own.price()) >= Math.min(front, side.cost(yesPrice)));
+        FeeSchedule fee = liquidity.gateway(book).terms().feeAt(proposals.atMicros());
+        return side.cost(Offer.level(book, fee, Outcome.YES, side, yesPrice, 0).netMicros())
+                - front * Dollars.MICROS_PER_PRICE_UNIT
+                + (blocked ? ALREADY_BLOCKED_MICROS : 0);
     }
 
     /** Whether a kill switch, a halt, a new listing or a new fee schedule rules this child out. */
@@ -74,10 +75,7 @@ final class Resting {
                 .orElse(null);
         return book == null
                 || !proposals.ledger().mayRouteTo(child.venue())
-                || !worstFill(book, order.terms()).admits(child.intent());
-    }
-
-    private WorstFill worstFill(Book book, Terms terms) {
-        return new WorstFill(liquidity.gateway(book).terms(), book.listing(), terms, proposals.atMicros());
+                || !new WorstFill(liquidity.gateway(book).terms(), book.listing(), order.terms(), proposals.atMicros())
+                        .admits(child.intent());
     }
 }

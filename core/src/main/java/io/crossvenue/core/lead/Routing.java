@@ -1,20 +1,15 @@
 package io.crossvenue.core.lead;
 
-import io.crossvenue.core.Knobs;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.RoutingEvent;
 import io.crossvenue.core.Time;
-import io.crossvenue.core.desk.WorstFill;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.market.Claims;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Intent;
-import io.crossvenue.core.order.Level;
 import io.crossvenue.core.order.Order;
-import io.crossvenue.core.order.Outcome;
-import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.plan.Offer;
@@ -23,8 +18,10 @@ import io.crossvenue.core.settle.Availability;
 import io.crossvenue.core.settle.Gateway;
 import io.crossvenue.core.settle.Quantiles;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -36,7 +33,7 @@ final class Routing {
     /** How long an immediate order waits for a venue that is logging on or out of messages. */
     private static final long PATIENCE_NS = 3_000 * Time.MILLIS;
 
-    private static final long RETRY_NS = 5 * Time.MILLIS;
+    private static final long RETRY_NS = 3 * Time.MILLIS;
 
     /** A remainder does not rest while children this young may still add to it. */
     private static final long TAKER_AGE_MICROS = 100_000;
@@ -52,12 +49,14 @@ final class Routing {
     private final Proposals proposals;
     private final Liquidity liquidity;
     private final Resting resting;
+    private final Aim aim;
     private final Function<String, Gateway> gateways;
     private final Tactics tactics;
     private final Time time;
     private final Consumer<RoutingEvent> events;
     private final Quantiles commits = new Quantiles(5 * Time.MILLIS);
     private final Map<Long, Long> waitingSinceNs = new HashMap<>();
+    private final Set<Long> postponed = new HashSet<>();
     private final LongConsumer again;
 
     Routing(
@@ -76,6 +75,7 @@ final class Routing {
         this.events = events;
         this.again = again;
         resting = new Resting(liquidity, proposals);
+        aim = new Aim(liquidity, tactics);
     }
 
     void committed(long tookNs) {
@@ -143,59 +143,10 @@ final class Routing {
         Predicate<Book> usable = book -> ready(book) && !shuns(order, book);
         List<Offer> offers = liquidity.offers(order.key().contract(), terms, order.free(), usable);
         if (!offers.isEmpty()) {
-            long ageNs = Math.max(0, proposals.atMicros() - order.createdAtMicros()) * 1_000;
-            boolean first = order.children().isEmpty() || !terms.immediate();
-            double lambda = first ? Knobs.LAMBDA_FIRST : Knobs.LAMBDA_LATER;
-            List<Offer> weighed = offers.stream()
-                    .map(offer -> {
-                        long rtt = liquidity.gateway(offer.book()).timing().roundTripNs(0.9);
-                        double overMs = first ? 0 : Math.max(0, (ageNs + rtt) / 1e6 - Knobs.TARGET_MS);
-                        long handicap = terms.immediate()
-                                ? terms.side().cost((long) (10_000
-                                        * (Math.min(
-                                                                Knobs.HANDICAP_MAX / 30,
-                                                                lambda + (first ? 0 : Knobs.DELAY_CENTS / order.free()))
-                                                        * rtt
-                                                        / 1e6
-                                                + Knobs.LATE_PENALTY * overMs)))
-                                : 0;
-                        return new Offer(
-                                offer.book(),
-                                offer.venue(),
-                                offer.levels().stream()
-                                        .map(l -> new Level(l.venue(), l.price(), l.netMicros() + handicap, l.size()))
-                                        .toList());
-                    })
-                    .toList();
-            List<Offer> legs = tactics.split(weighed, terms, order.free(), proposals.atMicros());
-            long spare = order.free() - legs.stream().mapToLong(Offer::size).sum();
-            int legsLeft = legs.size();
-            for (Offer leg : legs) {
-                long extra = Math.min(spare / legsLeft--, (long) (Knobs.OVER * leg.size()));
-                if (!new WorstFill(leg.venue(), leg.book().listing(), terms, proposals.atMicros())
-                        .admits(new Intent(leg.book().listing(), leg.worstPrice(), leg.size() + extra, false, 0))) {
-                    extra = 0;
-                }
-                spare -= extra;
-                long size = leg.size() + extra;
-                int price = leg.worstPrice();
-                double slack = first ? Knobs.SLACK_FIRST : Knobs.SLACK_LATER;
-                if (slack >= 0) {
-                    if (!terms.immediate()) {
-                        slack = 0;
-                    } else if (Knobs.BY_SLOWNESS > 0) {
-                        double doneMs =
-                                (ageNs + liquidity.gateway(leg.book()).timing().roundTripNs(0.9)) / 1e6;
-                        slack *= Math.min(1, Math.pow(doneMs / Knobs.BY_SLOWNESS, 2));
-                    }
-                    if (Knobs.SLACK_CENTS > 0) {
-                        slack = Math.min(slack, Knobs.SLACK_CENTS / size);
-                    }
-                    price = bold(order, leg, size, offers, legs, (long) (slack * 10_000));
-                }
-                Child child = send(order, leg.book(), price, size, false);
+            for (Aim.Shot shot : aim.round(order, offers, proposals.atMicros())) {
+                Child child = send(order, shot.leg().book(), shot.price(), shot.size(), false);
                 if (child != null) {
-                    liquidity.claim(child.id(), order, leg);
+                    liquidity.claim(child.id(), order, shot.leg());
                 }
             }
             if (!terms.immediate()) {
@@ -211,48 +162,9 @@ final class Routing {
         }
     }
 
-    private int bold(Order order, Offer leg, long size, List<Offer> offers, List<Offer> legs, long slackMicros) {
-        Terms terms = order.terms();
-        Side side = terms.side();
-        long next = side.cost(terms.limit() * 100L);
-        for (Offer other : offers) {
-            long taken = legs.stream()
-                    .filter(l -> l.book().equals(other.book()))
-                    .mapToLong(Offer::size)
-                    .sum();
-            for (Level level : other.book().equals(leg.book()) ? List.<Level>of() : other.levels()) {
-                if ((taken -= level.size()) < 0) {
-                    next = Math.min(next, side.cost(level.netMicros()));
-                    break;
-                }
-            }
-        }
-        Level worst = Offer.level(
-                leg.book(),
-                leg.venue().feeAt(proposals.atMicros()),
-                terms.outcome(),
-                side,
-                terms.outcome().price(leg.worstPrice(), Outcome.YES),
-                1);
-        long reach = side.cost(leg.worstPrice()) + Math.max(0, next + slackMicros - side.cost(worst.netMicros())) / 100;
-        int own = Outcome.YES.price(
-                liquidity.claims(order.key().contract()).reach(leg.venue().name(), terms.yesSide(), false),
-                terms.outcome());
-        reach = Math.min(reach, Math.min(side.cost(own), side.cost(terms.limit())));
-        int price = new WorstFill(leg.venue(), leg.book().listing(), terms, proposals.atMicros())
-                .boldestPrice((int) side.cost(reach), false, size);
-        return price != 0 && side.cost(price) > side.cost(leg.worstPrice()) ? price : leg.worstPrice();
-    }
-
     private void giveUpOrWait(Order order) {
-        if (Knobs.LINGER_PER_MS > 0
-                && proposals.atMicros() - order.createdAtMicros()
-                        < 1_000 * Math.min(Knobs.LINGER_MAX, order.free() / Knobs.LINGER_PER_MS)
-                && liquidity.books(order.key().contract()).stream()
-                        .anyMatch(book -> liquidity
-                                .claims(order.key().contract())
-                                .hides(book, order.terms().yesSide()))) {
-            later(order, 3 * Time.MILLIS);
+        if (aim.worthAnotherLook(order, proposals.atMicros())) {
+            later(order, RETRY_NS);
             return;
         }
         if (order.children().stream().anyMatch(child -> !child.state().ended())) {
@@ -393,6 +305,11 @@ final class Routing {
     }
 
     private void later(Order order, long delayNs) {
-        time.after(delayNs, () -> again.accept(order.number()));
+        if (!order.terms().immediate() || postponed.add(order.number())) {
+            time.after(delayNs, () -> {
+                postponed.remove(order.number());
+                again.accept(order.number());
+            });
+        }
     }
 }

@@ -6,14 +6,16 @@ import io.crossvenue.core.plan.Offer;
 import io.crossvenue.core.plan.Planner;
 import io.crossvenue.core.settle.Asking;
 import java.util.List;
+import java.util.function.ToLongFunction;
 
 /** The choices that bear on speed and price. None of them bears on safety, which the ledger and gateways keep. */
 public interface Tactics extends Asking {
     Tactics STANDARD = new Tactics() {};
 
-    /** Which parts of the offers to take in one round. */
-    default List<Offer> split(List<Offer> offers, Terms terms, long size, long wallMicros) {
-        return Planner.split(offers, terms.side(), size);
+    /** Which parts of the offers to take in one round, with each offer counted dearer by its handicap. */
+    default List<Offer> split(
+            List<Offer> offers, Terms terms, long size, ToLongFunction<Offer> handicapMicros, long wallMicros) {
+        return Planner.split(offers, terms.side(), size, handicapMicros);
     }
 
     /** Whether a parent may send children to a venue at all. */

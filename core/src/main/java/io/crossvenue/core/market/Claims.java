@@ -87,8 +87,8 @@ public final class Claims {
         on(book.feed().venue()).claims.removeIf(claim -> claim.untilMicros <= caughtUp);
     }
 
-    /** Whether the feed has yet to show what the desk's children took from this side. */
-    public boolean hides(Book book, Side taker) {
+    /** Whether any claim still hides size from a taker on this side. */
+    public boolean pending(Book book, Side taker) {
         expire(book);
         return on(book.feed().venue()).claims.stream().anyMatch(claim -> claim.taker == taker);
     }

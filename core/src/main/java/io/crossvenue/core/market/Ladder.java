@@ -28,6 +28,16 @@ public final class Ladder {
         return sizes[rank];
     }
 
+    /** 0 if there is no such level. */
+    public long sizeAt(int price) {
+        for (int rank = 0; rank < depth; rank++) {
+            if (prices[rank] == price) {
+                return sizes[rank];
+            }
+        }
+        return 0;
+    }
+
     void clear() {
         depth = 0;
     }

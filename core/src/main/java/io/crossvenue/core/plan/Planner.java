@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Splits size over offers by price net of fees. */
@@ -18,6 +19,12 @@ public final class Planner {
      * left, again and again, gives the most size at the least cost. A tie goes to the earlier offer.
      */
     public static List<Offer> split(List<Offer> offers, Side side, long size) {
+        return split(offers, side, size, offer -> 0);
+    }
+
+    /** As if each contract of an offer cost that much more. */
+    public static List<Offer> split(List<Offer> offers, Side side, long size, ToLongFunction<Offer> handicapMicros) {
+        long[] handicaps = offers.stream().mapToLong(handicapMicros).toArray();
         Map<Integer, List<Level>> taken = new LinkedHashMap<>();
         int[] next = new int[offers.size()];
         for (long left = size; left > 0; ) {
@@ -25,9 +32,12 @@ public final class Planner {
             long bestCost = Long.MAX_VALUE;
             for (int i = 0; i < next.length; i++) {
                 List<Level> levels = offers.get(i).levels();
-                if (next[i] < levels.size() && side.cost(levels.get(next[i]).netMicros()) < bestCost) {
+                long cost = next[i] < levels.size()
+                        ? side.cost(levels.get(next[i]).netMicros()) + handicaps[i]
+                        : Long.MAX_VALUE;
+                if (cost < bestCost) {
                     best = i;
-                    bestCost = side.cost(levels.get(next[i]).netMicros());
+                    bestCost = cost;
                 }
             }
             if (best < 0) {

@@ -1,7 +1,6 @@
 package io.crossvenue.core.settle;
 
 import io.crossvenue.core.Invariant;
-import io.crossvenue.core.Knobs;
 import io.crossvenue.core.RoutingEvent;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.desk.Finality;
@@ -31,6 +30,7 @@ public final class Gateway {
 
     private final Time time;
     private final Asking asking;
+    private final Pace pace;
     private final Listener listener;
     private final int shards;
     private final VenueTiming timing = new VenueTiming();
@@ -59,7 +59,8 @@ public final class Gateway {
         void count(RoutingEvent event);
     }
 
-    public Gateway(VenueTerms venue, int shards, long term, Time time, Asking asking, Listener listener) {
+    public Gateway(VenueTerms venue, int shards, long term, Time time, Asking asking, Pace pace, Listener listener) {
+        this.pace = pace;
         this.venue = venue;
         this.shards = shards;
         this.time = time;
@@ -150,17 +151,9 @@ public final class Gateway {
         watch.writtenNs = now;
         contact.sent();
         bound.place(watch.ticket);
-        long delay = asking.firstAskNs(timing, watch.ticket.immediate());
-        if (Knobs.TARGET_MS > 0 && Knobs.BEHIND >= 0) {
-            long soonest = timing.statusLagNs() + (long) (Knobs.BEHIND * timing.roundTripNs(0.5));
-            long latest = 2 * timing.roundTripNs(0.9);
-            delay = watch.ageNs < 0
-                    ? latest
-                    : Math.max(
-                            soonest,
-                            Math.min(latest, (long) (Knobs.TARGET_MS * 1e6) - watch.ageNs - timing.roundTripNs(0.9)));
-        }
-        await(watch, delay);
+        pace.childSent();
+        boolean hurried = watch.parentAgeNs >= 0 && outbox.roomToSpare();
+        await(watch, asking.firstAskNs(timing, hurried ? pace.spareNs(watch.parentAgeNs) : Asking.NO_HURRY));
     }
 
     /** Someone else proposed the child. It may have been sent or may yet be, so we only ask. */
@@ -191,7 +184,7 @@ public final class Gateway {
         if (watch != null && watch.quiet() && time.nowNs() - watch.heardNs > DOUBT_AGE_NS) {
             listener.count(RoutingEvent.FILL_SUSPECTED_FROM_FEED);
             watch.doubted = true;
-            await(watch, asking.firstAskNs(timing, false));
+            await(watch, overdueNs());
         }
     }
 
@@ -280,7 +273,7 @@ public final class Gateway {
         } else if (watch.cancelWanted && !watch.ended && (answer || !wasAcknowledged)) {
             cancelAgain(watch, !wasAcknowledged);
         } else if (watch.waitingSinceNs == Watch.NEVER) {
-            await(watch, asking.firstAskNs(timing, false));
+            await(watch, overdueNs());
         } else if (watch.ended) {
             listener.count(RoutingEvent.END_BEFORE_FILLS);
         }
@@ -349,7 +342,7 @@ public final class Gateway {
         contact.sent();
         Objects.requireNonNull(line).cancel(watch.ticket);
         if (watch.waitingSinceNs == Watch.NEVER) {
-            await(watch, asking.firstAskNs(timing, false));
+            await(watch, overdueNs());
         }
     }
 
@@ -359,12 +352,20 @@ public final class Gateway {
         watch.lastQueryNs = time.nowNs();
         watch.firstQueryId = Math.min(watch.firstQueryId, watch.lastQueryId);
         watch.asked++;
+        if (watch.parentAgeNs >= 0) {
+            pace.asked();
+        }
         contact.sent();
         Objects.requireNonNull(line).query(watch.ticket, watch.lastQueryId);
         if (watch.waitingSinceNs == Watch.NEVER) {
             watch.doubted = true;
-            await(watch, asking.firstAskNs(timing, false) + timing.roundTripNs(0.9));
+            await(watch, asking.firstAskNs(timing, Asking.NO_HURRY));
         }
+    }
+
+    /** How long to wait for a report that should come within a round trip. */
+    private long overdueNs() {
+        return asking.firstAskNs(timing, 2 * timing.roundTripNs(0.9) + timing.statusLagNs());
     }
 
     /** Notes that the child needs an answer, and asks for one after the delay. */

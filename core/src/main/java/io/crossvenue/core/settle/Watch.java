@@ -13,6 +13,9 @@ final class Watch {
     final long order;
     final Ticket ticket;
 
+    /** How old its parent was when it was made, if that is an immediate order; else negative. */
+    final long parentAgeNs;
+
     /** The only connection on which it may be written. Null once that chance is used or gone, and if inherited. */
     @Nullable
     VenueLine boundTo;
@@ -25,7 +28,6 @@ final class Watch {
     boolean doubted;
 
     long proposedNs;
-    long ageNs;
     long writtenNs = NEVER;
     long cancelSentNs = NEVER;
     long waitingSinceNs = NEVER;
@@ -42,8 +44,9 @@ final class Watch {
     Watch(Order order, Child child, long nowNs) {
         this.order = order.number();
         ticket = Ticket.of(order, child);
+        parentAgeNs =
+                order.terms().immediate() ? Math.abs(child.createdAtMicros() - order.createdAtMicros()) * 1_000 : -1;
         proposedNs = nowNs;
-        ageNs = order.terms().immediate() ? (child.createdAtMicros() - order.createdAtMicros()) * 1_000 : -1;
         heardNs = nowNs;
         follow(child);
     }

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -81,7 +82,7 @@ public enum Baseline implements Policy {
 
     private static class AsksLate implements Tactics {
         @Override
-        public long firstAskNs(VenueTiming venue, boolean immediate) {
+        public long firstAskNs(VenueTiming venue, long spareNs) {
             return 5_000 * Time.MILLIS;
         }
     }
@@ -98,7 +99,7 @@ public enum Baseline implements Policy {
         private static final long PACE_NS = 100 * Time.MILLIS;
 
         @Override
-        public long firstAskNs(VenueTiming venue, boolean immediate) {
+        public long firstAskNs(VenueTiming venue, long spareNs) {
             return PACE_NS;
         }
 
@@ -122,7 +123,8 @@ public enum Baseline implements Policy {
 
     private static final class OneVenue implements Tactics {
         @Override
-        public List<Offer> split(List<Offer> offers, Terms terms, long size, long wallMicros) {
+        public List<Offer> split(
+                List<Offer> offers, Terms terms, long size, ToLongFunction<Offer> handicapMicros, long wallMicros) {
             Offer best = Planner.bestSingle(offers, terms, wallMicros);
             return best == null ? List.of() : List.of(best);
         }
