@@ -68,6 +68,13 @@ public final class Floor {
         return finished;
     }
 
+    /** Closes every line and sends nothing more. Returns whether it was still running. */
+    public boolean stop() {
+        watch.stop();
+        traders.forEach(Trader::hangUp);
+        return finished.complete(null);
+    }
+
     public Tally tally() {
         return tally;
     }
@@ -138,11 +145,9 @@ public final class Floor {
                 .flatMap(trader -> trader.tickets().stream())
                 .anyMatch(ticket -> ticket.deadlineMicros(timeOverMicros) > now)) {
             later(10 * TICK_NS, () -> finishOnceSettled(timeOverMicros));
-            return;
+        } else {
+            stop();
         }
-        watch.stop();
-        traders.forEach(Trader::hangUp);
-        finished.complete(null);
     }
 
     void lineFailed(int router, String why) {

@@ -71,6 +71,7 @@ public final class Load implements AutoCloseable {
 
     @Override
     public void close() {
+        onLoop(floor::stop);
         onLoop(record::flush).join();
         vertx.close().await();
         host.close();

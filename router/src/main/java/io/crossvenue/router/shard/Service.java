@@ -102,6 +102,9 @@ final class Service {
 
     /** A router that is cut off from shard 0 must not go on honouring a revoked key. */
     private void checkKey(Caller caller) {
+        if (caller.by().isEmpty()) {
+            return;
+        }
         List<Revision> history = committed.desk().history();
         for (Revision unseen : history.subList(caller.ask().deskRevision(), history.size())) {
             if (mayRevoke(unseen.change(), caller.by())) {
