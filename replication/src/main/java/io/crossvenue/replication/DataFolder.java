@@ -17,9 +17,9 @@ final class DataFolder implements AutoCloseable {
     private static final String IDENTITY = "identity";
     private static final String VERSION_LINE = "crossvenue data folder, version 1\n";
     private static final Pattern REPLACEMENT =
-            Pattern.compile("replaced router ([0-9]{1,2}): seat ([0-9]{1,9}) at (.+)\n");
+            Pattern.compile("replaced router ([0-9]{1,2}): seat ([0-9]{1,18}) at (.+)\n");
     private static final Pattern CONTENTS = Pattern.compile(
-            VERSION_LINE + "cluster (" + Identity.PATTERN + ")\n(.*)\nseat ([0-9]{1,9})\n(?:" + REPLACEMENT + ")*");
+            VERSION_LINE + "cluster (" + Identity.PATTERN + ")\n(.*)\nseat ([0-9]{1,18})\n(?:" + REPLACEMENT + ")*");
 
     private final Disk disk;
     private final Path path;
@@ -60,9 +60,9 @@ final class DataFolder implements AutoCloseable {
                 .matcher(contents.group())
                 .results()
                 .map(line -> new Identity.Replacement(
-                        Integer.parseInt(line.group(1)), Integer.parseInt(line.group(2)), Address.parse(line.group(3))))
+                        Integer.parseInt(line.group(1)), Long.parseLong(line.group(2)), Address.parse(line.group(3))))
                 .toList();
-        return Optional.of(new Identity(contents.group(1), Integer.parseInt(contents.group(3)), replacements));
+        return Optional.of(new Identity(contents.group(1), Long.parseLong(contents.group(3)), replacements));
     }
 
     void write(Identity identity) {

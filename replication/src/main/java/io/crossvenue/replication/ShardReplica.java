@@ -121,7 +121,7 @@ final class ShardReplica implements Replica, AutoCloseable {
                 port,
                 new CopyClient(group, port, folder.format(), chores),
                 stored,
-                found.testimony,
+                witness,
                 copy -> recovered(copy, stored));
         servePeers();
         recovery.start();

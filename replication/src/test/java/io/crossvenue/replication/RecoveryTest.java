@@ -71,6 +71,22 @@ class RecoveryTest {
     }
 
     @Test
+    void puttingTheRightDiskBackHalfwayThroughARecoveryDoesNoHarm() {
+        cluster.awaitReady().host(forgetful).kill();
+        Storage.Image right = disk.copy();
+        disk.erase();
+        cluster.start(forgetful);
+        cluster.await(() -> cluster.status(forgetful).waitingFor().contains("finished orders"));
+        cluster.host(forgetful).kill();
+
+        disk.restore(right);
+        cluster.start(forgetful);
+
+        cluster.commit(10).awaitReady();
+        assertThat(cluster.count(ReplicationEvent.REJOINED_ON_WITNESS)).isZero();
+    }
+
+    @Test
     void twoEmptyDisksOfThreeWaitForTheOperator() {
         List.of(forgetful, stale).forEach(this::wipe);
         List.of(forgetful, stale).forEach(cluster::start);

@@ -86,7 +86,8 @@ final class LogWriter implements AutoCloseable {
             folder.syncNames();
             folder.began(segment, batch);
         }
-        witness.write(generation, next, batch);
+        witness.write(new Witness.Testimony(
+                generation, next, batch.promises().term(), batch.promises().vote(), batch.last()));
         serial = next;
         offset += bytes.length;
         inHand = null;

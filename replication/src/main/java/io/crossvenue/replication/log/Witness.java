@@ -49,18 +49,22 @@ public final class Witness implements AutoCloseable {
                         from.getLong(), from.getLong(), from.getInt(), from.getInt(), Position.read(from)));
     }
 
-    void write(long generation, long serial, Batch synced) {
+    /** Keeps what the witness knows, but stops it from vouching for any disk. */
+    public void retire() {
+        Testimony old = read();
+        if (old != null) {
+            write(new Testimony(old.generation, Long.MAX_VALUE, old.term, old.vote, old.last));
+        }
+    }
+
+    void write(Testimony testimony) {
         if (file == null) {
             file = memory.open(path);
         }
-        Promises promises = synced.promises();
-        byte[] bytes = seal.wrap(
-                CONTENT_BYTES,
-                to -> synced.last()
-                        .write(to.putLong(generation)
-                                .putLong(serial)
-                                .putInt(promises.term())
-                                .putInt(promises.vote())));
+        byte[] bytes = seal.wrap(CONTENT_BYTES, to -> {
+            to.putLong(testimony.generation).putLong(testimony.serial);
+            testimony.last.write(to.putInt(testimony.term).putInt(testimony.vote));
+        });
         file.write(ByteBuffer.wrap(bytes), 0);
     }
 

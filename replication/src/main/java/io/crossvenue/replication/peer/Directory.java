@@ -2,6 +2,7 @@ package io.crossvenue.replication.peer;
 
 import io.crossvenue.platform.Address;
 import io.crossvenue.platform.Host;
+import io.crossvenue.platform.Loop;
 import io.crossvenue.replication.Membership;
 import io.crossvenue.replication.ReplicationEvent;
 import java.util.Collections;
@@ -19,6 +20,7 @@ final class Directory {
     private static final List<String> WILDCARDS = List.of("0.0.0.0", "::", "[::]");
 
     private final Host host;
+    private final Loop clock;
     private final Membership membership;
     private final Consumer<Identity> onNews;
     private final Map<Integer, Identity.Replacement> replacements = new TreeMap<>();
@@ -26,12 +28,13 @@ final class Directory {
     private final Map<Integer, String> loggedRefusals = new TreeMap<>();
     private final Map<Integer, String> toldIdentities = new TreeMap<>();
     private @Nullable Identity identity;
-    private int highestOwnSeat;
+    private long highestOwnSeat;
     private boolean learned;
     private volatile boolean isolated;
 
-    Directory(Host host, Membership membership, Consumer<Identity> onNews) {
+    Directory(Host host, Loop clock, Membership membership, Consumer<Identity> onNews) {
         this.host = host;
+        this.clock = clock;
         this.membership = membership;
         this.onNews = onNews;
     }
@@ -116,7 +119,9 @@ final class Directory {
                 && Collections.frequency(toldIdentities.values(), cluster)
                         >= membership.routers().size() / 2) {
             learned = true;
-            onNews.accept(new Identity(cluster, highestOwnSeat + 1, List.copyOf(replacements.values())));
+            // The clock puts it above an earlier seat that the routers which answered have not heard of.
+            long seat = Math.max(highestOwnSeat + 1, clock.wallMicros() / 1000);
+            onNews.accept(new Identity(cluster, seat, List.copyOf(replacements.values())));
         }
     }
 
@@ -142,7 +147,7 @@ final class Directory {
         }
     }
 
-    private int seatOf(int router) {
+    private long seatOf(int router) {
         Identity.Replacement replacement = replacements.get(router);
         return replacement == null ? 0 : replacement.seat();
     }

@@ -12,7 +12,7 @@ import java.nio.ByteBuffer;
  * @param seat 0 for a folder that was made with the cluster, and higher for each replacement
  * @param address where it listens
  */
-record Hello(String identity, String shape, int from, int to, int seat, Address address, String service) {
+record Hello(String identity, String shape, int from, int to, long seat, Address address, String service) {
     static final int BYTES_MAX = 2048;
     private static final int MAGIC = 0x43565052; // CVPR
     /** Of every message between routers' replicas. Routers of different versions do not link. */
@@ -23,7 +23,7 @@ record Hello(String identity, String shape, int from, int to, int seat, Address 
             bytes.putInt(MAGIC).putInt(VERSION);
             Fields.putText(bytes, identity);
             Fields.putText(bytes, shape);
-            bytes.putInt(from).putInt(to).putInt(seat);
+            bytes.putInt(from).putInt(to).putLong(seat);
             putAddress(bytes, address);
             Fields.putText(bytes, service);
         });
@@ -50,7 +50,7 @@ record Hello(String identity, String shape, int from, int to, int seat, Address 
                     Fields.text(bytes),
                     Fields.natural(bytes),
                     Fields.natural(bytes),
-                    Fields.natural(bytes),
+                    Fields.naturalLong(bytes),
                     address(bytes),
                     Fields.text(bytes));
         });

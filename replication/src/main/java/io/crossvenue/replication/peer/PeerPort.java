@@ -40,7 +40,7 @@ public final class PeerPort implements Peers {
         this.network = network;
         this.membership = membership;
         this.portLoop = portLoop;
-        this.directory = new Directory(host, membership, onNews);
+        this.directory = new Directory(host, portLoop, membership, onNews);
     }
 
     /** Binds the port. Call it from outside any loop. */

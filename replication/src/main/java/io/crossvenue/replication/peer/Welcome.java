@@ -27,7 +27,7 @@ record Welcome(String refusal, String identity, List<Identity.Replacement> repla
             Fields.putText(bytes, identity);
             bytes.putInt(replacements.size());
             replacements.forEach(
-                    other -> Hello.putAddress(bytes.putInt(other.router()).putInt(other.seat()), other.address()));
+                    other -> Hello.putAddress(bytes.putInt(other.router()).putLong(other.seat()), other.address()));
         });
     }
 
@@ -38,7 +38,7 @@ record Welcome(String refusal, String identity, List<Identity.Replacement> repla
                         Fields.text(bytes),
                         Fields.text(bytes),
                         Stream.generate(() -> new Identity.Replacement(
-                                        Fields.natural(bytes), Fields.natural(bytes), Hello.address(bytes)))
+                                        Fields.natural(bytes), Fields.naturalLong(bytes), Hello.address(bytes)))
                                 .limit(Fields.natural(bytes))
                                 .toList()));
     }

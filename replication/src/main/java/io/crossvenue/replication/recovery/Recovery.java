@@ -18,7 +18,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,6 +44,7 @@ public final class Recovery implements Informant.Source {
     private final Set<Integer> vouched = new TreeSet<>();
     private final Inquiry inquiry;
     private final Stored own;
+    private final Witness witness;
     private final Position witnessed;
     private Promises promises;
     private long claim;
@@ -55,16 +55,13 @@ public final class Recovery implements Informant.Source {
 
     /** @param onChosen told once what to install. Until it is installed, this goes on answering peers. */
     public Recovery(
-            Group group,
-            PeerPort port,
-            CopyClient copies,
-            Stored own,
-            Witness.@Nullable Testimony testimony,
-            Consumer<Copy> onChosen) {
+            Group group, PeerPort port, CopyClient copies, Stored own, Witness witness, Consumer<Copy> onChosen) {
         this.group = group;
         this.port = port;
         this.copies = copies;
         this.own = own;
+        this.witness = witness;
+        Witness.Testimony testimony = witness.read();
         this.onChosen = onChosen;
         this.random = group.host().newRandom();
         this.inquiry = new Inquiry(group, vouched, this::consider);
@@ -121,6 +118,7 @@ public final class Recovery implements Informant.Source {
                 .map(Map.Entry::getKey)
                 .toList();
         if (claim == 0 || newestOwn > claim) {
+            witness.retire(); // Its generation is about to be shut out, even if the right disk is then put back.
             claim = generationAbove(newestOwn);
             promises = promises.withGeneration(group.rank(), claim);
             breaksWhenFenced = -1;

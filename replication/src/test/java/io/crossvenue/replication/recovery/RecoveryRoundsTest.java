@@ -15,9 +15,11 @@ import io.crossvenue.replication.log.Position;
 import io.crossvenue.replication.log.Promises;
 import io.crossvenue.replication.log.Snapshot;
 import io.crossvenue.replication.log.Stored;
+import io.crossvenue.replication.log.Witness;
 import io.crossvenue.replication.peer.PeerPort;
 import io.crossvenue.virtual.VirtualHost;
 import io.crossvenue.virtual.World;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -113,7 +115,8 @@ class RecoveryRoundsTest {
         LogFormat format = new LogFormat("TESTTEST", 0, 3);
         CopyClient copies = new CopyClient(group, port, format, new Chores(group.host(), group.loop(), "files"));
         Stored empty = new Stored(new Copy(Snapshot.NONE, format.emptyLog()), 0, Stored.Condition.EMPTY);
-        recovery = new Recovery(group, port, copies, empty, null, chosen::add);
+        Witness none = new Witness(group.host().memory(), Path.of("/shm"), Cluster.IDENTITY, 0, 0);
+        recovery = new Recovery(group, port, copies, empty, none, chosen::add);
         group.loop().execute(recovery::start);
         world.runFor(Duration.ofSeconds(2));
     }
