@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 final class Event implements Comparable<Event>, Loop.Timer, Runnable {
     final long atNs;
     final @Nullable Strand strand;
+    boolean timer;
     private final long sequence;
     private @Nullable Runnable task;
 

@@ -4,6 +4,7 @@ import io.crossvenue.platform.Loop;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -11,6 +12,7 @@ import java.util.Map;
  * of the world's: whatever the task does next is dated later, and other tasks wait until the world has caught up.
  */
 final class Strand implements Loop {
+    private static final Delay RESUMING = Delay.micros(1, 500);
     private static final long TIMER_MIN_NS = 1_000;
     private static final int TASKS_AT_ONE_INSTANT_MAX = 5_000_000;
 
@@ -23,6 +25,7 @@ final class Strand implements Loop {
     private final Deque<Runnable> ready = new ArrayDeque<>();
     private final Map<Strand, long[]> lastHandoffsNs = new HashMap<>();
     private boolean wakeDue;
+    private boolean timersLast;
 
     Strand(World world, VirtualHost process, String name, boolean worker) {
         this.world = world;
@@ -56,7 +59,10 @@ final class Strand implements Loop {
 
     @Override
     public Timer schedule(long delayNs, Runnable task) {
-        return world.at(world.nowNs() + Math.min(Math.max(delayNs, TIMER_MIN_NS), Long.MAX_VALUE / 2), this, task);
+        Event event =
+                world.at(world.nowNs() + Math.min(Math.max(delayNs, TIMER_MIN_NS), Long.MAX_VALUE / 2), this, task);
+        event.timer = true;
+        return event;
     }
 
     void arrive(Runnable task) {
@@ -66,11 +72,25 @@ final class Strand implements Loop {
         }
     }
 
-    void wake() {
+    /** Threads come out of a pause one by one, and may see what has arrived before the timers that are overdue. */
+    void resume() {
+        busyUntilNs = Math.max(busyUntilNs, world.settledNs() + RESUMING.drawNs(world.random));
+        timersLast = world.random.nextBoolean();
+        wake();
+    }
+
+    private void wake() {
         if (!wakeDue && !ready.isEmpty()) {
             wakeDue = true;
             world.at(Math.max(busyUntilNs, world.settledNs()), null, () -> {
                 wakeDue = false;
+                if (timersLast) {
+                    timersLast = false;
+                    List<Runnable> timers =
+                            ready.stream().filter(Strand::isTimer).toList();
+                    ready.removeIf(Strand::isTimer);
+                    ready.addAll(timers);
+                }
                 drain();
             });
         }
@@ -98,6 +118,10 @@ final class Strand implements Loop {
         if (process.runnable()) {
             wake();
         }
+    }
+
+    private static boolean isTimer(Runnable task) {
+        return task instanceof Event event && event.timer;
     }
 
     /** What one thread hands to another arrives in order. */

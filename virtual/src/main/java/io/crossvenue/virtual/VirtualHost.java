@@ -79,7 +79,7 @@ public final class VirtualHost implements Host {
 
     public void resume() {
         if (pauses > 0 && --pauses == 0) {
-            strands.forEach(Strand::wake);
+            strands.forEach(Strand::resume);
         }
     }
 

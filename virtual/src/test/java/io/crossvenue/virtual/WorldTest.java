@@ -8,7 +8,9 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -72,6 +74,21 @@ class WorldTest {
         world.runFor(Duration.ofSeconds(1));
 
         assertThat(timesMs).containsExactly(0L, 400L, 400L);
+    }
+
+    @Test
+    void afterAPauseOverdueTimersMayRunBeforeOrAfterLaterInput() {
+        Set<String> orders = new HashSet<>();
+        for (int round = 0; round < 20; round++) {
+            StringBuilder order = new StringBuilder();
+            host.pauseFor(Duration.ofMillis(100));
+            loop.schedule(10 * MS, () -> order.append("timer "));
+            world.schedule(20 * MS, () -> loop.execute(() -> order.append("input ")));
+            world.runFor(Duration.ofSeconds(1));
+            orders.add(order.toString());
+        }
+
+        assertThat(orders).containsExactlyInAnyOrder("timer input ", "input timer ");
     }
 
     @Test

@@ -212,7 +212,6 @@ public final class Leader {
                             each.size(),
                             each.feeMicros()))
                     .toList();
-            boolean trusted = ahead().halt(venue).isEmpty();
             propose(new Command.Report(
                     order.number(),
                     before.id(),
@@ -221,9 +220,6 @@ public final class Leader {
                     executions,
                     queries,
                     report.reason()));
-            if (trusted && !ahead().halt(venue).isEmpty()) {
-                listener.count(RoutingEvent.VENUE_CONTRADICTED_ITSELF);
-            }
             Child after = Objects.requireNonNull(proposals.order(order.number()).child(before.id()));
             if (after.state().ended() && !before.state().ended()) {
                 liquidity.ended(order, after, report.asOfMicros());

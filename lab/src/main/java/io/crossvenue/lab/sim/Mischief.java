@@ -81,6 +81,8 @@ final class Mischief {
             case CRASH_WHILE_STARTING -> () -> crashWhileStarting(victim.get());
             case PAUSE_AT_A_STEP -> () -> pauseAtStep(kind, victim.get(), anyStep());
             case PAUSE_BETWEEN_COMMIT_AND_WRITE -> () -> pauseAtStep(kind, cluster.leader(shard), toVenue);
+            case WOKE_CUT_OFF ->
+                () -> strikeFor(kind, cluster.leader(shard), forNs -> wakeCutOff(cluster.leader(shard), forNs));
             case POWER_CUT_AT_A_STEP -> () -> atStep(kind, victim.get(), anyStep(), SimRouter::powerOff);
             case POWER_CUT_OF_ALL -> () -> atStep(kind, victim.get(), anyStep(), first -> powerOffAll());
             case MAJORITY_KILLED -> () -> killMajority(shard);
@@ -133,6 +135,12 @@ final class Mischief {
                     random.nextInt(8),
                     () -> strikeFor(kind, router, forNs -> running.host.pauseFor(Duration.ofNanos(forNs))));
         }
+    }
+
+    /** A leader sleeps through its own replacement, and no peer can tell it so when it wakes. */
+    private void wakeCutOff(SimRouter leader, long forNs) {
+        world.schedule(forNs * 2 / 3, leader.pause());
+        world.schedule(forNs, cluster.isolate(leader));
     }
 
     private BiPredicate<Step, Machine> anyStep() {

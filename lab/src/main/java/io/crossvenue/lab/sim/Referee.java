@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Checks what the audit cannot see in the records: that replicas agree, that no process found itself broken, and that
- * amendments, late repeats and kill switches did what they should.
+ * amendments, late repeats, reads and kill switches did what they should.
  */
 final class Referee {
     /** Simulated venues never lie, so the router can only reach these branches by a mistake of its own. */
@@ -85,10 +85,19 @@ final class Referee {
         }
     }
 
-    void repeatRefused(Order finished, Refusal refusal) {
-        if (refusal.kind() != Refusal.Kind.UNAVAILABLE && refusal.kind() != Refusal.Kind.OUTCOME_UNKNOWN) {
+    void read(Order heardBefore, Order read) {
+        if (read.version() < heardBefore.version()) {
             violations.add(
-                    "repeat-not-recognised", "a repeat of " + finished.id() + " was refused: " + refusal.detail());
+                    "read-went-back",
+                    read.id() + " was read at version " + read.version() + " after " + heardBefore.version());
+        }
+        heard(read);
+    }
+
+    /** A router may be unable to answer about an order that it has acknowledged, but may never deny it. */
+    void denied(String kind, Order order, Refusal refusal) {
+        if (refusal.kind() != Refusal.Kind.UNAVAILABLE && refusal.kind() != Refusal.Kind.OUTCOME_UNKNOWN) {
+            violations.add(kind, order.id() + ": " + refusal.detail());
         }
     }
 

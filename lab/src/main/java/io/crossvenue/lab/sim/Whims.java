@@ -18,13 +18,15 @@ import java.util.random.RandomGenerator;
 /**
  * What a campaign's traders do beyond the scenario, in ways that leave the audit's view of an order true. Some send an
  * order as its mirror image in NO, which venues cannot tell apart. Some amend, always within the submitted terms.
- * Some submit an order again just after it has finished, when it may be leaving memory.
+ * Some submit an order again just after it has finished, when it may be leaving memory. Some look up
+ * what they have just heard on any router, paused and cut-off ones included.
  */
 final class Whims implements FrontDialer.Habits {
     /** What traders did. */
     enum Whim {
         ORDER_FOR_NO,
         LATE_REPEAT,
+        READ_ELSEWHERE,
         AMENDED,
         AMENDMENT_REFUSED
     }
@@ -40,6 +42,7 @@ final class Whims implements FrontDialer.Habits {
     private final boolean mirrors;
     private final double amendShare;
     private final double lateRepeatShare;
+    private final double readShare;
     private final Set<String> considered = new HashSet<>();
 
     Whims(World world, Loop loop, SimCluster cluster, Referee referee, Setup setup) {
@@ -49,8 +52,9 @@ final class Whims implements FrontDialer.Habits {
         this.referee = referee;
         random = world.newRandom();
         mirrors = setup.varied() && random.nextBoolean();
-        amendShare = setup.varied() && random.nextBoolean() ? random.nextDouble(0.7) : 0;
-        lateRepeatShare = setup.varied() && random.nextBoolean() ? random.nextDouble(0.7) : 0;
+        amendShare = drawShare(setup);
+        lateRepeatShare = drawShare(setup);
+        readShare = drawShare(setup);
     }
 
     @Override
@@ -81,11 +85,26 @@ final class Whims implements FrontDialer.Habits {
         while (order.isFinal() && random.nextDouble() < lateRepeatShare) {
             repeatLater(order);
         }
+        if (random.nextDouble() < readShare) {
+            readSoon(order);
+        }
         // By the submitted terms, an order that filled a reduced size had its rest cancelled.
         boolean reduced = order.status() == Status.FILLED
                 && order.terms().size() < order.submitted().size();
         return new Heard(
                 order.key().clientOrderId(), order.id(), reduced ? Status.CANCELLED : order.status(), order.filled());
+    }
+
+    private double drawShare(Setup setup) {
+        return setup.varied() && random.nextBoolean() ? random.nextDouble(0.7) : 0;
+    }
+
+    private void readSoon(Order heard) {
+        world.count(Whim.READ_ELSEWHERE);
+        soon(channel -> channel.call(
+                front -> front.order(SimCluster.trader(heard.key().trader()), new OrderRef.ById(heard.id())),
+                read -> referee.read(heard, read),
+                refusal -> referee.denied("read-went-back", heard, refusal)));
     }
 
     private void amendLater(Order order, String id) {
@@ -107,7 +126,7 @@ final class Whims implements FrontDialer.Habits {
         soon(channel -> channel.call(
                 front -> front.submit(finished.key(), finished.submitted()),
                 accepted -> referee.repeated(finished, accepted),
-                refusal -> referee.repeatRefused(finished, refusal)));
+                refusal -> referee.denied("repeat-not-recognised", finished, refusal)));
     }
 
     private void soon(Consumer<Channel> request) {

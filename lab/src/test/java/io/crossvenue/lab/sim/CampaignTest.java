@@ -24,7 +24,10 @@ class CampaignTest {
             "ReplicationEvent.TOO_MANY_DISKS_LOST",
             "ReplicationEvent.WITNESS_AHEAD_OF_ALL",
             "RouterEvent.ARCHIVE_CHECK_REPEATED",
-            "RouterEvent.OVERLOADED");
+            "RouterEvent.OVERLOADED",
+            "VenueBranch.RATE_LIMITED",
+            "RoutingEvent.RATE_LIMITED",
+            "VenueBranch.SELF_TRADE");
 
     @Test
     void everyPromiseHoldsUnderEverySeedsFaults(@TempDir Path folder) throws InterruptedException {

@@ -2,6 +2,7 @@ package io.crossvenue.router.shard;
 
 import io.crossvenue.core.Invariant;
 import io.crossvenue.core.Refusal;
+import io.crossvenue.core.RoutingEvent;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.ledger.Entry;
@@ -212,6 +213,10 @@ public final class Shard implements StateMachine {
         public void alerted(Note alert) {
             if (service != null) {
                 LOG.error("ALERT on shard {} from {}: {}", ids.shard(), alert.by(), alert.text());
+                // Counted only once committed: a deposed leader can mistake its successor's child for one of its own.
+                if (ledger.halt(alert.by()).equals(alert.text())) {
+                    site.host().count(RoutingEvent.VENUE_CONTRADICTED_ITSELF);
+                }
             }
         }
 
