@@ -12,7 +12,7 @@ import io.vertx.core.http.RequestOptions;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Calls to one router, on a pool of kept-alive connections that grows so that no call waits behind another. */
+/** Calls to one router, on a pool of kept-alive connections that grows, up to its bound, before any call waits. */
 final class HttpCalls {
     private static final String ORDERS = "/v1/orders";
 

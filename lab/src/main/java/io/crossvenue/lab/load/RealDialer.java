@@ -23,7 +23,10 @@ import org.jspecify.annotations.Nullable;
 /** Reaches real routers over sockets. Build and use it on Vert.x's one event loop, which {@code loop} also is. */
 final class RealDialer implements Dialer {
     private static final int CONNECT_TIMEOUT_MS = 2_000;
-    private static final int CONNECTIONS_PER_POOL_MAX = 256;
+    private static final int SHARED_CONNECTIONS_MAX = 256;
+    /** A trader who redials repeats every unanswered submit. With a TLS handshake for each, the load never catches up. */
+    private static final int TRADER_CONNECTIONS_MAX = 4;
+
     private static final int MESSAGE_BYTES_MAX = 16 << 20;
 
     private final Vertx vertx;
@@ -47,7 +50,7 @@ final class RealDialer implements Dialer {
         this.keys = keys;
         this.trust = authority == null ? null : new PemTrustOptions().addCertPath(authority.toString());
         this.routers = routers.stream()
-                .map(router -> new Remote(router, streams(router), calls(router), calls(router)))
+                .map(router -> new Remote(router, streams(router), calls(router, SHARED_CONNECTIONS_MAX), calls(router, SHARED_CONNECTIONS_MAX)))
                 .toList();
     }
 
@@ -60,7 +63,7 @@ final class RealDialer implements Dialer {
                     first -> new FixLine.Account(Scenario.traderName(trader), keys.get(trader), new FixBlotter()));
             return new FixLine(loop, network, remote.address.fix(), account, resume, listener);
         }
-        return new HttpLine(loop, calls(remote.address), remote.streams, keys.get(trader), resume, listener);
+        return new HttpLine(loop, calls(remote.address, TRADER_CONNECTIONS_MAX), remote.streams, keys.get(trader), resume, listener);
     }
 
     @Override
@@ -88,7 +91,7 @@ final class RealDialer implements Dialer {
         return (trader / routers.size() + trader % routers.size()) % 3 == 2;
     }
 
-    private HttpCalls calls(LoadConfig.Router router) {
+    private HttpCalls calls(LoadConfig.Router router, int connectionsMax) {
         HttpClientOptions options = new HttpClientOptions()
                 .setDefaultHost(router.http().getHost())
                 .setDefaultPort(router.http().getPort())
@@ -99,7 +102,7 @@ final class RealDialer implements Dialer {
             options.setTrustOptions(trust);
         }
         PoolOptions pool =
-                new PoolOptions().setHttp1MaxSize(CONNECTIONS_PER_POOL_MAX).setCleanerPeriod(0);
+                new PoolOptions().setHttp1MaxSize(connectionsMax).setCleanerPeriod(0);
         return new HttpCalls(loop, vertx.createHttpClient(options, pool));
     }
 
