@@ -99,6 +99,28 @@ class RecoveryTest {
     }
 
     @Test
+    void twoEmptyDisksNeedNoOperatorIfTheirWitnessesShowThatTheThirdHasEverything() {
+        cluster.commit(10).awaitReady();
+        for (int router : List.of(forgetful, stale)) {
+            cluster.host(router).kill();
+            cluster.machine(router).disk().erase();
+        }
+        List.of(forgetful, stale).forEach(cluster::start);
+
+        cluster.commit(10).awaitReady();
+    }
+
+    @Test
+    void twoEmptyDisksWaitIfTheirWitnessesAreAheadOfTheThird() {
+        commitOnTwoDisksThenLoseOne(Loss.OLD_DISK);
+        disk.erase();
+        cluster.machine(leader).disk().erase();
+        cluster.startAll();
+
+        assertThat(cluster.commitsAnything()).isFalse();
+    }
+
+    @Test
     void aClusterOfEmptyDisksNeverStarts() {
         List.of(leader, forgetful, stale).forEach(this::wipe);
         cluster.startAll();

@@ -50,7 +50,11 @@ final class RealDialer implements Dialer {
         this.keys = keys;
         this.trust = authority == null ? null : new PemTrustOptions().addCertPath(authority.toString());
         this.routers = routers.stream()
-                .map(router -> new Remote(router, streams(router), calls(router, SHARED_CONNECTIONS_MAX), calls(router, SHARED_CONNECTIONS_MAX)))
+                .map(router -> new Remote(
+                        router,
+                        streams(router),
+                        calls(router, SHARED_CONNECTIONS_MAX),
+                        calls(router, SHARED_CONNECTIONS_MAX)))
                 .toList();
     }
 
@@ -63,7 +67,13 @@ final class RealDialer implements Dialer {
                     first -> new FixLine.Account(Scenario.traderName(trader), keys.get(trader), new FixBlotter()));
             return new FixLine(loop, network, remote.address.fix(), account, resume, listener);
         }
-        return new HttpLine(loop, calls(remote.address, TRADER_CONNECTIONS_MAX), remote.streams, keys.get(trader), resume, listener);
+        return new HttpLine(
+                loop,
+                calls(remote.address, TRADER_CONNECTIONS_MAX),
+                remote.streams,
+                keys.get(trader),
+                resume,
+                listener);
     }
 
     @Override
@@ -101,8 +111,7 @@ final class RealDialer implements Dialer {
         if (trust != null) {
             options.setTrustOptions(trust);
         }
-        PoolOptions pool =
-                new PoolOptions().setHttp1MaxSize(connectionsMax).setCleanerPeriod(0);
+        PoolOptions pool = new PoolOptions().setHttp1MaxSize(connectionsMax).setCleanerPeriod(0);
         return new HttpCalls(loop, vertx.createHttpClient(options, pool));
     }
 

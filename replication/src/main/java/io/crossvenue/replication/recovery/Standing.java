@@ -18,8 +18,8 @@ public record Standing(
         return new Standing(log.generation(), log.promises(), log.last(), Stored.Condition.INTACT, Position.START);
     }
 
-    /** Whether it is known to have lost something that the newest log may not make good. */
+    /** Whether it is known to have lost something that the newest log may not make good. A witness says how much. */
     boolean hasForgotten(Position newest) {
-        return condition != Stored.Condition.INTACT || witnessed.isAfter(newest);
+        return witnessed.equals(Position.START) ? condition != Stored.Condition.INTACT : witnessed.isAfter(newest);
     }
 }
