@@ -2,6 +2,7 @@ package io.crossvenue.api;
 
 import io.crossvenue.api.http.LocalRouter;
 import io.crossvenue.platform.real.RealHost;
+import io.crossvenue.replication.ReplicaStatus;
 import io.crossvenue.router.Router;
 import io.crossvenue.router.config.Keys;
 import io.crossvenue.router.config.RouterConfig;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,9 +26,11 @@ final class OwnRouter implements LocalRouter, LocalRouter.FaultHooks {
     private final int id;
     private final Router router;
     private final RealHost host;
+    private final BooleanSupplier warm;
     private @Nullable String rescueKey;
 
-    OwnRouter(RouterConfig config, int id, Router router, RealHost host) {
+    OwnRouter(RouterConfig config, int id, Router router, RealHost host, BooleanSupplier warm) {
+        this.warm = warm;
         this.config = config;
         this.id = id;
         this.router = router;
@@ -52,7 +56,25 @@ final class OwnRouter implements LocalRouter, LocalRouter.FaultHooks {
 
     @Override
     public CompletableFuture<List<Front.ReplicaView>> replicas() {
-        return router.localReplicas();
+        return router.localReplicas()
+                .thenApply(
+                        replicas -> replicas.stream().map(this::unreadyIfCold).toList());
+    }
+
+    private Front.ReplicaView unreadyIfCold(Front.ReplicaView replica) {
+        ReplicaStatus status = replica.status();
+        return warm.getAsBoolean() || !status.ready()
+                ? replica
+                : new Front.ReplicaView(
+                        replica.shard(),
+                        replica.router(),
+                        new ReplicaStatus(
+                                status.role(),
+                                status.term(),
+                                status.leader(),
+                                status.appliedIndex(),
+                                false,
+                                "its router's warm-up"));
     }
 
     @Override

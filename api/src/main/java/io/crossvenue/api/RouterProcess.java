@@ -12,11 +12,14 @@ import io.crossvenue.router.Router;
 import io.crossvenue.router.archive.OrderStore;
 import io.crossvenue.router.config.RouterConfig;
 import io.crossvenue.router.config.RouterEntry;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,31 +31,38 @@ public final class RouterProcess implements AutoCloseable {
     private static final long HANDOVER_POLL_NS = TimeUnit.MILLISECONDS.toNanos(10);
 
     private final RealHost host = new RealHost();
+    private final List<OrderStore> stores = new CopyOnWriteArrayList<>();
     private final Metrics metrics = new Metrics(host::counts);
     /** What {@link #close} does, last started first. */
-    private final Deque<Runnable> stops = new ArrayDeque<>(List.of(host::close, metrics::close));
+    private final Deque<Runnable> stops =
+            new ArrayDeque<>(List.of(host::close, metrics::close, () -> stores.forEach(OrderStore::close)));
 
     private RouterProcess() {}
 
-    /** Returns once the ports are open; the router may not be ready yet. SIGTERM and SIGINT then {@link #close} it. */
+    /** Returns once the ports are open; the router may not be ready yet. */
     public static RouterProcess start(RouterConfig config, int id) {
+        return start(config, id, () -> true);
+    }
+
+    /** Until it is {@code warm} the router does all its work, but reports that it is not ready. */
+    public static RouterProcess start(RouterConfig config, int id, BooleanSupplier warm) {
         RouterProcess process = new RouterProcess();
         try {
-            process.open(config, id);
+            process.open(config, id, warm);
         } catch (RuntimeException e) {
             process.close();
             throw e;
         }
-        Runtime.getRuntime().addShutdownHook(new Thread(process::close, "stop"));
         return process;
     }
 
-    private synchronized void open(RouterConfig config, int id) {
+    private synchronized void open(RouterConfig config, int id, BooleanSupplier warm) {
         RouterEntry entry = config.routers().get(id);
         Tls httpTls = config.httpTls(id);
         Tls fixTls = config.fixTls(id);
         long startedMicros = host.wallMicros();
-        Router router = new Router(host, config.settings(id), Policy.STANDARD, OrderStore.ROCKSDB);
+        Router router = new Router(host, config.settings(id), Policy.STANDARD, this::openStore);
+        stops.addLast(router::close);
         router.onFinished(order -> {
             if (order.updatedAtMicros() >= startedMicros) {
                 metrics.finished(order);
@@ -69,7 +79,7 @@ public final class RouterProcess implements AutoCloseable {
                             Loop loop = host.adopt(eventLoop);
                             return new Lane(loop, router.front(loop));
                         },
-                        new OwnRouter(config, id, router, host),
+                        new OwnRouter(config, id, router, host, warm),
                         Capacity.standard(),
                         metrics));
         stops.push(http::close);
@@ -83,6 +93,12 @@ public final class RouterProcess implements AutoCloseable {
             stops.push(() -> handOver(router));
         }
         LOG.info("Router {} serves {}, and FIX on {}", id, config.httpUrl(id), fix.address());
+    }
+
+    private OrderStore openStore(Path folder) {
+        OrderStore store = OrderStore.ROCKSDB.open(folder);
+        stores.add(store);
+        return store;
     }
 
     private void endSeconds(Loop loop) {

@@ -1,6 +1,7 @@
 package io.crossvenue.cli;
 
 import io.crossvenue.cli.admin.AdminCommand;
+import io.crossvenue.cli.bench.BenchCommand;
 import io.crossvenue.cli.trade.ExplainCommand;
 import io.crossvenue.cli.trade.ExportCommand;
 import io.crossvenue.cli.trade.ListCommand;
@@ -32,6 +33,7 @@ import picocli.CommandLine.ScopeType;
             UpCommand.class,
             RunCommand.class,
             SimCommand.class,
+            BenchCommand.class,
             AuditCommand.class,
             InitCommand.class,
             RouterCommand.class,

@@ -120,6 +120,11 @@ public final class Router {
                 .thenApply(none -> views.stream().map(CompletableFuture::join).toList());
     }
 
+    /** Closes the logs and frees the data folder. Call it only once the host's threads have stopped. */
+    public void close() {
+        replication.close();
+    }
+
     private void start(Held each, String cluster, OrderStore.Factory stores) {
         RouterSettings settings = site.settings();
         Archive archive = new ShardArchive(

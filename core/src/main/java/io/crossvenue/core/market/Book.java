@@ -10,6 +10,7 @@ public final class Book {
     private final String contract;
     private final Feed feed;
     private final Listing listing;
+    private final Outcome listed;
     private final Ladder bids = new Ladder(true);
     private final Ladder asks = new Ladder(false);
     private State state = State.AWAITED;
@@ -37,6 +38,7 @@ public final class Book {
         this.contract = contract;
         this.feed = feed;
         this.listing = listing;
+        listed = listing.outcome();
     }
 
     public String contract() {
@@ -74,8 +76,8 @@ public final class Book {
     }
 
     void set(Side venueSide, int venuePrice, long size) {
-        Side maker = listing.outcome().side(venueSide, Outcome.YES);
-        int price = listing.outcome().price(venuePrice, Outcome.YES);
+        Side maker = listed.side(venueSide, Outcome.YES);
+        int price = listed.price(venuePrice, Outcome.YES);
         side(maker).set(price, size);
         if (watcher != null) {
             watcher.levelChanged(this, maker, price, size);

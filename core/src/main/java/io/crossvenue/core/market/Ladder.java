@@ -7,9 +7,14 @@ public final class Ladder {
     /** A feed that sends more has its worst levels dropped. */
     private static final int DEPTH_MAX = 1_024;
 
+    private static final int SIZE_BITS = 48;
+    private static final long SIZE_MASK = (1L << SIZE_BITS) - 1;
+
     private final int sign;
-    private int[] prices = new int[0];
-    private long[] sizes = new long[0];
+
+    /** The signed price above the size, so that they ascend. An update's cost is its cache misses, and this saves two. */
+    private long[] levels = new long[0];
+
     private int depth;
 
     Ladder(boolean bids) {
@@ -21,18 +26,18 @@ public final class Ladder {
     }
 
     public int price(int rank) {
-        return prices[rank];
+        return sign * (int) (levels[rank] >> SIZE_BITS);
     }
 
     public long size(int rank) {
-        return sizes[rank];
+        return levels[rank] & SIZE_MASK;
     }
 
     /** 0 if there is no such level. */
     public long sizeAt(int price) {
         for (int rank = 0; rank < depth; rank++) {
-            if (prices[rank] == price) {
-                return sizes[rank];
+            if (price(rank) == price) {
+                return size(rank);
             }
         }
         return 0;
@@ -42,31 +47,30 @@ public final class Ladder {
         depth = 0;
     }
 
+    /** {@link Feed} has bounded the price and the size. */
     void set(int price, long size) {
+        long empty = ((long) sign * price) << SIZE_BITS;
         int rank = 0;
-        while (rank < depth && sign * prices[rank] < sign * price) {
+        while (rank < depth && levels[rank] < empty) {
             rank++;
         }
-        boolean present = rank < depth && prices[rank] == price;
+        boolean present = rank < depth && price(rank) == price;
         if (present && size > 0) {
-            sizes[rank] = size;
+            levels[rank] = empty | size;
         } else if (present) {
             shift(rank + 1, rank);
         } else if (size > 0 && rank < DEPTH_MAX) {
             depth = Math.min(depth, DEPTH_MAX - 1);
-            if (depth == prices.length) {
-                prices = Arrays.copyOf(prices, Math.max(20, 2 * depth));
-                sizes = Arrays.copyOf(sizes, prices.length);
+            if (depth == levels.length) {
+                levels = Arrays.copyOf(levels, Math.max(20, 2 * depth));
             }
             shift(rank, rank + 1);
-            prices[rank] = price;
-            sizes[rank] = size;
+            levels[rank] = empty | size;
         }
     }
 
     private void shift(int from, int to) {
-        System.arraycopy(prices, from, prices, to, depth - from);
-        System.arraycopy(sizes, from, sizes, to, depth - from);
+        System.arraycopy(levels, from, levels, to, depth - from);
         depth += to - from;
     }
 }

@@ -11,6 +11,10 @@ public final class Tally {
     private long ended;
     private long refused;
 
+    public long sentCount() {
+        return sent;
+    }
+
     void sent() {
         sent++;
     }

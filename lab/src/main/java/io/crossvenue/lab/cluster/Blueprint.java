@@ -30,8 +30,9 @@ record Blueprint(
         List<VenueConfig> venues,
         List<String> keys,
         ClusterInit.Result created) {
-    /** Creates the cluster, unless the folder holds one. The ports are always chosen afresh. */
-    static Blueprint write(Scenario scenario, ClusterFolder folder, Ports ports, long pricesStartMicros)
+    /** Creates the cluster, unless the folder holds one. The ports are always chosen afresh. {@code moreKeys} go into the routers' file. */
+    static Blueprint write(
+            Scenario scenario, ClusterFolder folder, Ports ports, long pricesStartMicros, Map<String, ?> moreKeys)
             throws IOException {
         boolean resumed = Files.exists(folder.created());
         if (resumed) {
@@ -59,7 +60,9 @@ record Blueprint(
             venues.add(venue);
         }
         Path routersFile = folder.config("routers.yaml");
-        RouterConfig config = RouterConfig.write(routersFile, routerKeys(scenario, routers, venues, folder));
+        Map<String, Object> routerKeys = routerKeys(scenario, routers, venues, folder);
+        routerKeys.putAll(moreKeys);
+        RouterConfig config = RouterConfig.write(routersFile, routerKeys);
         if (!resumed) {
             Folders.writePrivately(folder.created(), Calls.JSON.writeValueAsString(ClusterInit.inPlace(config)));
         }

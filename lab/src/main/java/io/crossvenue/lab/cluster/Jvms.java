@@ -31,12 +31,11 @@ public record Jvms(String mainClass, List<String> routerOptions, List<String> ot
     }
 
     List<String> router(int id, int routers, Path scratch, Path config) {
-        return command(
-                "router",
-                cores(routers, id),
-                routerOptions,
-                scratch,
-                List.of("--config", config.toString(), "--id", Integer.toString(id)));
+        List<String> arguments = new ArrayList<>(List.of("--config", config.toString(), "--id", Integer.toString(id)));
+        if (routerOptions.containsAll(FRUGAL)) {
+            arguments.add("--warm-up=0");
+        }
+        return command("router", cores(routers, id), routerOptions, scratch, arguments);
     }
 
     /** A venue or a load. */

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -64,7 +65,7 @@ public final class LocalCluster implements AutoCloseable {
 
     private synchronized void launch(long pricesStartMicros) throws IOException {
         checkOpen();
-        Blueprint written = Blueprint.write(scenario, folder, ports, pricesStartMicros);
+        Blueprint written = Blueprint.write(scenario, folder, ports, pricesStartMicros, Map.of());
         blueprint = written;
         int count = scenario.cluster().routers();
         for (int id = 0; id < count; id++) {

@@ -69,6 +69,15 @@ public final class Load implements AutoCloseable {
         }
     }
 
+    /** Starts the traffic now, and returns at once. */
+    public void begin(long marketStartMicros) {
+        var unused = onLoop(() -> floor.trade(loop.wallMicros(), marketStartMicros));
+    }
+
+    public long sent() {
+        return onLoop(floor.tally()::sentCount);
+    }
+
     @Override
     public void close() {
         onLoop(floor::stop);

@@ -36,6 +36,13 @@ abstract class Interposer implements OrderSession, OrderSession.Listener {
     }
 
     @Override
+    public final void flush() {
+        if (venue != null) {
+            venue.flush();
+        }
+    }
+
+    @Override
     public final void close() {
         if (venue != null) {
             venue.close();

@@ -6,10 +6,12 @@ import io.crossvenue.platform.Loop;
 import io.crossvenue.platform.Network;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.RecvByteBufAllocator;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
@@ -38,6 +40,7 @@ record NettyNetwork(@Nullable TlsContexts tls, Executor resolver) implements Net
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .childOption(ChannelOption.TCP_NODELAY, true)
                 .childOption(ChannelOption.SO_KEEPALIVE, true)
+                .childOption(ChannelOption.RECVBUF_ALLOCATOR, oneReadEachTurn())
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
@@ -81,6 +84,7 @@ record NettyNetwork(@Nullable TlsContexts tls, Executor resolver) implements Net
                 .channel(loop.usesEpoll() ? EpollSocketChannel.class : NioSocketChannel.class)
                 .option(ChannelOption.TCP_NODELAY, true)
                 .option(ChannelOption.SO_KEEPALIVE, true)
+                .option(ChannelOption.RECVBUF_ALLOCATOR, oneReadEachTurn())
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
                 .handler(new ChannelInitializer<>() {
                     @Override
@@ -97,6 +101,11 @@ record NettyNetwork(@Nullable TlsContexts tls, Executor resolver) implements Net
                         opening.fail(Opening.describe(result.cause()));
                     }
                 });
+    }
+
+    /** At most 64 KiB. Netty would take 16 such reads from one busy socket before it turned to the next. */
+    private static RecvByteBufAllocator oneReadEachTurn() {
+        return new AdaptiveRecvByteBufAllocator().maxMessagesPerRead(1);
     }
 
     private record Port(Address address, Channel channel) implements Listener {

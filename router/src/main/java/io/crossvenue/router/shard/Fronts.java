@@ -20,12 +20,14 @@ final class Fronts {
     private final Loop loop;
     private final Supplier<Notice.Role> role;
     private final Supplier<@Nullable Service> service;
+    private final Slices reads;
     private final Set<Link> links = new LinkedHashSet<>();
 
     Fronts(Loop loop, Supplier<Notice.Role> role, Supplier<@Nullable Service> service) {
         this.loop = loop;
         this.role = role;
         this.service = service;
+        reads = new Slices(loop);
         loop.schedule(ROLE_EVERY_NS, this::repeat);
     }
 
@@ -44,24 +46,36 @@ final class Fronts {
 
             @Override
             protected void received(Link link, Ask ask) {
-                Service leading = service.get();
                 Caller caller = new Caller(link, ask);
-                if (leading == null) {
-                    caller.tell(new Notice.NotLeading(ask.id()));
-                } else {
-                    leading.take(caller);
-                }
+if (ask.call().writes()) {
+take(caller); // New orders have a queue of their own, and a cancel waits for nothing.
+} else {
+reads.run(() -> take(caller));
+}
             }
 
             @Override
             protected void unlinked(Link link) {
                 links.remove(link);
-                Service leading = service.get();
-                if (leading != null) {
-                    leading.lists.linkClosed(link);
-                }
+                reads.run(() -> forget(link));
             }
         };
+    }
+
+    private void take(Caller caller) {
+        Service leading = service.get();
+        if (leading == null) {
+            caller.tell(new Notice.NotLeading(caller.id()));
+        } else {
+            leading.take(caller);
+        }
+    }
+
+    private void forget(Link link) {
+        Service leading = service.get();
+        if (leading != null) {
+            leading.lists.linkClosed(link);
+        }
     }
 
     private void repeat() {

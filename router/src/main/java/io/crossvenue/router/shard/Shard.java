@@ -105,7 +105,7 @@ public final class Shard implements StateMachine {
         Service leading = service;
         if (leading != null) {
             Invariant.check(term == leading.term.number, "a leader applied an entry of another term");
-            effects.accepted.forEach(leading.term.leader::committed);
+            leading.term.send(effects.accepted);
             leading.lists.publish(effects.changed.values());
             leading.term.applied();
         }

@@ -7,6 +7,7 @@ import io.crossvenue.core.lead.Leader;
 import io.crossvenue.core.ledger.Entry;
 import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.market.Market;
+import io.crossvenue.core.order.Order;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.replication.Replica;
 import io.crossvenue.router.Codec;
@@ -82,6 +83,14 @@ final class Term implements Leader.Listener, Time {
     void whenCommitted(Runnable task) {
         waiting.add(task);
         entryWanted();
+    }
+
+    /** Sends each order's newest child, before any time is spent on telling traders. */
+    void send(List<Order> accepted) {
+        if (!accepted.isEmpty()) {
+            accepted.forEach(leader::committed);
+            sessions.values().forEach(VenueSession::flush);
+        }
     }
 
     /** This term's oldest entry in flight has been applied. */

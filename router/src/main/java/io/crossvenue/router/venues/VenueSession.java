@@ -44,6 +44,10 @@ public final class VenueSession {
         current = new Line();
     }
 
+    public void flush() {
+        current.session.flush();
+    }
+
     public void close() {
         closed = true;
         current.session.close();

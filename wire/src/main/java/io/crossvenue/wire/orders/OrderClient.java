@@ -44,6 +44,11 @@ public final class OrderClient implements OrderSession {
     }
 
     @Override
+    public void flush() {
+        fix.flush();
+    }
+
+    @Override
     public void close() {
         fix.close("closed by this end");
     }

@@ -5,6 +5,9 @@ public interface OrderSession {
     /** Never blocks. Once too much is waiting for the socket, it closes the connection instead. */
     void send(Request request);
 
+    /** Makes what was sent leave now, and not at the end of this turn of the loop. */
+    void flush();
+
     /** Also abandons a connection or logon that is still under way. */
     void close();
 
