@@ -47,11 +47,11 @@ final class Fronts {
             @Override
             protected void received(Link link, Ask ask) {
                 Caller caller = new Caller(link, ask);
-if (ask.call().writes()) {
-take(caller); // New orders have a queue of their own, and a cancel waits for nothing.
-} else {
-reads.run(() -> take(caller));
-}
+                if (ask.call().writes()) {
+                    take(caller); // New orders have a queue of their own, and a cancel waits for nothing.
+                } else {
+                    reads.run(() -> take(caller));
+                }
             }
 
             @Override
