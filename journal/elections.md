@@ -35,6 +35,13 @@ second run we also timed the death itself: the process took 53 to 142 ms to be g
 
 There was no election in 200 s at 10,000 entries/s, nor in a run of about a minute with all three processes on two shared cores.
 
+## Elections that fed themselves
+The full router showed what the bare layer had not. In a cold cluster on an overloaded machine, a leader stalled and was
+replaced. Its successor stalled for over a second on the backlog and was replaced too, and so on: nine elections in 13 s, while
+the backlog grew. Now, after a term shorter than 5 s, the next leader may be silent for 2 s during its first 10 s. In the
+simulator, with each new leader stalled for up to 1.5 s, that ends it after two elections where every stall used to cost another.
+The price is a 2 s failover if that leader really is paused. A stall of over 2 s closes the links and still causes an election.
+
 ## Slow disks
 A vote needs a sync at the candidate and then one at the voter. If these outlast the timeout, fixed timers never
 finish an election, so the wait doubles with each failed term. In the simulator, from a kill until a leader serves, over 40 seeds:

@@ -41,7 +41,7 @@ No seed lost or changed a committed entry. All of these were failures to make pr
 Two expectations of the test were wrong, and were changed. An old machine that returns with an empty disk is a
 replacement like any other, and the later one wins. A router that cannot create its lock file on a full disk may refuse to start.
 
-The final code passed 100,000 seeds with 25 faults drawn in each: 200,000 to 249,999 again, and 300,000 to
+With these fixes the code passed 100,000 seeds with 25 faults drawn in each: 200,000 to 249,999 again, and 300,000 to
 349,999 for the first time. They held about 1.3 million recoveries, 627,000 elections, 167,000 damaged logs and 19,000 torn tails.
 
 ## Would the tests notice?

@@ -6,6 +6,7 @@ import io.crossvenue.virtual.Conditions;
 import io.crossvenue.virtual.Delay;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -65,6 +66,23 @@ class LeadershipTest {
         }
 
         assertThat(cluster.referees.get(0).terms).hasSize(1);
+    }
+
+    @Test
+    void aBacklogThatStallsEachNewLeaderDoesNotKeepTheElectionsGoing() {
+        Cluster cluster = Cluster.running(3).warm();
+        Set<Long> terms = cluster.referees.get(0).terms;
+
+        for (int stalled = 0; stalled < terms.size() && stalled < 10; stalled++) {
+            int known = terms.size();
+            int leader = cluster.leader();
+            cluster.host(leader).pause();
+            cluster.world.runUntil(() -> terms.size() > known, Duration.ofMillis(1500));
+            cluster.host(leader).resume();
+            cluster.world.runFor(Duration.ofMillis(10));
+        }
+
+        assertThat(terms).hasSize(3);
     }
 
     @Test

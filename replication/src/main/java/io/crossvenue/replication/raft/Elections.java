@@ -16,11 +16,6 @@ final class Elections {
     private static final Logger LOG = LoggerFactory.getLogger(Elections.class);
     private static final int TURNS_IN_TIMEOUT = 10;
     private static final int DOUBLINGS_MAX = 5;
-    /** A process that has just started, or just begun to lead, runs cold code and may stall. It gets more time. */
-    private static final int COLD_FACTOR = 4;
-
-    private static final int COLD_PROCESS_TIMEOUTS = 25;
-    private static final int COLD_LEADER_TIMEOUTS = 5;
 
     private final Group group;
     private final Node node;
@@ -28,12 +23,12 @@ final class Elections {
     private final DurableLog log;
     private final Runnable settle;
     private final RandomGenerator random;
+    private final Tolerance tolerance;
     private Loop.Timer turn = () -> {};
     private int knownLeader = -1;
     private int knownTerm;
     private int failedTerms;
     private int silentBeats;
-    private long coldUntilNs;
 
     /** @param settle to be run after a timer has moved the node */
     Elections(Group group, Node node, Mesh mesh, DurableLog log, Runnable settle) {
@@ -44,7 +39,7 @@ final class Elections {
         this.settle = settle;
         this.random = group.host().newRandom();
         this.knownTerm = node.term();
-        this.coldUntilNs = group.loop().nowNs() + COLD_PROCESS_TIMEOUTS * group.timeoutNs();
+        this.tolerance = new Tolerance(group);
     }
 
     /** Replicas that start together leave the first choice time to win, which spreads the shards' leaders. */
@@ -54,7 +49,7 @@ final class Elections {
 
     /** Silence is counted in beats of this loop, so that its own pauses are not held against another router. */
     int silentBeatsMax() {
-        return Group.BEATS_IN_TIMEOUT * (group.loop().nowNs() - coldUntilNs < 0 ? COLD_FACTOR : 1);
+        return tolerance.silentBeatsMax();
     }
 
     void heardLeader() {
@@ -85,8 +80,7 @@ final class Elections {
             turn.cancel();
             failedTerms = 0;
             silentBeats = 0;
-            long coldNs = group.loop().nowNs() + COLD_LEADER_TIMEOUTS * group.timeoutNs();
-            coldUntilNs = coldNs - coldUntilNs > 0 ? coldNs : coldUntilNs;
+            tolerance.leaderFound(knownTerm);
         } else {
             node.distrustLeader();
             standIn(patienceNs());
