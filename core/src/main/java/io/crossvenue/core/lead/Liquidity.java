@@ -32,7 +32,7 @@ import java.util.function.Predicate;
 /** What a leader can trade with: the books, less the desk's claims, on the venues that it is in contact with. */
 final class Liquidity {
     /** Other firms' size changes a little all the time. On a level that we take whole, that is not new size. */
-    private static final int WHOLE_LEVEL_MARGIN_DIVISOR = 4;
+    private static final int WHOLE_LEVEL_MARGIN_DIVISOR = 2;
 
     private final Market market;
     private final Shortfalls shortfalls;
