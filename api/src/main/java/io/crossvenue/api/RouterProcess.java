@@ -69,6 +69,7 @@ public final class RouterProcess implements AutoCloseable {
             }
         });
 
+        Connections connections = Connections.ofThisProcess();
         int lanes = Math.max(1, Math.min(LANES_MAX, Runtime.getRuntime().availableProcessors() / 2));
         HttpApi http = new HttpApi(
                 entry.http(),
@@ -80,12 +81,12 @@ public final class RouterProcess implements AutoCloseable {
                             return new Lane(loop, router.front(loop));
                         },
                         new OwnRouter(config, id, router, host, warm),
-                        Capacity.standard(),
+                        Capacity.standard(connections.http()),
                         metrics));
         stops.push(http::close);
         endSeconds(http.lanes().get(0).loop());
 
-        FixAcceptor fix = FixAcceptor.start(host, http.lanes(), entry.fix(), fixTls);
+        FixAcceptor fix = FixAcceptor.start(host, http.lanes(), entry.fix(), fixTls, connections.fix());
         stops.push(fix::close);
         metrics.gauge("fix.sessions", "Traders' FIX sessions that are logged on", fix::sessions);
 

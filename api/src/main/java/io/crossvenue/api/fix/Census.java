@@ -6,16 +6,20 @@ import java.util.Map;
 
 /** Counts a router's FIX connections and sessions against their limits. Any thread may use it. */
 final class Census {
-    static final int CONNECTIONS_MAX = 10_000;
     static final int SESSIONS_PER_TRADER_MAX = 16;
 
     private final Map<String, Integer> sessionsByTrader = new HashMap<>();
+    private final int connectionsMax;
     private int connections;
     private int sessions;
 
+    Census(int connectionsMax) {
+        this.connectionsMax = connectionsMax;
+    }
+
     /** Returns false, and counts nothing, if there is no room. */
     synchronized boolean addConnection() {
-        boolean room = connections < CONNECTIONS_MAX;
+        boolean room = connections < connectionsMax;
         connections += room ? 1 : 0;
         return room;
     }

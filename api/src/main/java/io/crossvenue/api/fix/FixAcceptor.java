@@ -21,13 +21,14 @@ import org.jspecify.annotations.Nullable;
 public final class FixAcceptor implements AutoCloseable {
     private final Host host;
     private final List<Room> rooms;
-    private final Census census = new Census();
+    private final Census census;
     private final RandomGenerator random;
     private final Network.Listener listener;
     private int nextRoom;
 
-    private FixAcceptor(Host host, List<Lane> lanes, Address address, @Nullable Tls tls) {
+    private FixAcceptor(Host host, List<Lane> lanes, Address address, @Nullable Tls tls, int connectionsMax) {
         this.host = host;
+        census = new Census(connectionsMax);
         random = host.newRandom();
         rooms = lanes.stream()
                 .map(lane -> new Room(lane, new LinkedHashSet<>()))
@@ -39,8 +40,9 @@ public final class FixAcceptor implements AutoCloseable {
     }
 
     /** Binds before it returns. Call it from outside any loop. */
-    public static FixAcceptor start(Host host, List<Lane> lanes, Address address, @Nullable Tls tls) {
-        return new FixAcceptor(host, lanes, address, tls);
+    public static FixAcceptor start(
+            Host host, List<Lane> lanes, Address address, @Nullable Tls tls, int connectionsMax) {
+        return new FixAcceptor(host, lanes, address, tls, connectionsMax);
     }
 
     public Address address() {

@@ -21,9 +21,9 @@ public final class Capacity {
         this.exports = exports;
     }
 
-    public static Capacity standard() {
+    public static Capacity standard(int connectionsMax) {
         return new Capacity(
-                40_000,
+                connectionsMax,
                 new Pool("requests in flight", 8_192, 2_048),
                 new Pool("streams", 20_000, 64),
                 new Pool("exports", 16, 2));

@@ -27,7 +27,7 @@ final class Bench {
         VirtualHost router = world.machine("router").start();
         Loop loop = router.newLoop("api");
         cluster = new LedgerFront(loop);
-        acceptor = FixAcceptor.start(router, List.of(new Lane(loop, cluster)), ADDRESS, null);
+        acceptor = FixAcceptor.start(router, List.of(new Lane(loop, cluster)), ADDRESS, null, 100);
     }
 
     RawTrader connect(String name) {

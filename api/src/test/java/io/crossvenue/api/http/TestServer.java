@@ -39,7 +39,7 @@ final class TestServer implements LocalRouter, AutoCloseable {
     private final HttpApi api;
 
     TestServer() {
-        this(Capacity.standard());
+        this(Capacity.standard(1_000));
     }
 
     TestServer(Capacity capacity) {

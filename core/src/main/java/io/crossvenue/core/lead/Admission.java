@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 
 /** The checks on a new order that need the leader's own view. The ledger makes the rest. Each throws a {@link Refusal}. */
@@ -22,16 +23,24 @@ final class Admission {
     /** Past this many open orders on a shard, new ones are refused. */
     private static final int OPEN_ORDERS_MAX = 200_000;
 
+    /** And past this many finished ones, which stay in memory until a majority has archived them. */
+    static final int FINISHED_ORDERS_MAX = 200_000;
+
+    /** Past this many orders waiting for a venue, a lack of messages is no passing thing. */
+    static final int WAITING_ORDERS_MAX = 200;
+
     private final Ledger ledger;
     private final Liquidity liquidity;
+    private final IntSupplier waiting;
     private final Time time;
     private final Map<String, Rate> rates = new HashMap<>();
 
     private record Rate(int perSec, TokenBucket bucket) {}
 
-    Admission(Ledger ledger, Liquidity liquidity, Time time) {
+    Admission(Ledger ledger, Liquidity liquidity, IntSupplier waiting, Time time) {
         this.ledger = ledger;
         this.liquidity = liquidity;
+        this.waiting = waiting;
         this.time = time;
     }
 
@@ -41,6 +50,9 @@ final class Admission {
         if (ledger.orders().openCount() >= OPEN_ORDERS_MAX) {
             throw new Refusal(Kind.UNAVAILABLE, "this shard already has " + OPEN_ORDERS_MAX + " open orders");
         }
+        if (ledger.orders().finished().size() >= FINISHED_ORDERS_MAX) {
+            throw new Refusal(Kind.UNAVAILABLE, "this shard's archive of finished orders is behind");
+        }
         if (liquidity.closed(key.contract())) {
             throw new Refusal(Kind.NOT_ALLOWED, "contract " + key.contract() + " is closed");
         }
@@ -49,6 +61,10 @@ final class Admission {
         }
         if (books.stream().noneMatch(this::inContact)) {
             throw new Refusal(Kind.UNAVAILABLE, "no venue that lists " + key.contract() + " is in contact");
+        }
+        if (waiting.getAsInt() >= WAITING_ORDERS_MAX && outOfMessages(books)) {
+            throw new Refusal(
+                    Kind.UNAVAILABLE, "the venues that list " + key.contract() + " are at their message limits");
         }
         distance(key, terms);
     }
@@ -97,6 +113,12 @@ final class Admission {
     private Stream<Long> costs(OrderKey key, Terms terms, Side taker) {
         return liquidity.levels(key.contract(), terms.outcome(), taker, 1).stream()
                 .map(level -> terms.side().cost(level.price()));
+    }
+
+    /** One venue with room is enough, so that a slow one holds up nobody who can trade elsewhere. */
+    private boolean outOfMessages(List<Book> books) {
+        return books.stream().noneMatch(book -> liquidity.availability(book) == Availability.READY)
+                && books.stream().anyMatch(book -> liquidity.gateway(book).outOfMessages());
     }
 
     private boolean inContact(Book book) {

@@ -67,8 +67,8 @@ public final class Leader {
         this.listener = listener;
         proposals = new Proposals(committed.copy(new Changes()), time, listener::entryWanted);
         liquidity = new Liquidity(market, proposals, this::gateway, tactics, time);
-        admission = new Admission(proposals.ledger(), liquidity, time);
         routing = new Routing(proposals, liquidity, this::gateway, tactics, time, listener::count, this::attend);
+        admission = new Admission(proposals.ledger(), liquidity, routing::waiting, time);
         standing = new Standing(proposals, liquidity, routing, time, this::attend);
         committed.orders().open().forEach(this::inherit);
     }

@@ -35,6 +35,9 @@ final class Routing {
 
     private static final long RETRY_NS = 3 * Time.MILLIS;
 
+    /** Each time this many more orders wait, they all look less often, so that looking never fills the thread. */
+    private static final int WAITING_PER_RETRY = 100;
+
     /** A remainder does not rest while children this young may still add to it. */
     private static final long TAKER_AGE_MICROS = 100_000;
 
@@ -80,6 +83,11 @@ final class Routing {
 
     void committed(long tookNs) {
         commits.add(tookNs);
+    }
+
+    /** How many open immediate orders have had to wait for a venue. */
+    int waiting() {
+        return waitingSinceNs.size();
     }
 
     void decide(long number) {
@@ -181,7 +189,7 @@ final class Routing {
                 && time.nowNs() - waitingSinceNs.computeIfAbsent(order.number(), number -> time.nowNs())
                         < PATIENCE_NS) {
             events.accept(RoutingEvent.ORDER_WAITED_FOR_VENUE);
-            later(order, RETRY_NS);
+            later(order, RETRY_NS * (1 + waiting() / WAITING_PER_RETRY));
         } else {
             stop(order, liquidity.books(contract).stream().anyMatch(this::ready) ? Stop.NO_LIQUIDITY : Stop.NO_VENUE);
         }

@@ -85,6 +85,11 @@ public final class Gateway {
         return reach == Availability.READY && !outbox.roomForChild() ? Availability.SOON : reach;
     }
 
+    /** Whether only the venue's message limit keeps a child from going. */
+    public boolean outOfMessages() {
+        return contact.availability() == Availability.READY && !outbox.roomForChild();
+    }
+
     public boolean loggedOn() {
         return line != null;
     }

@@ -51,4 +51,7 @@ public sealed interface Notice {
 
     /** The shard has committed this revision of the desk. */
     record DeskAt(long id, int revision) implements Notice {}
+
+    /** The leader had no time for this new order, which saved nothing. The front should send fewer. */
+    record Shed(long id) implements Notice {}
 }

@@ -40,7 +40,9 @@ final class ShardClient {
     private final Map<Link, Notice.Role> roles = new LinkedHashMap<>();
     private final Map<Long, Pending> pending = new LinkedHashMap<>();
     private final Map<Long, Follower> followers = new LinkedHashMap<>();
+    private final Throttle throttle;
     private @Nullable Link leader;
+    private int submits;
     private long term;
     private long leaderlessSinceNs;
     private long lastId;
@@ -69,6 +71,10 @@ final class ShardClient {
             this.ask = ask;
             this.sinceNs = sinceNs;
         }
+
+        boolean isSubmit() {
+            return ask.call() instanceof Call.Submit;
+        }
     }
 
     ShardClient(Host host, Loop loop, int shard) {
@@ -76,6 +82,7 @@ final class ShardClient {
         this.loop = loop;
         this.shard = shard;
         leaderlessSinceNs = loop.nowNs();
+        throttle = new Throttle(loop.nowNs());
     }
 
     void link(Peers peers, List<Integer> replicas) {
@@ -99,8 +106,12 @@ final class ShardClient {
             fail(sent, new Refusal(Kind.UNAVAILABLE, "this router has too many calls waiting for shard " + shard));
         } else if (givenUp()) {
             fail(sent, noLeader());
+        } else if (sent.isSubmit() && !throttle.admits(submits, loop.nowNs())) {
+            host.count(RouterEvent.OVERLOADED);
+            fail(sent, overloaded());
         } else {
             pending.put(sent.ask.id(), sent);
+            submits += sent.isSubmit() ? 1 : 0;
             send(sent);
             checkSoon();
         }
@@ -168,13 +179,26 @@ final class ShardClient {
         } else if (notice instanceof Notice.NotLeading) {
             call.unanswered--;
         } else if (notice instanceof Notice.Refused refused) {
-            pending.remove(notice.id());
+            remove(call);
             call.unanswered--;
             fail(call, new Refusal(refused.kind(), refused.detail()));
+        } else if (notice instanceof Notice.Shed) {
+            remove(call);
+            call.unanswered--;
+            throttle.shed(submits, loop.nowNs());
+            fail(call, overloaded());
         } else {
-            pending.remove(notice.id());
+            remove(call);
+            if (call.isSubmit()) {
+                throttle.taken();
+            }
             call.answer.complete(notice);
         }
+    }
+
+    private void remove(Pending call) {
+        pending.remove(call.ask.id());
+        submits -= call.isSubmit() ? 1 : 0;
     }
 
     private void followed(Link link, Notice notice) {
@@ -220,7 +244,7 @@ final class ShardClient {
         List<Pending> late = pending.values().stream()
                 .takeWhile(call -> givenUp() || loop.nowNs() - call.sinceNs > CALL_NS)
                 .toList();
-        late.forEach(call -> pending.remove(call.ask.id()));
+        late.forEach(this::remove);
         late.forEach(call -> fail(
                 call,
                 leader == null
@@ -231,6 +255,10 @@ final class ShardClient {
 
     private boolean givenUp() {
         return leader == null && loop.nowNs() - leaderlessSinceNs > LEADERLESS_NS;
+    }
+
+    private Refusal overloaded() {
+        return new Refusal(Kind.UNAVAILABLE, "shard " + shard + " has more new orders than it can take");
     }
 
     private Refusal noLeader() {

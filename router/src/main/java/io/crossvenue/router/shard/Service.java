@@ -8,6 +8,7 @@ import io.crossvenue.core.desk.Revision;
 import io.crossvenue.core.lead.HealthCheck;
 import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.market.Market;
+import io.crossvenue.router.RouterEvent;
 import io.crossvenue.router.archive.Archive;
 import io.crossvenue.router.call.Call;
 import io.crossvenue.router.call.Notice;
@@ -27,6 +28,7 @@ final class Service {
     private final Market market;
     private final Lookup lookup;
     private final OrderCalls orders;
+    private final Intake<Caller> intake;
 
     Service(Site site, Term term, Ledger committed, Market market, Archive archive) {
         this.site = site;
@@ -37,9 +39,25 @@ final class Service {
         orders = new OrderCalls(site.host(), term, committed, lookup);
         lists = new Lists(site.host(), term, committed, lookup);
         upkeep = new Upkeep(site.settings(), term, committed, archive);
+        intake = new Intake<>(term, this::serve, this::shed);
     }
 
+    /** Only new orders queue. A repeat of one that is in memory adds no work, and is never shed. */
     void take(Caller caller) {
+        if (caller.ask().call() instanceof Call.Submit submit
+                && term.leader.ahead().orders().byKey(submit.key()) == null) {
+            intake.offer(caller);
+        } else {
+            serve(caller);
+        }
+    }
+
+    private void shed(Caller caller) {
+        site.host().count(RouterEvent.OVERLOADED);
+        caller.tell(new Notice.Shed(caller.id()));
+    }
+
+    private void serve(Caller caller) {
         withDesk(
                 caller,
                 Math.max(1, caller.ask().deskRevision()),

@@ -1,0 +1,67 @@
+package io.crossvenue.lab.history;
+
+import static io.crossvenue.lab.history.Routers.ANN;
+import static io.crossvenue.lab.history.Routers.buy;
+import static io.crossvenue.lab.history.Routers.key;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.crossvenue.core.Refusal;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderRef;
+import io.crossvenue.core.order.Outcome;
+import io.crossvenue.core.order.Side;
+import io.crossvenue.core.order.Status;
+import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.order.TimeInForce;
+import io.crossvenue.router.front.Front;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class FloodTest {
+    private static final int FLOOD = 7_000;
+
+    private final Routers routers = Routers.trading(1);
+
+    @Test
+    void aFloodIsPartlyRefusedWhileACancelOvertakesItAndTradingThenGoesOn() {
+        Terms low = new Terms(Side.BUY, Outcome.YES, 1, 1_000, TimeInForce.GTC, 0);
+        routers.ask(front -> front.submit(key("resting"), low));
+        routers.runFor(100);
+        List<CompletableFuture<Front.Accepted>> flood = new ArrayList<>();
+
+        Front.Accepted cancel = routers.result(routers.leader().send(front -> {
+            for (int i = 0; i < FLOOD; i++) {
+                flood.add(front.submit(key("flood" + i), buy(1)));
+            }
+            return front.cancel(ANN, new OrderRef.ByKey(key("resting")));
+        }));
+        routers.await(() -> flood.stream().allMatch(CompletableFuture::isDone));
+
+        List<Order> taken = flood.stream()
+                .filter(answer -> !answer.isCompletedExceptionally())
+                .map(answer -> answer.join().order())
+                .toList();
+        assertThat(taken).hasSizeBetween(1, FLOOD - 1);
+        assertThat(taken)
+                .filteredOn(order -> order.version() > cancel.order().version())
+                .hasSizeGreaterThan(taken.size() / 2);
+        int refused = IntStream.range(0, FLOOD)
+                .filter(i -> flood.get(i).isCompletedExceptionally())
+                .findFirst()
+                .orElseThrow();
+        assertThatThrownBy(flood.get(refused)::join)
+                .cause()
+                .hasFieldOrPropertyWithValue("kind", Refusal.Kind.UNAVAILABLE);
+        assertThatThrownBy(() -> routers.order("flood" + refused))
+                .cause()
+                .hasFieldOrPropertyWithValue("kind", Refusal.Kind.NOT_FOUND);
+
+        routers.runFor(3_000);
+        assertThat(routers.order("resting").status()).isEqualTo(Status.CANCELLED);
+        assertThat(routers.trade("later", 1).status()).isEqualTo(Status.FILLED);
+    }
+}
