@@ -14,6 +14,7 @@ import io.crossvenue.lab.sim.Verdict;
 import io.crossvenue.router.Policy;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -103,9 +104,18 @@ final class SimCommand implements Callable<Integer> {
     private int inFolder(Job job) throws IOException, InterruptedException {
         Path folder = out == null ? Files.createTempDirectory("crossvenue-sim") : Files.createDirectories(out);
         if (out == null) {
-            Lifetime.atExit(() -> Folders.delete(folder));
+            Lifetime.atExit(() -> discard(folder));
         }
         return job.passesIn(folder) ? 0 : 1;
+    }
+
+    /** After Ctrl-C seeds are still writing, so the folder is first moved from under them. */
+    private static void discard(Path folder) {
+        try {
+            Folders.delete(Files.move(folder, folder.resolveSibling(folder.getFileName() + ".done")));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private boolean single(Setup setup, Path folder) {

@@ -4,6 +4,7 @@ package io.crossvenue.core;
 public enum RoutingEvent {
     INTENT_ABANDONED,
     INTENT_INHERITED,
+    SUCCESSORS_CHILD_HEARD_OF,
     CHILD_FOUND_BY_QUERY,
     NOT_FOUND_FINAL,
     NOT_FOUND_INCONCLUSIVE,

@@ -241,7 +241,10 @@ public final class Gateway {
         clock(report.atMicros());
         contact.heard();
         Watch watch = watches.get(report.childId());
-        if (report instanceof VenueReport.Found found) {
+        if (watch != null && watch.boundTo != null) {
+            // Ours is not yet written. We have been deposed, and our successor gave the same id to a child of its own.
+            listener.count(RoutingEvent.SUCCESSORS_CHILD_HEARD_OF);
+        } else if (report instanceof VenueReport.Found found) {
             found(watch, found);
         } else if (report instanceof VenueReport.Unclear unclear) {
             unclear(watch, unclear);
@@ -301,7 +304,7 @@ public final class Gateway {
         trouble(reply.trouble(), reply.about() == About.QUERY);
         if (reply.about() != About.QUERY) {
             listener.count(reply.about() == About.CANCEL ? RoutingEvent.CANCEL_REFUSED : RoutingEvent.OUTCOME_VAGUE);
-            if (watch != null && watch.boundTo == null && watch.asked == 0 && reply.trouble() == Trouble.NONE) {
+            if (watch != null && watch.asked == 0 && reply.trouble() == Trouble.NONE) {
                 askNow(watch);
             }
         }

@@ -8,8 +8,10 @@ import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Note;
+import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Status;
 import io.crossvenue.core.settle.Ticket;
+import io.crossvenue.core.settle.VenueReport;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -28,6 +30,23 @@ class SendOnceTest {
         shard.leader.gateway("A").committed(shard.a.child().childId());
 
         assertThat(shard.a.orders).hasSize(1);
+    }
+
+    @Test
+    void aDeposedLeaderIgnoresItsSuccessorsChildOfTheSameId() {
+        TestShard shard = new TestShard(Finality.DEADLINE);
+        shard.a.asks(5_000, 100);
+        shard.logStalled = true;
+        long order = shard.buy(IOC);
+        Order proposed = shard.leader.ahead().orders().byNumber(order);
+        long now = shard.a.now();
+
+        shard.a.says(new VenueReport.Found(
+                proposed.id() + "-1", now, 0, now, ChildState.WORKING, 372, List.of(), VenueReport.Trouble.NONE, ""));
+        shard.waitMillis(500);
+
+        assertThat(shard.leader.ahead().orders().byNumber(order)).isEqualTo(proposed);
+        assertThat(shard.a.queries).isEmpty();
     }
 
     @Test

@@ -3,6 +3,8 @@ package io.crossvenue.lab.sim;
 import io.crossvenue.lab.cluster.Folders;
 import io.crossvenue.lab.scenario.Scenario;
 import io.crossvenue.router.Policy;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.concurrent.Callable;
@@ -56,6 +58,9 @@ public final class Campaign {
 
     private void runSeed(long seed, Path folder) {
         try {
+            if (Files.notExists(folder)) {
+                Files.createDirectory(folder); // Unlike createDirectories, it never brings a discarded parent back.
+            }
             Verdict verdict = Simulation.run(Shapes.draw(scenario, seed, policy), folder, progress -> {});
             synchronized (coverage) {
                 coverage.add(verdict.counts());
@@ -66,7 +71,7 @@ public final class Campaign {
             } else {
                 verdict.write(folder);
             }
-        } catch (RuntimeException e) {
+        } catch (IOException | RuntimeException e) {
             throw new IllegalStateException("seed " + seed + " could not be run: " + e, e);
         }
     }

@@ -24,6 +24,7 @@ class CampaignTest {
             "ReplicationEvent.TOO_MANY_DISKS_LOST",
             "ReplicationEvent.WITNESS_AHEAD_OF_ALL",
             "RouterEvent.ARCHIVE_CHECK_REPEATED",
+            "RoutingEvent.SUCCESSORS_CHILD_HEARD_OF",
             "RouterEvent.OVERLOADED",
             "VenueBranch.RATE_LIMITED",
             "RoutingEvent.RATE_LIMITED",
