@@ -27,6 +27,9 @@ final class RealDialer implements Dialer {
     /** A trader who redials repeats every unanswered submit. With a TLS handshake for each, the load never catches up. */
     private static final int TRADER_CONNECTIONS_MAX = 4;
 
+    /** The lowest numbers send hundreds of orders a second, which must not queue in the client. */
+    private static final int BUSIEST_TRADER_EXTRA = 124;
+
     private static final int MESSAGE_BYTES_MAX = 16 << 20;
 
     private final Vertx vertx;
@@ -69,7 +72,7 @@ final class RealDialer implements Dialer {
         }
         return new HttpLine(
                 loop,
-                calls(remote.address, TRADER_CONNECTIONS_MAX),
+                calls(remote.address, TRADER_CONNECTIONS_MAX + BUSIEST_TRADER_EXTRA / (1 + trader)),
                 remote.streams,
                 keys.get(trader),
                 resume,
