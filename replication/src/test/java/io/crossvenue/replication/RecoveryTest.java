@@ -58,6 +58,21 @@ class RecoveryTest {
         assertThat(cluster.commitsAnything()).isTrue();
     }
 
+    /** The log still reaches the witness, so only the damage shows that something is gone. */
+    @Test
+    void aWitnessDoesNotVouchForALogWhoseSnapshotIsDamaged() {
+        cluster.commit(1_000).awaitReady().host(forgetful).kill();
+        cluster.host(stale).kill();
+        disk.corrupt(Cluster.DATA.resolve("shard-0/raft/snapshot"));
+
+        cluster.start(forgetful);
+
+        assertThat(cluster.commitsAnything()).isFalse();
+        assertThat(cluster.status(forgetful).waitingFor()).startsWith("an answer from router " + stale);
+        cluster.start(stale);
+        cluster.commit(10).awaitReady();
+    }
+
     @Test
     void aRebootedReplicaWaitsForAllTheOthersUnlessTheOperatorVouches() {
         cluster.awaitReady().machine(leader).powerOff();

@@ -24,7 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** The races of docs/promises.md, by number. Races 11 and 14 need sockets and the archive, and are in the router's tests. */
+/** The races of docs/promises.md, by number. Races 11 and 14 need sockets and the archive, and are in lab's tests. */
 class RacesTest {
     private TestShard shard = new TestShard(Finality.ORDERED);
 
@@ -93,6 +93,7 @@ class RacesTest {
         for (int second = 0; second < 14; second++) {
             shard.waitMillis(1_000);
             shard.a.doesNotFind(shard.a.child().childId(), shard.a.lastQuery(), 15_000);
+            assertThat(shard.order(order).children()).extracting(Child::state).containsExactly(ChildState.PENDING);
         }
         shard.a.answers(FILLED, 100, fill("x", 100));
         shard.a.answers(FILLED, 100, fill("x", 100));

@@ -14,12 +14,14 @@ import io.crossvenue.core.Fees;
 import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.market.Book;
+import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.Fill;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Status;
 import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.order.TimeInForce;
 import io.crossvenue.core.settle.Ticket;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -195,5 +197,19 @@ class RoutingTest {
                 .containsExactly("C.A", Side.BUY, Side.SELL);
         assertThat(mixed.order(order).fills()).extracting(Fill::price).containsExactly(3_000, 3_100);
         assertThat(mixed.order(order).netYes()).isEqualTo(-100);
+    }
+
+    @Test
+    void anUnansweredChildHoldsOnlyItsOwnSizeAndTheRestKeepsTrading() {
+        TestShard twoVenues = new TestShard(Finality.NONE);
+        twoVenues.a.asks(5_000, 40);
+        twoVenues.b.asks(5_100, 60);
+        twoVenues.buy(TimeInForce.IOC);
+
+        twoVenues.b.asks(5_200, 1_000);
+        twoVenues.b.reports(ChildState.CANCELLED, 0);
+
+        assertThat(twoVenues.a.orders).extracting(Ticket::size).containsExactly(40L);
+        assertThat(twoVenues.b.orders).extracting(Ticket::size).containsExactly(60L, 60L);
     }
 }

@@ -124,4 +124,37 @@ class SendOnceTest {
         assertThat(shard.order(order).filled()).isEqualTo(30);
         assertThat(shard.order(order).notes()).extracting(Note::by).containsExactly("ops");
     }
+
+    @Test
+    void aChildWrittenJustBeforeADropStaysReservedAndIsOnlyAskedAbout() {
+        TestShard shard = new TestShard(Finality.ORDERED);
+        shard.a.asks(5_000, 100);
+        shard.b.asks(5_100, 1_000);
+        long order = shard.buy(IOC);
+
+        shard.a.drop();
+        shard.waitMillis(500);
+        shard.a.logOn();
+        shard.commit();
+
+        assertThat(shard.order(order).children()).extracting(Child::state).containsExactly(ChildState.PENDING);
+        assertThat(shard.a.orders).hasSize(1);
+        assertThat(shard.a.queries).hasSize(1);
+    }
+
+    @Test
+    void notFoundIsFinalOnlyAsOfATimeAfterTheDeadline() {
+        TestShard shard = new TestShard(Finality.DEADLINE);
+        shard.a.asks(5_000, 100);
+        long order = shard.buy(IOC);
+        Ticket child = shard.a.child();
+        shard.waitMillis(2_000);
+        long query = shard.a.lastQuery();
+
+        shard.a.says(new VenueReport.NotFound(child.childId(), shard.a.now(), query, child.lastEntryMicros()));
+        assertThat(shard.order(order).child(child.childId()).state()).isEqualTo(ChildState.PENDING);
+
+        shard.a.says(new VenueReport.NotFound(child.childId(), shard.a.now(), query, child.lastEntryMicros() + 1));
+        assertThat(shard.order(order).child(child.childId()).state()).isEqualTo(ChildState.LOST);
+    }
 }

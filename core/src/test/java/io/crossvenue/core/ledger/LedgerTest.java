@@ -32,6 +32,8 @@ import java.util.Random;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** What the ledger holds to, whatever a planner or a venue gives it. */
 class LedgerTest {
@@ -104,6 +106,61 @@ class LedgerTest {
                 0);
 
         assertThat(ledger.apply(route(5_000, 40), 0)).isTrue();
+    }
+
+    @Test
+    void anIntentMustHaveADeadlineExactlyIfItsVenueKeepsOne() {
+        Ledger ledger = withOneOrder();
+        Command withDeadline = new Command.Route(1, new Intent(ON_A, 5_000, 60, true, 1_000));
+        assertThatThrownBy(() -> ledger.apply(withDeadline, 0)).hasMessageContaining("finality");
+
+        VenueTerms changed = new VenueTerms("A", Finality.DEADLINE, 100, 100, 0, Fees.KALSHI);
+        ledger.apply(new Command.Revise(new Revision(2, 0, "ops", 0, new DeskChange.PutVenues(List.of(changed)))), 0);
+
+        assertThatThrownBy(() -> ledger.apply(route(5_000, 60), 0)).hasMessageContaining("finality");
+        assertThat(ledger.apply(withDeadline, 0)).isTrue();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"LOST", "ABANDONED"})
+    void anAcknowledgedChildCannotBeGivenUp(ChildState givenUp) {
+        Ledger ledger = afterReports(report(ChildState.WORKING, 0, List.of()), report(givenUp, 0, List.of()));
+
+        assertThat(ledger.orders().byNumber(1).free()).isEqualTo(40);
+    }
+
+    @Test
+    void aLostChildThatItsVenueHasAfterAllIsReservedAgain() {
+        Ledger ledger = afterReports(report(ChildState.LOST, 0, List.of()), report(ChildState.WORKING, 0, List.of()));
+
+        assertThat(ledger.orders().byNumber(1).free()).isEqualTo(40);
+        assertThat(ledger.halt("A")).contains("reported it live");
+    }
+
+    @Test
+    void eachWayOfContradictingItselfHaltsAVenueAndLosesNoFill() {
+        Command ten = report(ChildState.WORKING, 10, List.of(new Execution("x", 5_000, 10, 0)));
+        Command cancelledEmpty = report(ChildState.CANCELLED, 0, List.of());
+
+        assertHalted("in two ways", ten, report(ChildState.WORKING, 10, List.of(new Execution("x", 4_900, 10, 0))));
+        assertHalted("after it had ended", cancelledEmpty, ten);
+        assertHalted("ended it with 0 filled", ten, cancelledEmpty);
+        assertHalted("called it filled at 10 of 60", ten, report(ChildState.FILLED, 10, List.of()));
+    }
+
+    private static void assertHalted(String why, Command... reports) {
+        Ledger ledger = afterReports(reports);
+        assertThat(ledger.halt("A")).contains(why);
+        assertThat(ledger.alerts()).hasSize(1);
+        assertThat(ledger.orders().byNumber(1).filled()).isEqualTo(10);
+    }
+
+    /** The reports are of a child of 60. */
+    private static Ledger afterReports(Command... reports) {
+        Ledger ledger = withOneOrder();
+        ledger.apply(route(5_000, 60), 0);
+        List.of(reports).forEach(report -> ledger.apply(report, 0));
+        return ledger;
     }
 
     @Property(seed = "4", tries = 500)

@@ -137,6 +137,70 @@ class FinishedOrdersTest {
                 .isEqualTo(traded);
     }
 
+    @Test
+    void anOrderStaysInMemoryUntilAMajorityHasStoredIt() {
+        routers = Routers.trading(1);
+        List<Routers.Node> followers = routers.others(routers.leader());
+        followers.forEach(node -> node.archiveStalled = true);
+        trade(1);
+
+        routers.ask(front -> front.submit(key("o1"), buy(1)));
+        assertThat(routers.count(RouterEvent.REPEAT_FOUND_IN_ARCHIVE)).isZero();
+
+        followers.get(0).releaseArchive();
+        routers.runFor(1_500);
+        routers.ask(front -> front.submit(key("o1"), buy(1)));
+        assertThat(routers.count(RouterEvent.REPEAT_FOUND_IN_ARCHIVE)).isOne();
+    }
+
+    @Test
+    void ordersThatOnlyASnapshotHoldsReachTheArchiveAfterARestart() {
+        routers = Routers.trading(1);
+        routers.nodes.forEach(node -> node.archiveStalled = true);
+        trade(30);
+
+        routers.nodes.forEach(node -> node.host.kill());
+        for (Routers.Node node : routers.nodes) {
+            node.archiveStalled = false;
+            node.start();
+        }
+        routers.awaitReady();
+        trade(1);
+
+        assertNothingIsForgotten();
+    }
+
+    @Test
+    void aReadOfTheArchiveThatAnEvictionOvertakesIsMadeAgain() {
+        routers = Routers.trading(1);
+        Routers.Node leader = routers.leader();
+        Order justFinished = routers.trade("moving", 1);
+
+        leader.nextReadMillis = 2_000;
+        Front.Page page = routers.ask(front -> front.allFinishedOrders(Cursor.START, 10));
+
+        assertThat(page.orders()).containsExactly(justFinished);
+        assertThat(routers.count(RouterEvent.ARCHIVE_CHECK_REPEATED)).isPositive();
+    }
+
+    @Test
+    void aRouterWithAnEmptyDiskDoesNotVoteUntilItHasTheFinishedOrders() {
+        routers = Routers.trading(1);
+        trade(40);
+        Routers.Node replaced = routers.follower();
+        replaced.machine.powerOff();
+        replaced.machine.disk().erase();
+
+        replaced.archiveStalled = true;
+        replaced.start();
+        routers.runFor(5_000);
+        assertThat(replaced.status().role()).isEqualTo("recovering");
+        assertThat(replaced.status().waitingFor()).contains("finished orders");
+
+        replaced.releaseArchive();
+        routers.awaitReady();
+    }
+
     /** Trades, and waits until the orders have left memory. */
     private void trade(int orders) {
         for (int i = 0; i < orders; i++) {

@@ -34,7 +34,9 @@ import io.crossvenue.router.front.Front;
 import io.crossvenue.venue.Venue;
 import io.crossvenue.venue.config.OtherOrders;
 import io.crossvenue.venue.config.VenueConfig;
+import io.crossvenue.venue.config.VenueEvent;
 import io.crossvenue.venue.config.VenueSettings;
+import io.crossvenue.virtual.Delay;
 import io.crossvenue.virtual.DiskTables;
 import io.crossvenue.virtual.Machine;
 import io.crossvenue.virtual.VirtualHost;
@@ -69,7 +71,7 @@ final class Routers {
 
     private final IntFunction<RouterSettings> settings;
     private final Function<Host, OrderStore.Factory> stores;
-    private Venue venue;
+    Venue venue;
 
     /** Nothing runs until it is started. */
     Routers(long seed, IntFunction<RouterSettings> settings, Function<Host, OrderStore.Factory> stores) {
@@ -81,11 +83,17 @@ final class Routers {
 
     /** Three routers that take a snapshot every 20 entries and evict a finished order as soon as they may. */
     static Routers trading(long seed) {
+        return trading(seed, Finality.ORDERED);
+    }
+
+    static Routers trading(long seed, Finality finality) {
         Routers routers = new Routers(
-                seed, Routers::forgetful, host -> folder -> new OrderStore(new DiskTables(host.disk(), folder)));
+                seed,
+                id -> forgetful(id, finality),
+                host -> folder -> new OrderStore(new DiskTables(host.disk(), folder)));
         routers.startVenue();
         for (Node node : routers.nodes) {
-            RouterSettings own = forgetful(node.id);
+            RouterSettings own = forgetful(node.id, finality);
             Replication.create(node.machine.start().disk(), own.dataDir(), "K7Q2M9XA", own.membership());
             node.start();
         }
@@ -101,14 +109,25 @@ final class Routers {
         return new Terms(Side.BUY, Outcome.YES, size, 6_000, TimeInForce.IOC, 0);
     }
 
+    static Delay exactly(long millis) {
+        return Delay.micros(1_000 * millis, 1_000 * millis);
+    }
+
     void startVenue() {
-        VenueSettings free = new VenueSettings(null, null, null, null, 0, 0, null, null, null, false, 0, null);
+        String finality = settings.apply(0).venues().get(0).terms().finality().name();
+        VenueSettings free = new VenueSettings(
+                VenueSettings.Finality.valueOf(finality), null, null, null, 0, 0, null, null, null, false, 0, null);
         venue = new Venue(
                 world.machine("alder").start(),
                 new VenueConfig(
                         "alder", 1, 0, ORDERS, FEED, null, null, Path.of("/r"), 1, null, 1, 0, null, free, null));
         OtherOrders.Order plenty = new OtherOrders.Order(new BigDecimal("0.50"), 1_000_000);
         venue.loop().execute(() -> venue.setBook("C0", new OtherOrders(List.of(), List.of(plenty))));
+    }
+
+    void play(VenueEvent event) {
+        venue.loop().execute(() -> venue.play(event));
+        runFor(10);
     }
 
     long childrenAtVenue() {
@@ -141,6 +160,15 @@ final class Routers {
     Node follower() {
         Node leader = leader();
         return running().filter(node -> node != leader).findFirst().orElseThrow();
+    }
+
+    List<Node> others(Node node) {
+        return nodes.stream().filter(other -> other != node).toList();
+    }
+
+    /** The router still reaches the venue, and its own front. */
+    void partition(Node node) {
+        others(node).forEach(other -> world.partition(node.machine, other.machine));
     }
 
     /** Asks a running router, and waits for its answer. */
@@ -184,9 +212,9 @@ final class Routers {
         return nodes.stream().filter(node -> node.host != null && node.host.alive());
     }
 
-    private static RouterSettings forgetful(int id) {
+    private static RouterSettings forgetful(int id, Finality finality) {
         FeeSchedule free = new FeeSchedule(FeeRates.FREE, FeeRates.FREE, 1, Rounding.UP);
-        VenueTerms alder = new VenueTerms("alder", Finality.ORDERED, 100, 100_000, 0, free);
+        VenueTerms alder = new VenueTerms("alder", finality, 100, 100_000, 0, free);
         DeskChange desk = new DeskChange.Together(List.of(
                 new DeskChange.PutContracts(List.of(new Contract("C0", "", List.of()))),
                 new DeskChange.PutTraders(List.of(ANN))));
@@ -217,6 +245,9 @@ final class Routers {
         /** While this is set, the archive's writer does nothing. */
         boolean archiveStalled;
 
+        /** The archive's next read sees the store as it is, and takes this long to say so. */
+        long nextReadMillis;
+
         private Runnable release;
         private Loop loop;
         private Front front;
@@ -236,8 +267,11 @@ final class Routers {
         private Host withStallableArchive() {
             InvocationHandler calls = (proxy, method, arguments) -> {
                 Object result = method.invoke(host, arguments);
-                boolean writer = method.getName().equals("newWorker") && arguments[0].equals("archive-write-0");
-                return writer ? stallable((Executor) result) : result;
+                Object worker = method.getName().equals("newWorker") ? arguments[0] : "";
+                if (worker.equals("archive-read-0")) {
+                    return slowable((Executor) result);
+                }
+                return worker.equals("archive-write-0") ? stallable((Executor) result) : result;
             };
             return (Host) Proxy.newProxyInstance(Host.class.getClassLoader(), new Class<?>[] {Host.class}, calls);
         }
@@ -253,6 +287,19 @@ final class Routers {
                 waiting.add(task);
                 release.run();
             };
+        }
+
+        /** A virtual thread that has waited for a disk runs ahead of the world, and only its answer is late. */
+        private Executor slowable(Executor worker) {
+            return task -> worker.execute(() -> {
+                if (nextReadMillis > 0) {
+                    Machine slow = world.machine("slow disk");
+                    slow.disk().setSyncDelay(exactly(nextReadMillis));
+                    nextReadMillis = 0;
+                    slow.start().disk().open(Path.of("/file")).sync();
+                }
+                task.run();
+            });
         }
 
         void releaseArchive() {

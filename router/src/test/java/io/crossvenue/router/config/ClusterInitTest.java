@@ -54,6 +54,14 @@ class ClusterInitTest {
     }
 
     @Test
+    void twoClustersFromOneFileGetDifferentIdentitiesAndSoDifferentChildIds() throws IOException {
+        String first = ClusterInit.inPlace(config(RouterConfigTest.LOCAL)).identity();
+        String elsewhere = RouterConfigTest.LOCAL.replace("dataDir: r", "dataDir: again");
+
+        assertThat(ClusterInit.inPlace(config(elsewhere)).identity()).isNotEqualTo(first);
+    }
+
+    @Test
     void oneFolderInUseStopsItBeforeAnythingIsWritten() throws IOException {
         RouterConfig config = config(RouterConfigTest.LOCAL + "tls: true\n");
         Files.createFile(Files.createDirectory(folder.resolve("r2")).resolve("log"));
