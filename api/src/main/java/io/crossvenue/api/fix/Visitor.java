@@ -46,9 +46,9 @@ final class Visitor implements Session.Application {
 
     @Override
     public void logon(Logon logon) {
-        Refusal.require(front.desk().revision() > 0, "this router is not ready; try another");
         String hash = Keys.hash(logon.key());
         Trader known = front.desk().traderWithKeyHash(hash);
+        Refusal.require(known != null || front.ready(), "this router is not ready; try another");
         if (known == null || !known.name().equals(logon.trader())) {
             throw new Refusal(
                     Refusal.Kind.NOT_ALLOWED,

@@ -84,6 +84,8 @@ final class Gate implements Handler<RoutingContext> {
                 return rescuer();
             } else if (desk.revision() == 0) {
                 throw new Problem(503, "this router has not reached a leader yet, so it cannot check keys");
+            } else if (trader == null && !lane.front().ready()) {
+                throw new Problem(503, "this router does not know the key, but may be behind the others; try another");
             } else if (trader == null) {
                 throw new Problem(401, "the key is unknown, or has been revoked");
             } else if (operation.access() != Operation.Access.TRADER && !trader.operator()) {

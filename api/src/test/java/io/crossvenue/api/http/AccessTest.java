@@ -62,6 +62,15 @@ class AccessTest {
     }
 
     @Test
+    void aRouterThatMayBeBehindDoesNotCallAKeyUnknown() {
+        server.front.ready = false;
+
+        assertThat(server.get("/v1/me", "issued-while-it-was-down").statusCode())
+                .isEqualTo(503);
+        assertThat(server.get("/v1/me", ALICE).statusCode()).isEqualTo(200);
+    }
+
+    @Test
     void withNoLeaderKeysAreNotJudgedAndOnlyTheRescueKeyCanVouch() {
         assertThat(server.call("POST", "/v1/admin/vouch", TestServer.RESCUE_KEY, "{\"router\":1}")
                         .statusCode())

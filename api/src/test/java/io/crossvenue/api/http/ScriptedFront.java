@@ -52,6 +52,7 @@ final class ScriptedFront implements Front {
             () -> CompletableFuture.completedFuture(new Accepted(order(1, "first", 0), true));
     volatile Function<Cursor, CompletableFuture<Page>> onOpenPage = from -> page(null);
     volatile Function<Cursor, CompletableFuture<Page>> onPage = from -> page(null);
+    volatile boolean ready = true;
     volatile Desk desk = Desk.EMPTY.after(new Revision(
             1,
             0,
@@ -178,7 +179,7 @@ final class ScriptedFront implements Front {
 
     @Override
     public boolean ready() {
-        return true;
+        return ready;
     }
 
     @Override

@@ -50,6 +50,19 @@ public sealed interface Call {
     record Follow(String trader, long afterVersion) implements Call {
         /** In place of a version: whatever is in memory. */
         public static final long FROM_NOW = -1;
+
+        /** In place of a version, for a stream cut short in its opening: as {@link #FROM_NOW}, plus all that ended since. */
+        public static long openingSince(long version) {
+            return FROM_NOW - 1 - version;
+        }
+
+        /** The version after which stored orders are wanted too. */
+        public static long storedAfter(long position) {
+            if (position == FROM_NOW) {
+                return Long.MAX_VALUE;
+            }
+            return position < FROM_NOW ? FROM_NOW - 1 - position : position;
+        }
     }
 
     /** Ends the {@link Follow} with the same id. Not answered. */

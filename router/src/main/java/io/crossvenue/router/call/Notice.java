@@ -19,7 +19,7 @@ public sealed interface Notice {
      * @param leadingTerm 0 unless it takes calls
      * @param version every change through this one has been sent to those who follow
      */
-    record Role(long id, long leadingTerm, long version, ReplicaStatus status) implements Notice {}
+    record Role(long id, long leadingTerm, long version, ReplicaStatus status, int deskRevision) implements Notice {}
 
     /** The call was not looked at. */
     record NotLeading(long id) implements Notice {}

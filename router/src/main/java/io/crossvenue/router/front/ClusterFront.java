@@ -187,7 +187,7 @@ public final class ClusterFront implements Front {
 
     @Override
     public boolean ready() {
-        return desk.revision() > 0 && shards.stream().allMatch(ShardClient::hasLeader);
+        return desk.revision() > 0 && shards.stream().allMatch(shard -> shard.hasLeaderWithDesk(desk.revision()));
     }
 
     private void awaitDesk(int revision, CompletableFuture<Desk> done, int millisLeft) {
@@ -221,7 +221,8 @@ public final class ClusterFront implements Front {
         Refusal.require(
                 from.positions().isEmpty()
                         || (from.positions().size() == shards.size()
-                                && from.positions().stream().allMatch(each -> each >= Call.Follow.FROM_NOW)),
+                                && from.positions().stream()
+                                        .allMatch(each -> each >= 0 || start == Call.Follow.FROM_NOW)),
                 "cursor is not one that this cluster gave out");
         return from.positions().isEmpty() ? Collections.nCopies(shards.size(), start) : from.positions();
     }

@@ -77,7 +77,7 @@ public interface Front {
     /** Every replica of every shard. One that this front has no link to is left out. */
     List<ReplicaView> replicas();
 
-    /** Whether the desk is known and every shard has a leader in reach. */
+    /** Whether every shard has a leader in reach, and the desk has caught up with them. Until then it may lack keys. */
     boolean ready();
 
     /**

@@ -1,6 +1,7 @@
 package io.crossvenue.router.front;
 
 import io.crossvenue.core.order.Order;
+import io.crossvenue.router.call.Call;
 import io.crossvenue.router.call.Notice;
 import java.util.ArrayList;
 import java.util.List;
@@ -66,6 +67,15 @@ final class OrderStream implements Front.Subscription {
         public void changes(Notice.Changes changes) {
             heard = changes.through();
             List<Order> orders = changes.orders();
+            if (told == Call.Follow.FROM_NOW) {
+                // "Now" would mean a later time to whoever resumed from it, and orders that ended between would be
+                // missed.
+                told = Call.Follow.openingSince(orders.stream()
+                        .filter(Order::isFinal)
+                        .mapToLong(order -> order.version() - 1)
+                        .findFirst()
+                        .orElse(heard));
+            }
             for (int i = 0; i < orders.size() && !closed; i++) {
                 if (i == orders.size() - 1 && !changes.more()) {
                     told = heard;

@@ -44,6 +44,7 @@ final class ShardClient {
     private @Nullable Link leader;
     private int submits;
     private long term;
+    private int leadersDeskRevision;
     private long leaderlessSinceNs;
     private long lastId;
     private boolean checking;
@@ -89,8 +90,9 @@ final class ShardClient {
         replicas.forEach(router -> peers.keepLinked(router, Ask.service(shard), loop, new Notices()));
     }
 
-    boolean hasLeader() {
-        return leader != null;
+    /** Whether a leader is in reach, and had no newer desk than this when it was found. */
+    boolean hasLeaderWithDesk(int revision) {
+        return leader != null && leadersDeskRevision <= revision;
     }
 
     Stream<Front.ReplicaView> replicas() {
@@ -161,6 +163,7 @@ final class ShardClient {
             return;
         }
         term = bestTerm;
+        leadersDeskRevision = Objects.requireNonNull(roles.get(best)).deskRevision();
         for (Pending call : pending.values()) {
             if (call.unanswered > 0) {
                 host.count(RouterEvent.CALL_REPEATED_TO_NEW_LEADER);

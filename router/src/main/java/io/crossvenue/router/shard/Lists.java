@@ -69,13 +69,14 @@ final class Lists {
         term.whenCommitted(() -> {
             // A version from the future is not this cluster's.
             long after = call.afterVersion() > committed.version() ? Call.Follow.FROM_NOW : call.afterVersion();
-            if (after == Call.Follow.FROM_NOW || after >= committed.evictedThrough()) {
+            long storedAfter = Call.Follow.storedAfter(after);
+            if (storedAfter >= committed.evictedThrough()) {
                 catchUp(caller, call.trader(), after, List.of());
             } else {
                 host.count(RouterEvent.STREAM_RESUMED_FROM_ARCHIVE);
                 lookup.read(
                         caller,
-                        orders -> orders.ofTraderAfter(call.trader(), after, CATCH_UP_PAGE),
+                        orders -> orders.ofTraderAfter(call.trader(), storedAfter, CATCH_UP_PAGE),
                         (stored, through) -> catchUp(caller, call.trader(), after, stored));
             }
         });

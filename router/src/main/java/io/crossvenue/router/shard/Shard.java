@@ -184,7 +184,12 @@ public final class Shard implements StateMachine {
     }
 
     private Notice.Role role() {
-        return new Notice.Role(0, service == null ? 0 : service.term.number, ledger.version(), replica.status());
+        return new Notice.Role(
+                0,
+                service == null ? 0 : service.term.number,
+                ledger.version(),
+                replica.status(),
+                ledger.desk().revision());
     }
 
     /** What the entry being applied has done. */
