@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
 
 /** A link over a connection: frames, keep-alives, and the limits at which it closes. An empty frame is a keep-alive. */
 final class FramedLink implements Link, Connection.Handler {
-    static final int FRAME_BYTES_MAX = 32 << 20;
+
     static final long BACKLOG_BYTES_MAX = 64 << 20;
     private static final Logger LOG = LoggerFactory.getLogger(FramedLink.class);
     private static final long TICK_NS = TimeUnit.MILLISECONDS.toNanos(500);

@@ -5,6 +5,8 @@ package io.crossvenue.replication.peer;
  * silent for two seconds despite keep-alives, or when 64 MiB wait to be written.
  */
 public interface Link {
+    int FRAME_BYTES_MAX = 32 << 20;
+
     /** The router at the other end. */
     int router();
 

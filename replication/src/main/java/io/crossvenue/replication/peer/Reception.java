@@ -66,7 +66,7 @@ final class Reception {
             } else {
                 handshakes--;
                 FramedLink moved = new FramedLink(
-                        host, service.loop(), directory, FramedLink.FRAME_BYTES_MAX, new Arrival(service, welcome));
+                        host, service.loop(), directory, Link.FRAME_BYTES_MAX, new Arrival(service, welcome));
                 moved.establish(hello.from(), directory.addressOf(hello.from()));
                 link.moveTo(service.loop(), moved);
             }

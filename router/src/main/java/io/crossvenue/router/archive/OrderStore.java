@@ -197,17 +197,17 @@ public final class OrderStore implements FinishedOrders, AutoCloseable {
     }
 
     private List<Order> list(Table table, byte[] from, byte[] to, int limit, Function<byte[], @Nullable Order> read) {
-        List<Order> orders = new ArrayList<>();
+        Pageful page = new Pageful(limit);
         if (limit > 0 && Arrays.compareUnsigned(from, to) < 0) {
             tables.scan(table, from, to, (key, value) -> {
                 Order order = read.apply(value);
                 if (order != null) {
-                    orders.add(order);
+                    page.add(order);
                 }
-                return orders.size() < limit;
+                return !page.full();
             });
         }
-        return orders;
+        return page.orders();
     }
 
     /** Null also for an order that was removed after the row that points to it was read. */

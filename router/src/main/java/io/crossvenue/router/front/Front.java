@@ -90,7 +90,7 @@ public interface Front {
     /**
      * Some orders.
      *
-     * @param next null after the last page
+     * @param next null after the last page; one with long histories may hold fewer orders than its limit
      */
     record Page(List<Order> orders, @Nullable Cursor next) {}
 

@@ -1,6 +1,7 @@
 package io.crossvenue.router.front;
 
 import io.crossvenue.core.order.Order;
+import io.crossvenue.router.archive.Pageful;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -34,6 +35,10 @@ record Pages(Comparator<Order> first, ToLongFunction<Order> position) {
             Order order = parts.get(next.get()).get(taken[next.get()]++);
             page.add(order);
             positions.set(next.get(), position.applyAsLong(order));
+            List<Order> part = parts.get(next.get());
+            if (taken[next.get()] == part.size() && Pageful.of(part, limit).full()) {
+                break; // That shard may have more, which could come before the others' next.
+            }
         }
         return new Front.Page(page, new Cursor(positions));
     }

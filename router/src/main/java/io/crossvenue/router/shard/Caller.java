@@ -17,7 +17,13 @@ record Caller(Link link, Ask ask) {
     }
 
     void tell(Notice notice) {
-        link.send(Codec.encode(notice));
+        byte[] frame = Codec.encode(notice);
+        if (frame.length <= Link.FRAME_BYTES_MAX) {
+            link.send(frame);
+        } else {
+            Refusal.Kind kind = ask.call().writes() ? Refusal.Kind.OUTCOME_UNKNOWN : Refusal.Kind.UNAVAILABLE;
+            refuse(new Refusal(kind, "an order has too many fills to be sent to another router"));
+        }
     }
 
     void refuse(Refusal refusal) {

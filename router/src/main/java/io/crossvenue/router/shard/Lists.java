@@ -5,6 +5,7 @@ import io.crossvenue.core.order.Order;
 import io.crossvenue.platform.Host;
 import io.crossvenue.replication.peer.Link;
 import io.crossvenue.router.RouterEvent;
+import io.crossvenue.router.archive.Pageful;
 import io.crossvenue.router.call.Call;
 import io.crossvenue.router.call.Notice;
 import java.util.ArrayList;
@@ -44,7 +45,8 @@ final class Lists {
                             ? committed.orders().open()
                             : committed.orders().of(call.owner()))
                     .filter(order -> order.number() < call.beforeNumber() && !(call.openOnly() && order.isFinal()));
-            caller.tell(new Notice.Many(caller.id(), merge(held, stored, NEWEST_FIRST, call.limit())));
+            caller.tell(new Notice.Many(
+                    caller.id(), merge(held, stored, NEWEST_FIRST, call.limit()).orders()));
         };
         term.whenCommitted(
                 call.openOnly()
@@ -61,7 +63,9 @@ final class Lists {
                     Stream<Order> held = committed.orders().finished().stream()
                             .filter(order -> order.version() > call.afterVersion())
                             .limit(call.limit());
-                    caller.tell(new Notice.Many(caller.id(), merge(held, stored, BY_VERSION, call.limit())));
+                    caller.tell(new Notice.Many(
+                            caller.id(),
+                            merge(held, stored, BY_VERSION, call.limit()).orders()));
                 }));
     }
 
@@ -100,31 +104,38 @@ final class Lists {
         changed.forEach(order -> byTrader.computeIfAbsent(order.key().trader(), trader -> new ArrayList<>(1))
                 .add(order));
         byTrader.forEach((trader, orders) -> {
-            for (Caller caller : followers.getOrDefault(trader, List.of())) {
-                caller.tell(new Notice.Changes(caller.id(), orders, committed.version(), false));
+            List<Caller> callers = followers.get(trader);
+            if (callers != null) {
+                Pageful page = Pageful.of(orders, Integer.MAX_VALUE);
+                callers.removeIf(caller -> !tell(caller, page));
             }
         });
     }
 
     private void catchUp(Caller caller, String trader, long after, List<Order> stored) {
-        List<Order> page = merge(
+        Pageful page = merge(
                 committed.orders().of(trader).filter(order -> order.version() > after),
                 stored,
                 BY_VERSION,
                 CATCH_UP_PAGE);
-        boolean more = page.size() == CATCH_UP_PAGE;
-        caller.tell(new Notice.Changes(
-                caller.id(), page, more ? page.get(page.size() - 1).version() : committed.version(), more));
-        if (!more) {
+        if (tell(caller, page)) {
             followers.computeIfAbsent(trader, name -> new ArrayList<>(1)).add(caller);
         }
     }
 
+    /** Returns whether the caller has now heard everything. If not, it follows again from the end of the page. */
+    private boolean tell(Caller caller, Pageful page) {
+        List<Order> orders = page.orders();
+        long through = page.full() ? orders.get(orders.size() - 1).version() : committed.version();
+        caller.tell(new Notice.Changes(caller.id(), orders, through, page.full()));
+        return !page.full();
+    }
+
     /** An order that is in both is the same in both, because only final orders are stored. */
-    private static List<Order> merge(Stream<Order> held, List<Order> stored, Comparator<Order> sorting, int limit) {
+    private static Pageful merge(Stream<Order> held, List<Order> stored, Comparator<Order> sorting, int limit) {
         Set<Order> all = new TreeSet<>(sorting);
         all.addAll(stored);
         held.forEach(all::add);
-        return all.stream().limit(limit).toList();
+        return Pageful.of(all, limit);
     }
 }

@@ -116,10 +116,20 @@ final class Archives {
         /** It has just these orders, and the holdings of all from the very first. */
         void assertHas(long first, long last) {
             assertThat(archive.storedThrough()).isEqualTo(Finished.version(last));
-            List<Order> stored = read(orders -> orders.after(0, Integer.MAX_VALUE));
+            List<Order> stored = read(Archives::everything);
             assertThat(stored).isEqualTo(Finished.range(first, last));
             long held = read(orders -> orders.holding("T0", "C0").netYes());
             assertThat(held).isEqualTo(Finished.heldByT0(last));
         }
+    }
+
+    private static List<Order> everything(FinishedOrders orders) {
+        List<Order> all = new ArrayList<>();
+        for (List<Order> page = orders.after(0, 1_000);
+                !page.isEmpty();
+                page = orders.after(all.get(all.size() - 1).version(), 1_000)) {
+            all.addAll(page);
+        }
+        return all;
     }
 }

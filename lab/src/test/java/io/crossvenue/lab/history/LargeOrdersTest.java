@@ -1,0 +1,70 @@
+package io.crossvenue.lab.history;
+
+import static io.crossvenue.lab.history.Routers.ANN;
+import static io.crossvenue.lab.history.Routers.key;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossvenue.core.order.Execution;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.Outcome;
+import io.crossvenue.core.order.Side;
+import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.order.TimeInForce;
+import io.crossvenue.router.front.Cursor;
+import io.crossvenue.router.front.Front;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Orders with long histories, which together are more than one message between routers can hold. */
+class LargeOrdersTest {
+    private static final int ORDERS = 70;
+    private static final int FILLS = 2_000;
+
+    private final Routers routers = Routers.trading(1);
+
+    @Test
+    void listsAndStreamsComeInPagesThatALinkCanCarry() {
+        List<String> ids = IntStream.range(0, ORDERS).mapToObj(this::fillInOnes).toList();
+
+        assertThat(routers.allPages((front, from) -> front.allFinishedOrders(from, 1_000)))
+                .extracting(Order::id)
+                .isEqualTo(ids);
+        assertThat(routers.allPages((front, from) -> front.orders(ANN.name(), false, from, 1_000)))
+                .extracting(Order::id)
+                .containsExactlyInAnyOrderElementsOf(ids);
+        assertThat(streamFromTheFirstOrder()).isEqualTo(ids);
+    }
+
+    private String fillInOnes(int n) {
+        Terms resting = new Terms(Side.BUY, Outcome.YES, FILLS, 4_000, TimeInForce.GTC, 0);
+        Order order = routers.ask(front -> front.submit(key("o" + n), resting)).order();
+        List<Execution> fills = IntStream.range(0, FILLS)
+                .mapToObj(fill -> new Execution(fill + "€".repeat(72), 4_000, 1, 0))
+                .toList();
+        routers.ask(front -> front.settleChild("ops", order.children().get(0).id(), fills, "by phone"));
+        routers.runFor(200);
+        return order.id();
+    }
+
+    private List<String> streamFromTheFirstOrder() {
+        List<String> heard = new ArrayList<>();
+        return routers.ask(front -> {
+            CompletableFuture<List<String>> caughtUp = new CompletableFuture<>();
+            front.stream(ANN.name(), new Cursor(List.of(0L)), new Front.StreamListener() {
+                @Override
+                public void changed(Order order, Cursor after) {
+                    heard.add(order.id());
+                }
+
+                @Override
+                public void live(Cursor at) {
+                    caughtUp.complete(heard);
+                }
+            });
+            return caughtUp;
+        });
+    }
+}
