@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import io.crossvenue.platform.Tables.Table;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Properties;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
@@ -32,7 +34,11 @@ final class RocksTuning implements AutoCloseable {
     private final Cache cache = own(new LRUCache(32 * MIB));
 
     DBOptions database() {
-        return own(new DBOptions())
+        // Safety: families reach their files at different times, so a write-ahead log that had gone unnoticed would
+        // leave the marks ahead of the keys. The Java interface has no setter for this.
+        Properties tracked = new Properties();
+        tracked.setProperty("track_and_verify_wals_in_manifest", "true");
+        return own(Objects.requireNonNull(DBOptions.getDBOptionsFromProps(tracked)))
                 .setCreateIfMissing(true)
                 .setCreateMissingColumnFamilies(true)
                 // Safety: after a crash or damage, what is left is a prefix of the writes, across all families.

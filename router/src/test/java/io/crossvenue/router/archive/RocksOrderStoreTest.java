@@ -3,6 +3,8 @@ package io.crossvenue.router.archive;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.crossvenue.core.order.OrderKey;
+import io.crossvenue.core.order.Side;
 import io.crossvenue.platform.Tables;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -10,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -61,6 +64,24 @@ class RocksOrderStoreTest extends OrderStoreContract {
     }
 
     @Test
+    void aDeletedWriteAheadLogIsDamageOnceOneTableHasBegunToMovePastIt() throws IOException {
+        // A long name fills the table that holds the store's position well before those that hold keys and orders.
+        String trader = "T".repeat(64);
+        for (long next = 1; files(".sst").isEmpty(); next += 1_000) {
+            store.append(LongStream.range(next, next + 1_000)
+                    .mapToObj(n -> Finished.order(n, n, new OrderKey(trader, "C0", "o" + n), Side.BUY, 1))
+                    .toList());
+        }
+        store.sync();
+        close();
+        for (Path log : files(".log")) {
+            Files.delete(log);
+        }
+
+        assertThatThrownBy(this::open).isInstanceOf(Tables.Damaged.class);
+    }
+
+    @Test
     void aStoreThatIsInUseIsNotTakenForDamaged() {
         assertThatThrownBy(() -> tables(folder.resolve("archive")))
                 .isInstanceOf(UncheckedIOException.class)
@@ -75,10 +96,14 @@ class RocksOrderStoreTest extends OrderStoreContract {
     }
 
     private Path largest(String suffix) throws IOException {
+        return files(suffix).stream()
+                .max(Comparator.comparingLong(file -> file.toFile().length()))
+                .orElseThrow();
+    }
+
+    private List<Path> files(String suffix) throws IOException {
         try (Stream<Path> files = Files.list(folder.resolve("archive"))) {
-            return files.filter(file -> file.toString().endsWith(suffix))
-                    .max(Comparator.comparingLong(file -> file.toFile().length()))
-                    .orElseThrow();
+            return files.filter(file -> file.toString().endsWith(suffix)).toList();
         }
     }
 
