@@ -24,6 +24,9 @@ final class FirstDesk {
 
     private static final String FILE = "first-desk";
 
+    /** It becomes one entry of the log, which takes 16 MiB at most. */
+    private static final int BYTES_MAX = 15_000_000;
+
     private FirstDesk() {}
 
     static DeskChange of(RouterConfig config, String operatorKeyHash) {
@@ -53,6 +56,12 @@ final class FirstDesk {
             Desk.EMPTY.after(new Revision(1, 0, "", 0, desk));
         } catch (Refusal e) {
             throw new IllegalArgumentException("the contracts and traders do not fit together: " + e.detail(), e);
+        }
+        int bytes = Codec.encode(desk).length;
+        if (bytes > BYTES_MAX) {
+            throw new IllegalArgumentException(
+                    "the contracts and traders take " + bytes + " bytes, and a cluster can start with " + BYTES_MAX
+                            + "; add the rest afterwards with 'admin upload'");
         }
         return desk;
     }

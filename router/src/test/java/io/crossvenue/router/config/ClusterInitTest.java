@@ -24,6 +24,8 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -117,6 +119,18 @@ class ClusterInitTest {
             assertThat(letsIn.apply(new Tls(issued.authority(), stranger.certificate(), stranger.key(), true)))
                     .isFalse();
         }
+    }
+
+    @Test
+    void aFirstDeskThatNoLeaderCouldSaveIsRefused() throws IOException {
+        Files.writeString(
+                folder.resolve("more.csv"),
+                IntStream.range(0, 60_000)
+                        .mapToObj(n -> "K" + n + "," + "t".repeat(280) + "\n")
+                        .collect(Collectors.joining("", "name,title\n", "")));
+        RouterConfig config = config(RouterConfigTest.LOCAL + "contractsFile: more.csv\n");
+
+        assertThatThrownBy(() -> ClusterInit.inPlace(config)).hasMessageContaining("admin upload");
     }
 
     /** Returns a probe of whether a client with some settings hears the server's greeting. */
