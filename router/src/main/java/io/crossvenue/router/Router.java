@@ -1,6 +1,7 @@
 package io.crossvenue.router;
 
 import io.crossvenue.core.desk.Desk;
+import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.platform.Host;
@@ -33,6 +34,9 @@ public final class Router {
     private final CompletableFuture<String> identity = new CompletableFuture<>();
     private volatile Consumer<Order> finished = order -> {};
 
+    /** On the {@code control} loop, once a shard has needed it. */
+    private @Nullable Front ownFront;
+
     /** A shard on this router. It exists, on its loop, once the cluster's identity is known. */
     private static final class Held {
         final int number;
@@ -50,7 +54,7 @@ public final class Router {
     /** Call it from outside any loop. */
     public Router(Host host, RouterSettings settings, Policy policy, OrderStore.Factory stores) {
         Membership membership = settings.membership();
-        site = new Site(host, settings, policy);
+        site = new Site(host, settings, policy, this::revise);
         replication = new Replication(
                 host,
                 host.network(settings.peerTls()),
@@ -145,6 +149,16 @@ public final class Router {
                 order -> finished.accept(order));
         each.shard = shard;
         followDesk(each.loop, shard::deskHeard);
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // The shard asks again until it sees the change.
+    private void revise(String by, DeskChange change) {
+        control.execute(() -> {
+            if (ownFront == null) {
+                ownFront = front(control);
+            }
+            ownFront.change(by, change);
+        });
     }
 
     private void followDesk(Loop loop, Consumer<Desk> listener) {

@@ -67,7 +67,9 @@ public final class HealthCheck {
                 name,
                 gateway.loggedOn(),
                 market.feed(name).live(),
-                committed.desk().venueKilled(name) ? "the kill switch is on" : committed.halt(name),
+                committed.halt(name).isEmpty() && committed.desk().venueKilled(name)
+                        ? "the kill switch is on"
+                        : committed.halt(name),
                 gateway.timing().roundTripNs(0.5) / 1_000,
                 gateway.watched());
     }

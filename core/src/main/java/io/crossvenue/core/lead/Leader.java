@@ -8,6 +8,7 @@ import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.market.Market;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Child;
+import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderIds;
@@ -55,6 +56,9 @@ public final class Leader {
         void entryWanted();
 
         void count(RoutingEvent event);
+
+        /** A report about an order that is not in the ledger. If it was archived, it is for {@link #lateReport}. */
+        void unheld(long order, String venue, VenueReport.Found report);
     }
 
     /** Takes over from a ledger that holds every entry of earlier terms. */
@@ -122,6 +126,21 @@ public final class Leader {
         liquidity.ended(order, child, 0);
     }
 
+    /** A final order never changes, so a report that contradicts it only halts the venue and alerts. */
+    public void lateReport(Order ended, String venue, VenueReport.Found report) {
+        Child child = ended.child(report.childId());
+        if (child == null || !child.venue().equals(venue)) {
+            return;
+        }
+        String how = Ledger.contradiction(ended, command(ended, child, report, 0));
+        if (!how.isEmpty()) {
+            propose(new Command.Contradicted(venue, child.id(), how));
+            if (report.state() == ChildState.WORKING) {
+                gateway(venue).cancelStray(ended, child);
+            }
+        }
+    }
+
     /** For commands that need nothing of the leader's own. Returns whether it changes anything. */
     public boolean propose(Command command) {
         return proposals.propose(command);
@@ -178,6 +197,20 @@ public final class Leader {
         attend(order.number());
     }
 
+    /** The report in the prices of the order's own outcome. */
+    private static Command.Report command(Order order, Child child, VenueReport.Found report, int queries) {
+        Outcome listed = child.intent().listing().outcome();
+        List<Execution> executions = report.executions().stream()
+                .map(each -> new Execution(
+                        each.execId(),
+                        listed.price(each.price(), order.terms().outcome()),
+                        each.size(),
+                        each.feeMicros()))
+                .toList();
+        return new Command.Report(
+                order.number(), child.id(), report.state(), report.filled(), executions, queries, report.reason());
+    }
+
     private void attend(long order) {
         undecided.add(order);
         listener.entryWanted();
@@ -199,27 +232,21 @@ public final class Leader {
     private final class Reports implements Gateway.Listener {
         @Override
         public @Nullable Child report(String venue, VenueReport.Found report, int queries) {
-            Order order = ahead().orders().byNumber(ahead().ids().number(OrderIds.parentOf(report.childId())));
-            Child before = order == null ? null : order.child(report.childId());
-            if (order == null || before == null || !before.venue().equals(venue)) {
+            long number = ahead().ids().number(OrderIds.parentOf(report.childId()));
+            Order order = ahead().orders().byNumber(number);
+            if (order == null) {
+                listener.unheld(number, venue, report);
                 return null;
             }
-            Outcome listed = before.intent().listing().outcome();
-            List<Execution> executions = report.executions().stream()
-                    .map(each -> new Execution(
-                            each.execId(),
-                            listed.price(each.price(), order.terms().outcome()),
-                            each.size(),
-                            each.feeMicros()))
-                    .toList();
-            propose(new Command.Report(
-                    order.number(),
-                    before.id(),
-                    report.state(),
-                    report.filled(),
-                    executions,
-                    queries,
-                    report.reason()));
+            if (order.isFinal()) {
+                lateReport(order, venue, report);
+                return null;
+            }
+            Child before = order.child(report.childId());
+            if (before == null || !before.venue().equals(venue)) {
+                return null;
+            }
+            propose(command(order, before, report, queries));
             Child after = Objects.requireNonNull(proposals.order(order.number()).child(before.id()));
             if (after.state().ended() && !before.state().ended()) {
                 liquidity.ended(order, after, report.asOfMicros());

@@ -52,6 +52,12 @@ public sealed interface Command {
     /** Forgets finished orders through this version, which a majority of the replicas have stored. */
     record Evict(long through) implements Command {}
 
+    /** Orders' numbers and versions go on from above this one. */
+    record SkipTo(long count) implements Command {}
+
+    /** A venue has contradicted an order that had ended, and so cannot show it. */
+    record Contradicted(String venue, String childId, String how) implements Command {}
+
     /**
      * What the archive said of a request.
      *

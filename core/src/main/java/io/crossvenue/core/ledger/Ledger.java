@@ -149,11 +149,29 @@ public final class Ledger {
             return resume(draft(resume.order(), atMicros), resume.by());
         } else if (command instanceof Command.Revise revise) {
             return revise(revise.revision(), atMicros);
+        } else if (command instanceof Command.SkipTo skip) {
+            return skipTo(skip.count());
+        } else if (command instanceof Command.Contradicted word) {
+            return halt(word.venue(), word.childId(), word.how(), atMicros);
         }
         long through = ((Command.Evict) command).through();
         orders.evict(through);
         evictedThrough = Math.max(evictedThrough, through);
         return true;
+    }
+
+    /** How the report goes against what is known of its child. Empty if it does not. */
+    public static String contradiction(Order order, Command.Report report) {
+        ReportMerge merge = new ReportMerge(new Draft(order, 0, 0), child(order, report.childId()), report);
+        merge.apply();
+        return merge.contradiction();
+    }
+
+    private boolean skipTo(long count) {
+        boolean moves = count > lastNumber;
+        lastNumber = Math.max(lastNumber, count);
+        version = Math.max(version, count);
+        return moves;
     }
 
     private boolean submit(Command.Submit submit, long atMicros) {
@@ -205,12 +223,14 @@ public final class Ledger {
         ReportMerge merge = new ReportMerge(draft, child, report);
         // A final order never changes, so there the alert alone holds the truth.
         boolean changed = merge.apply() && !draft.old.isFinal() && save(draft);
-        if (merge.contradiction().isEmpty()) {
-            return changed;
-        }
-        Note alert = new Note(
-                draft.atMicros, child.venue(), child.id() + ": " + child.venue() + " " + merge.contradiction());
-        halts.putIfAbsent(child.venue(), alert);
+        return merge.contradiction().isEmpty()
+                ? changed
+                : halt(child.venue(), child.id(), merge.contradiction(), draft.atMicros);
+    }
+
+    private boolean halt(String venue, String childId, String how, long atMicros) {
+        Note alert = new Note(atMicros, venue, childId + ": " + venue + " " + how);
+        halts.putIfAbsent(venue, alert);
         alert(alert);
         listener.rulesChanged();
         return true;

@@ -8,14 +8,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * A parent order. It is stored, so components are only ever added, at the end.
  *
- * @param number counts its shard's orders, from 1
+ * @param number rises with each of its shard's orders, and skips ahead under a new leader
  * @param submitted the terms that a repeated submit must match
  * @param terms the terms in force
  * @param amendments every amendment accepted, oldest first
  * @param amending the terms that take over once no open child could break them
  * @param unanswered a child has been unknown for so long that the trader should know
  * @param childrenMax it takes no more children than this until an operator resumes it
- * @param version counts changes to its shard's orders: each change to any of them takes the next number
+ * @param version counts changes to its shard's orders: each change to any of them takes a higher number
  */
 public record Order(
         String id,

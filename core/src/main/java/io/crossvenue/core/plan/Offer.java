@@ -26,10 +26,10 @@ public record Offer(Book book, VenueTerms venue, List<Level> levels) {
             Book book, VenueTerms venue, Claims claims, Terms terms, long wanted, long wallMicros) {
         Side side = terms.yesSide();
         Ladder ladder = book.side(side.opposite());
+        claims.expire(book);
         if (ladder.depth() == 0) {
             return null;
         }
-        claims.expire(book);
         long reach = side.cost(claims.reach(venue.name(), side, false));
         WorstFill worst = new WorstFill(venue, book.listing(), terms, wallMicros);
         List<Level> levels = new ArrayList<>(4);

@@ -183,6 +183,13 @@ public final class Gateway {
         }
     }
 
+    /** The venue says that a child works although its order has ended. Each such report earns one cancel. */
+    public void cancelStray(Order order, Child child) {
+        if (line != null) {
+            line.cancel(Ticket.of(order, child));
+        }
+    }
+
     /** The feed shows less at the child's price than we think it has there. Its fill may have been lost. */
     public void doubt(String childId) {
         Watch watch = watches.get(childId);

@@ -7,6 +7,9 @@ public final class VenueTiming {
     private static final long ROUND_TRIP_GUESS_NS = 50 * Time.MILLIS;
     private static final long CLOCK_WINDOW_NS = 5_000 * Time.MILLIS;
 
+    /** Only an answer corrects the lag, so no lag may put the next query off for long. */
+    private static final long STATUS_LAG_MAX_MICROS = 5_000_000;
+
     private final Quantiles roundTrips = new Quantiles(ROUND_TRIP_GUESS_NS);
     private long statusLagNs;
     private long offsetMicros = Long.MIN_VALUE;
@@ -41,6 +44,6 @@ public final class VenueTiming {
     }
 
     void answered(long atMicros, long asOfMicros) {
-        statusLagNs = Math.max(0, atMicros - asOfMicros) * 1_000;
+        statusLagNs = Math.min(Math.max(0, atMicros - asOfMicros), STATUS_LAG_MAX_MICROS) * 1_000;
     }
 }

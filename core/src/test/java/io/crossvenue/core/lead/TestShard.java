@@ -26,6 +26,7 @@ import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TimeInForce;
+import io.crossvenue.core.settle.VenueReport;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -158,6 +159,9 @@ final class TestShard implements Leader.Listener, Ledger.Listener {
     public void count(RoutingEvent event) {
         events.add(event);
     }
+
+    @Override
+    public void unheld(long order, String venue, VenueReport.Found report) {}
 
     @Override
     public void changed(Order order) {}

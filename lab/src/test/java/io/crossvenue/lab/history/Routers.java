@@ -121,7 +121,11 @@ final class Routers {
                 world.machine("alder").start(),
                 new VenueConfig(
                         "alder", 1, 0, ORDERS, FEED, null, null, Path.of("/r"), 1, null, 1, 0, null, free, null));
-        OtherOrders.Order plenty = new OtherOrders.Order(new BigDecimal("0.50"), 1_000_000);
+        offerAt("0.50");
+    }
+
+    void offerAt(String price) {
+        OtherOrders.Order plenty = new OtherOrders.Order(new BigDecimal(price), 1_000_000);
         venue.loop().execute(() -> venue.setBook("C0", new OtherOrders(List.of(), List.of(plenty))));
     }
 

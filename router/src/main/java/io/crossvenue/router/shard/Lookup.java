@@ -43,7 +43,12 @@ final class Lookup {
     }
 
     <T> void read(Caller caller, Function<FinishedOrders, T> read, Then<T> then) {
-        read(caller, read, then, TRIES);
+        read(read, (found, through) -> orRefuse(caller, () -> then.accept(found, through)), caller::refuse, TRIES);
+    }
+
+    /** For the leader's own use. */
+    <T> void read(Function<FinishedOrders, T> read, Then<T> then, Consumer<Refusal> failed) {
+        read(read, then, failed, TRIES);
     }
 
     /** A refusal waits like any answer, since it may rest on something not yet committed. */
@@ -55,19 +60,18 @@ final class Lookup {
         }
     }
 
-    private <T> void read(Caller caller, Function<FinishedOrders, T> read, Then<T> then, int tries) {
+    private <T> void read(Function<FinishedOrders, T> read, Then<T> then, Consumer<Refusal> failed, int tries) {
         long through = archive.storedThrough();
         Runnable again = () -> {
             host.count(RouterEvent.ARCHIVE_CHECK_REPEATED);
             if (tries > 1) {
-                term.after(RETRY_NS, () -> read(caller, read, then, tries - 1));
+                term.after(RETRY_NS, () -> read(read, then, failed, tries - 1));
             } else {
-                caller.refuse(
+                failed.accept(
                         new Refusal(Refusal.Kind.UNAVAILABLE, "the leader's archive of finished orders is behind"));
             }
         };
-        Consumer<T> done = found -> term.whileLeading(
-                        through >= evicted() ? () -> orRefuse(caller, () -> then.accept(found, through)) : again)
+        Consumer<T> done = found -> term.whileLeading(through >= evicted() ? () -> then.accept(found, through) : again)
                 .run();
         if (through < evicted() || !archive.read(read, done)) {
             again.run();

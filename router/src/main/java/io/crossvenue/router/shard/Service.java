@@ -39,6 +39,7 @@ final class Service {
         orders = new OrderCalls(site.host(), term, committed, lookup);
         lists = new Lists(site.host(), term, committed, lookup);
         upkeep = new Upkeep(site.settings(), term, committed, archive);
+        new Distrust(site, term, committed, lookup).start();
         intake = new Intake<>(term, this::serve, this::shed);
     }
 

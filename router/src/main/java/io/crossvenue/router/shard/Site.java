@@ -1,20 +1,32 @@
 package io.crossvenue.router.shard;
 
+import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.platform.Host;
 import io.crossvenue.platform.Network;
 import io.crossvenue.router.Policy;
 import io.crossvenue.router.RouterSettings;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 
-/** What all shards on one router share. */
-public record Site(Host host, RouterSettings settings, Policy policy, Map<String, Network> venueNetworks) {
-    public Site(Host host, RouterSettings settings, Policy policy) {
+/**
+ * What all shards on one router share.
+ *
+ * @param reviser asks shard 0 for a change to the desk in someone's name, from any thread, and does not say how it went
+ */
+public record Site(
+        Host host,
+        RouterSettings settings,
+        Policy policy,
+        BiConsumer<String, DeskChange> reviser,
+        Map<String, Network> venueNetworks) {
+    public Site(Host host, RouterSettings settings, Policy policy, BiConsumer<String, DeskChange> reviser) {
         this(
                 host,
                 settings,
                 policy,
+                reviser,
                 settings.venues().stream()
                         .collect(Collectors.toMap(venue -> venue.terms().name(), venue -> host.network(venue.tls()))));
     }

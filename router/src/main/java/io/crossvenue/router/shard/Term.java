@@ -8,6 +8,7 @@ import io.crossvenue.core.ledger.Entry;
 import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.market.Market;
 import io.crossvenue.core.order.Order;
+import io.crossvenue.core.settle.VenueReport;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.replication.Replica;
 import io.crossvenue.router.Codec;
@@ -41,8 +42,14 @@ final class Term implements Leader.Listener, Time {
     private final Deque<List<Runnable>> inFlight = new ArrayDeque<>();
 
     private List<Runnable> waiting = new ArrayList<>();
+    private Unheld unheld = (order, venue, report) -> {};
     private boolean flushing;
     private boolean over;
+
+    /** Hears {@link Leader.Listener#unheld}. */
+    interface Unheld {
+        void report(long order, String venue, VenueReport.Found report);
+    }
 
     Term(Site site, Loop loop, Replica replica, Ledger committed, Market market, long number) {
         this.site = site;
@@ -127,6 +134,15 @@ final class Term implements Leader.Listener, Time {
     @Override
     public void count(RoutingEvent event) {
         site.host().count(event);
+    }
+
+    void onUnheld(Unheld listener) {
+        unheld = listener;
+    }
+
+    @Override
+    public void unheld(long order, String venue, VenueReport.Found report) {
+        unheld.report(order, venue, report);
     }
 
     @Override

@@ -11,9 +11,12 @@ import io.crossvenue.router.RouterSettings;
 import io.crossvenue.router.archive.Archive;
 import java.util.List;
 
-/** What a leader proposes of its own accord: the desk's revisions, and evicting orders that are safely archived. */
+/** What a leader proposes of its own accord: fresh numbers, the desk's revisions, and evicting archived orders. */
 final class Upkeep {
     private static final long EVICT_EVERY_MILLIS = 250;
+    /** A shard makes far fewer than one change to its orders in this time. */
+    private static final long MICROS_PER_NUMBER = 10;
+
     private static final String CONFIGURATION = "configuration";
 
     private final RouterSettings settings;
@@ -26,6 +29,7 @@ final class Upkeep {
         this.term = term;
         this.committed = committed;
         this.archive = archive;
+        skipForgotten();
         evictLater();
     }
 
@@ -64,6 +68,18 @@ final class Upkeep {
         newest.history().stream()
                 .skip(term.leader.ahead().desk().revision())
                 .forEach(revision -> term.leader.propose(new Command.Revise(revision)));
+    }
+
+    /**
+     * A log that was restored from a backup, or vouched for, cannot tell what it has lost, and venues and archives still
+     * know those orders. So each term starts its numbers and versions from the cluster's age, which is above them all.
+     */
+    private void skipForgotten() {
+        if (committed.desk().revision() > 0) {
+            long ageMicros =
+                    term.wallMicros() - committed.desk().history().get(0).atMicros();
+            term.leader.propose(new Command.SkipTo(ageMicros / MICROS_PER_NUMBER));
+        }
     }
 
     private void evictLater() {

@@ -1,0 +1,60 @@
+package io.crossvenue.core.lead;
+
+import static io.crossvenue.core.lead.ScriptedVenue.fill;
+import static io.crossvenue.core.order.ChildState.CANCELLED;
+import static io.crossvenue.core.order.ChildState.FILLED;
+import static io.crossvenue.core.order.ChildState.WORKING;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossvenue.core.desk.Finality;
+import io.crossvenue.core.ledger.Command;
+import io.crossvenue.core.order.Status;
+import io.crossvenue.core.order.TimeInForce;
+import io.crossvenue.core.settle.VenueReport;
+import io.crossvenue.core.settle.VenueReport.Trouble;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** No reply from a venue stops a leader, or leaves a child with nobody looking after it. */
+class OddVenueTest {
+    private final TestShard shard = new TestShard(Finality.NONE);
+
+    @Test
+    void oneAnswerFromTheDistantPastDoesNotEndAllAsking() {
+        shard.a.asks(5_000, 200);
+        shard.buy(TimeInForce.IOC);
+        shard.a.says(new VenueReport.Found(
+                shard.a.child().childId(),
+                shard.a.now(),
+                1,
+                0,
+                FILLED,
+                100,
+                List.of(fill("e1", 100)),
+                Trouble.NONE,
+                ""));
+
+        long order = shard.buy(TimeInForce.IOC);
+        shard.waitMillis(10_000);
+
+        assertThat(shard.a.queries).isNotEmpty();
+        assertThat(shard.order(order).status()).isEqualTo(Status.PAUSED);
+    }
+
+    @Test
+    void aChildThatTurnsUpRestingAfterItsOrderEndedIsCancelled() {
+        shard.b.drop();
+        long order = shard.buy(TimeInForce.GTC);
+        shard.cancel(order);
+        shard.leader.settle(new Command.Settle(order, shard.a.child().childId(), List.of(), "ops", "never arrived"));
+        shard.commit();
+        shard.a.cancels.clear();
+
+        shard.a.reports(WORKING, 0);
+        shard.a.reports(CANCELLED, 0);
+
+        assertThat(shard.a.cancels).containsExactly(shard.a.child());
+        assertThat(shard.ledger.halt("A")).contains("reported it live");
+        assertThat(shard.order(order).status()).isEqualTo(Status.CANCELLED);
+    }
+}
