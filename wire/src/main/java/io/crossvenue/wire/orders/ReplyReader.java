@@ -52,19 +52,26 @@ final class ReplyReader {
                 ReasonCodes.read(in, reasonTag(state)));
     }
 
-    private static Reply.Status status(FixFields in) {
+    private static Reply status(FixFields in) {
+        String id = in.text(Tag.CL_ORD_ID);
+        long atMicros = in.micros(Tag.TRANSACT_TIME);
+        long queryId = in.number(Tag.ORD_STATUS_REQ_ID);
+        State state = state(in);
+        Reason reason = state == State.REJECTED ? ReasonCodes.read(in, Tag.ORD_REJ_REASON) : Reason.NONE;
+        if (reason != Reason.NONE && reason != Reason.UNKNOWN_ORDER) {
+            // Safety rule 3: it may be the query that was rejected, and the order may be live.
+            return new Reply.QueryRefused(id, atMicros, queryId, reason);
+        }
         List<Trade> trades = new ArrayList<>();
         for (FixFields fill : in.group(Tag.NO_FILLS, Tag.FILL_EXEC_ID)) {
             trades.add(trade(fill, Tag.FILL_EXEC_ID, Tag.FILL_PX, Tag.FILL_QTY, Tag.FILL_FEE, Tag.FILL_LIQUIDITY_IND));
         }
-        State state = state(in);
-        boolean unknown = state == State.REJECTED && ReasonCodes.read(in, Tag.ORD_REJ_REASON) == Reason.UNKNOWN_ORDER;
         return new Reply.Status(
-                in.text(Tag.CL_ORD_ID),
-                in.micros(Tag.TRANSACT_TIME),
-                in.number(Tag.ORD_STATUS_REQ_ID),
+                id,
+                atMicros,
+                queryId,
                 in.micros(Tag.LAST_UPDATE_TIME),
-                unknown ? State.NOT_FOUND : state,
+                reason == Reason.UNKNOWN_ORDER ? State.NOT_FOUND : state,
                 in.number(Tag.CUM_QTY, 0, SIZE_MAX),
                 trades);
     }

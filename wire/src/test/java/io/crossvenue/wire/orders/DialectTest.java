@@ -67,6 +67,18 @@ class DialectTest {
     }
 
     @Test
+    void aStatusAnswerThatRejectsVaguelyIsNoAnswer() {
+        Line line = Line.loggedOn();
+        String answer = "|11=A-1|60=20300101-00:00:00|150=I|39=8|14=0|790=7|779=20300101-00:00:00|";
+        line.desk.deliver(Line.frame("35=8|34=2" + answer + "103=77|"), 1000);
+        line.desk.deliver(Line.frame("35=8|34=3" + answer + "103=109|"), 1000);
+        line.desk.deliver(Line.frame("35=8|34=4" + answer), 1000);
+
+        assertThat(line.replies)
+                .hasExactlyElementsOfTypes(Reply.QueryRefused.class, Reply.QueryRefused.class, Reply.Status.class);
+    }
+
+    @Test
     void damagedMessagesAreReadOrCloseTheConnectionAndNeverThrow() {
         Line source = Line.loggedOn();
         List<String> bodies = new ArrayList<>();
