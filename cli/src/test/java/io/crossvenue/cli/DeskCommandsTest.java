@@ -108,7 +108,7 @@ class DeskCommandsTest {
         terminal.ok("admin settle " + id + "-1 --note phoned --no-more-fills");
 
         terminal.await("explain " + id, "finished");
-        assertThat(terminal.ok("explain " + id))
+        assertThat(terminal.ok("explain " + id + " --as operator"))
                 .contains("operator: settled " + id + "-1 by hand with 0 filled: phoned");
         terminal.ok("admin venue birch --finality ordered");
     }

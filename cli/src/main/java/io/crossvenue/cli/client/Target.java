@@ -87,7 +87,7 @@ final class Target {
             return Files.readString(keyFile).strip();
         } else if (trader == null && fromEnvironment != null) {
             return fromEnvironment;
-        } else if (trader == null && operator && described.has("operatorKey")) {
+        } else if ((trader == null ? operator : trader.equals("operator")) && described.has("operatorKey")) {
             return described.get("operatorKey").asText();
         }
         for (JsonNode known : described.path("traders")) {
