@@ -83,7 +83,9 @@ final class Gate implements Handler<RoutingContext> {
             if (desk.revision() == 0 && operation.access() == Operation.Access.RESCUER) {
                 return rescuer();
             } else if (desk.revision() == 0) {
-                throw new Problem(503, "this router has not reached a leader yet, so it cannot check keys; GET /v1/status says what it waits for");
+                throw new Problem(
+                        503,
+                        "this router has not reached a leader yet, so it cannot check keys; GET /v1/status says what it waits for");
             } else if (trader == null && !lane.front().ready()) {
                 throw new Problem(503, "this router does not know the key, but may be behind the others; try another");
             } else if (trader == null) {
