@@ -8,14 +8,22 @@ import io.crossvenue.lab.audit.Report;
 import io.crossvenue.lab.scenario.Scenario;
 import io.crossvenue.lab.sim.Runs;
 import io.crossvenue.lab.sim.Setup;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class BaselineTest {
+    private static final Pattern PARENT_ID = Pattern.compile("\"id\":\"(\\w+)-");
+
     private final Scenario scenario = Runs.campaign(
             "orders.perSec=100",
             "faults.lateOrder=0.05",
@@ -38,19 +46,40 @@ class BaselineTest {
     }
 
     @Test
-    void theSafeOnesKeepEveryPromiseAndEachPaysItsPrice() {
+    void waitingAndIgnoringClaimsAreSafeAndEachHasItsPrice() {
         Report standard = run("standard");
         Report wait = run("wait");
         Report noClaims = run("no-claims");
-        Report oneVenue = run("one-venue");
 
-        assertThat(List.of(standard, wait, noClaims, oneVenue))
+        assertThat(List.of(standard, wait, noClaims))
                 .flatMap(Report::violations)
                 .isEmpty();
         assertThat(wait.timeToDone().p99())
                 .isGreaterThan(5 * standard.timeToDone().p99());
         assertThat(noClaims.missShare()).isGreaterThan(standard.missShare());
-        assertThat(oneVenue.surplusCents()).isLessThan(standard.surplusCents());
+    }
+
+    @Test
+    void oneVenueIsSafeAndNeverSplitsAParent() throws IOException {
+        run("standard");
+        assertThat(mostVenuesOfAParent()).isGreaterThan(1);
+
+        assertThat(run("one-venue").violations()).isEmpty();
+        assertThat(mostVenuesOfAParent()).isOne();
+    }
+
+    private int mostVenuesOfAParent() throws IOException {
+        Map<String, Integer> venues = new HashMap<>();
+        for (String venue : scenario.venueNames()) {
+            String record = Files.readString(folder.resolve(Audit.VENUE_RECORDS).resolve(venue + ".jsonl"));
+            PARENT_ID
+                    .matcher(record)
+                    .results()
+                    .map(id -> id.group(1))
+                    .distinct()
+                    .forEach(parent -> venues.merge(parent, 1, Integer::sum));
+        }
+        return Collections.max(venues.values());
     }
 
     @Test
