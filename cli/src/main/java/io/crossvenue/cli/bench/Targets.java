@@ -27,8 +27,13 @@ final class Targets {
     private static final Trial KILLS = real("kills", "failover").with(leaderFaults("kill"));
     private static final Trial PAUSES = real("pauses", "failover").with(leaderFaults("pause"));
     private static final Trial SMALL = real("four-cores", "desk-peak", "--router-cores=4");
+    /** It trades in the warm-up, since the audit rejects a run with no fill. */
     private static final Trial IDLE = real("idle", "failover")
-            .with("events=[]", "orders.perSec=0", "market={updatesPerSec: 0, movesPerSec: 0, rivalTakesPerSec: 0}");
+            .with(
+                    "orders={perSec: 20, iocShare: 1}",
+                    "market={movesPerSec: 0, rivalTakesPerSec: 0}",
+                    "events=[{atSec: 0, do: rate, perSec: 0, updatesPerSec: 0}]");
+
     private static final Trial TEN = real("ten-desks", "ten-desks", "--router-cores=8", "--router-heap=8g");
     private static final Trial TEN_LESS_ONE = real(
                     "ten-desks-kill", "ten-desks", "--router-cores=8", "--router-heap=8g")
