@@ -27,6 +27,9 @@ final class FillExport {
     private static final int PAGE = 250;
     private static final int TRIES_MAX = 20;
     private static final long RETRY_NS = TimeUnit.MILLISECONDS.toNanos(250);
+    /** How far one leader's clock may be behind an earlier one's. */
+    private static final long CLOCK_SLACK_MICROS = TimeUnit.MINUTES.toMicros(10);
+
     private static final Answer HEAD = new Answer(200, "text/csv; charset=utf-8", Buffer.buffer(0));
 
     private final Lane lane;
@@ -60,9 +63,17 @@ final class FillExport {
     /** Open orders come first: one that finishes meanwhile is then still ahead of us, among the finished. */
     CompletableFuture<Answer> ofDesk() {
         sources.add(cursor -> lane.front().allOpenOrders(cursor, PAGE));
-        sources.add(cursor -> lane.front().allFinishedOrders(cursor, PAGE));
+        sources.add(
+                cursor -> orFirstWanted(cursor).thenCompose(from -> lane.front().allFinishedOrders(from, PAGE)));
         fetch(Cursor.START, 1);
         return done;
+    }
+
+    /** An order that finished before {@code from} has no fill since, so older history is never read. */
+    private CompletableFuture<Cursor> orFirstWanted(Cursor cursor) {
+        return cursor.equals(Cursor.START) && fromMicros > CLOCK_SLACK_MICROS
+                ? lane.front().finishedSince(fromMicros - CLOCK_SLACK_MICROS)
+                : CompletableFuture.completedFuture(cursor);
     }
 
     @SuppressWarnings("FutureReturnValueIgnored")

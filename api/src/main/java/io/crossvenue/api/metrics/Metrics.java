@@ -19,10 +19,12 @@ import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.time.Duration;
 import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -41,6 +43,7 @@ public final class Metrics implements AutoCloseable {
     private final JvmGcMetrics collections = new JvmGcMetrics();
     private final Map<Status, Counter> finished = new EnumMap<>(Status.class);
     private final Supplier<Map<String, Long>> events;
+    private final Set<String> countedEvents = new HashSet<>();
     private final Timer timeToDone;
 
     /** @param events how often each rare branch has been taken */
@@ -102,8 +105,8 @@ public final class Metrics implements AutoCloseable {
     public synchronized String scrape(
             boolean serving, List<Front.ReplicaView> replicas, List<ShardHealth> led, Desk desk) {
         cluster.update(serving, replicas, led, desk);
-        events.get()
-                .keySet()
+        events.get().keySet().stream()
+                .filter(countedEvents::add)
                 .forEach(event -> FunctionCounter.builder(
                                 "crossvenue.events", events, all -> all.get().getOrDefault(event, 0L))
                         .description("Rare branches taken")

@@ -293,6 +293,11 @@ final class LedgerFront implements Front {
     }
 
     @Override
+    public CompletableFuture<Cursor> finishedSince(long micros) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
     public CompletableFuture<MergedBook> book(String contract, Outcome outcome) {
         throw new UnsupportedOperationException();
     }

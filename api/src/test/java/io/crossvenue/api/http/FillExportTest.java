@@ -15,6 +15,7 @@ import java.net.Socket;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
@@ -66,6 +67,20 @@ class FillExportTest {
         assertThat(rows("/v1/fills?from=1970-01-01T00:00:02Z&to=1970-01-01T01:00:04+01:00", ALICE))
                 .extracting(row -> row.get("execId"))
                 .containsExactly("e2", "e3");
+    }
+
+    @Test
+    void theDesksExportEntersTheHistoryALittleBeforeItsStart() throws IOException {
+        List<Cursor> asked = new CopyOnWriteArrayList<>();
+        server.front.onOpenPage = from -> page(null);
+        server.front.onPage = from -> {
+            asked.add(from);
+            return page(null);
+        };
+
+        rows("/v1/admin/fills?from=1970-01-01T00:10:01Z", OPERATOR);
+
+        assertThat(asked).containsExactly(new Cursor(List.of(1_000_000L)));
     }
 
     @Test

@@ -162,6 +162,11 @@ final class ScriptedFront implements Front {
     }
 
     @Override
+    public CompletableFuture<Cursor> finishedSince(long micros) {
+        return CompletableFuture.completedFuture(new Cursor(List.of(micros)));
+    }
+
+    @Override
     public Subscription stream(String trader, Cursor from, StreamListener listener) {
         streams.add(listener);
         return () -> closedStreams.add(listener);

@@ -138,6 +138,20 @@ class FinishedOrdersTest {
     }
 
     @Test
+    void theHistoryCanBeEnteredAtAnyTime() {
+        routers = Routers.trading(1);
+        trade(20);
+
+        for (int first = 0; first <= traded.size(); first++) {
+            long since = first == 0 ? 0 : traded.get(first - 1).updatedAtMicros() + 1;
+            Cursor from = routers.ask(front -> front.finishedSince(since));
+
+            assertThat(routers.ask(front -> front.allFinishedOrders(from, 100)).orders())
+                    .isEqualTo(traded.subList(first, traded.size()));
+        }
+    }
+
+    @Test
     void anOrderStaysInMemoryUntilAMajorityHasStoredIt() {
         routers = Routers.trading(1);
         List<Routers.Node> followers = routers.others(routers.leader());

@@ -119,7 +119,7 @@ public final class ClusterFront implements Front {
     @Override
     public CompletableFuture<Page> orders(String trader, boolean openOnly, Cursor from, int limit) {
         return page(
-                from, Long.MAX_VALUE, limit, before -> new Call.Newest(trader, openOnly, before, limit), Pages.NEWEST);
+                from, Long.MAX_VALUE, limit, before -> new Call.Newest(trader, openOnly, before, limit), Pages::newest);
     }
 
     @Override
@@ -129,7 +129,15 @@ public final class ClusterFront implements Front {
 
     @Override
     public CompletableFuture<Page> allFinishedOrders(Cursor from, int limit) {
-        return page(from, 0, limit, after -> new Call.Finished(after, limit), Pages.FINISHED);
+        return page(from, 0, limit, after -> new Call.Finished(after, limit), Pages::finished);
+    }
+
+    @Override
+    public CompletableFuture<Cursor> finishedSince(long micros) {
+        List<CompletableFuture<Long>> versions = IntStream.range(0, shards.size())
+                .mapToObj(shard -> Seek.before(micros, after -> orders(shard, new Call.Finished(after, 1))))
+                .toList();
+        return map(Futures.all(versions), Cursor::new);
     }
 
     @Override
@@ -201,20 +209,22 @@ public final class ClusterFront implements Front {
         }
     }
 
-    private CompletableFuture<Page> page(Cursor from, long start, int limit, Function<Long, Call> call, Pages pages) {
+    private CompletableFuture<Page> page(
+            Cursor from, long start, int limit, Function<Long, Call> call, Pages.Join join) {
         try {
             Refusal.require(limit >= 1 && limit <= PAGE_MAX, "limit must be from 1 to " + PAGE_MAX);
             List<Long> positions = positions(from, start);
-            List<CompletableFuture<Notice.Many>> parts = IntStream.range(0, shards.size())
-                    .mapToObj(shard -> call(shard, "", call.apply(positions.get(shard)), Notice.Many.class))
+            List<CompletableFuture<List<Order>>> parts = IntStream.range(0, shards.size())
+                    .mapToObj(shard -> orders(shard, call.apply(positions.get(shard))))
                     .toList();
-            return map(
-                    Futures.all(parts),
-                    all -> pages.merge(
-                            positions, all.stream().map(Notice.Many::orders).toList(), limit));
+            return map(Futures.all(parts), all -> join.of(positions, all, limit));
         } catch (Refusal refusal) {
             return CompletableFuture.failedFuture(refusal);
         }
+    }
+
+    private CompletableFuture<List<Order>> orders(int shard, Call call) {
+        return map(call(shard, "", call, Notice.Many.class), Notice.Many::orders);
     }
 
     private List<Long> positions(Cursor from, long start) {

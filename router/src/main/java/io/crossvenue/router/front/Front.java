@@ -49,8 +49,11 @@ public interface Front {
     /** Everyone's open orders, newest first. */
     CompletableFuture<Page> allOpenOrders(Cursor from, int limit);
 
-    /** Everyone's finished orders, in the order in which they finished. */
+    /** Everyone's finished orders: up to {@code limit} from each shard, in the order in which they finished there. */
     CompletableFuture<Page> allFinishedOrders(Cursor from, int limit);
+
+    /** Where {@link #allFinishedOrders} passes this time, by the clocks of the shards' leaders. */
+    CompletableFuture<Cursor> finishedSince(long micros);
 
     /**
      * Follows a trader's orders through any failover. From {@link Cursor#START} it begins with the open orders and those

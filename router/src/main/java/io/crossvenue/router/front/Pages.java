@@ -6,21 +6,35 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 
-/**
- * Makes one page from each shard's next orders.
- *
- * @param first which of two shards' next orders comes first
- * @param position what a shard's cursor holds after an order
- */
-record Pages(Comparator<Order> first, ToLongFunction<Order> position) {
-    static final Pages NEWEST =
-            new Pages(Comparator.comparingLong(Order::createdAtMicros).reversed(), Order::number);
-    static final Pages FINISHED = new Pages(Comparator.comparingLong(Order::updatedAtMicros), Order::version);
+/** Makes one page from each shard's next orders. */
+final class Pages {
+    private static final Comparator<Order> NEWEST_FIRST =
+            Comparator.comparingLong(Order::createdAtMicros).reversed();
 
-    Front.Page merge(List<Long> from, List<List<Order>> parts, int limit) {
+    private Pages() {}
+
+    /** {@code from} and {@code parts} have an item for each shard. */
+    interface Join {
+        Front.Page of(List<Long> from, List<List<Order>> parts, int limit);
+    }
+
+    /** All that the shards sent. Merging by time would drop most of it, to be read again for the next page. */
+    static Front.Page finished(List<Long> from, List<List<Order>> parts, int limit) {
+        List<Long> positions = new ArrayList<>(from);
+        List<Order> page = new ArrayList<>();
+        for (int shard = 0; shard < parts.size(); shard++) {
+            for (Order order : parts.get(shard)) {
+                page.add(order);
+                positions.set(shard, order.version());
+            }
+        }
+        boolean more = parts.stream().anyMatch(part -> Pageful.of(part, limit).full());
+        return new Front.Page(page, more ? new Cursor(positions) : null);
+    }
+
+    static Front.Page newest(List<Long> from, List<List<Order>> parts, int limit) {
         List<Long> positions = new ArrayList<>(from);
         List<Order> page = new ArrayList<>();
         int[] taken = new int[parts.size()];
@@ -28,13 +42,13 @@ record Pages(Comparator<Order> first, ToLongFunction<Order> position) {
             Optional<Integer> next = IntStream.range(0, taken.length)
                     .filter(shard -> taken[shard] < parts.get(shard).size())
                     .boxed()
-                    .min(Comparator.comparing(shard -> parts.get(shard).get(taken[shard]), first));
+                    .min(Comparator.comparing(shard -> parts.get(shard).get(taken[shard]), NEWEST_FIRST));
             if (next.isEmpty()) {
                 return new Front.Page(page, null);
             }
             Order order = parts.get(next.get()).get(taken[next.get()]++);
             page.add(order);
-            positions.set(next.get(), position.applyAsLong(order));
+            positions.set(next.get(), order.number());
             List<Order> part = parts.get(next.get());
             if (taken[next.get()] == part.size() && Pageful.of(part, limit).full()) {
                 break; // That shard may have more, which could come before the others' next.

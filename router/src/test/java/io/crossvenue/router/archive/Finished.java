@@ -21,7 +21,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 
 /** Makes finished orders. The nth has version 3n, because open orders use up versions too. */
-final class Finished {
+public final class Finished {
     static final int TRADERS = 3;
 
     private static final OrderIds IDS = new OrderIds("K7Q2M9XA", 0);
@@ -29,7 +29,7 @@ final class Finished {
 
     private Finished() {}
 
-    static long version(long n) {
+    public static long version(long n) {
         return 3 * n;
     }
 
@@ -38,7 +38,7 @@ final class Finished {
         return order(n, version(n), new OrderKey("T" + n % TRADERS, "C0", "o" + n), Side.BUY, n);
     }
 
-    static List<Order> range(long first, long last) {
+    public static List<Order> range(long first, long last) {
         return java.util.stream.LongStream.rangeClosed(first, last)
                 .mapToObj(Finished::nth)
                 .toList();
