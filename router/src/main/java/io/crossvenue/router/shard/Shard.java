@@ -151,6 +151,10 @@ public final class Shard implements StateMachine {
             leading.upkeep.configure();
         }
         leading.upkeep.copy(newestDesk);
+        VenueReach.watch(leading.term, () -> reachesAVenue(leading.term), () -> {
+            LOG.warn("Shard {}: no venue is in reach of this router, so it offers the lead to another", ids.shard());
+            replica.handOver();
+        });
     }
 
     @Override
@@ -171,6 +175,14 @@ public final class Shard implements StateMachine {
             Invariant.check(service == null, "the ledger refused what its leader proposed: " + refusal.detail());
             LOG.error("Shard {}: dropped {} because {}", ids.shard(), command, refusal.detail());
         }
+    }
+
+    private boolean reachesAVenue(Term term) {
+        return site.settings().venues().stream()
+                .map(venue -> venue.terms().name())
+                .filter(name -> ledger.desk().venue(name) != null)
+                .anyMatch(name ->
+                        market.feed(name).live() || term.leader.gateway(name).loggedOn());
     }
 
     private void followDesk() {
