@@ -1,5 +1,6 @@
 package io.crossvenue.api.fix;
 
+import io.crossvenue.api.CutOff;
 import io.crossvenue.api.Lane;
 import io.crossvenue.platform.Address;
 import io.crossvenue.platform.Connection;
@@ -34,7 +35,10 @@ public final class FixAcceptor implements AutoCloseable {
                 .map(lane -> new Room(lane, new LinkedHashSet<>()))
                 .toList();
         for (Room room : rooms) {
-            room.lane().loop().execute(() -> room.lane().front().onDeskChange(room::checkKeys));
+            room.lane().loop().execute(() -> {
+                room.lane().front().onDeskChange(room::checkKeys);
+                CutOff.watch(room.lane(), () -> room.empty(CutOff.WHY));
+            });
         }
         listener = host.network(tls).listen(lanes.get(0).loop(), address, Door::new);
     }
@@ -58,7 +62,8 @@ public final class FixAcceptor implements AutoCloseable {
     @Override
     public void close() {
         listener.close();
-        rooms.forEach(room -> room.lane().loop().execute(room::empty));
+        rooms.forEach(
+                room -> room.lane().loop().execute(() -> room.empty("this router is stopping; connect to another")));
     }
 
     /** One lane's connections, used only on its loop. */
@@ -67,8 +72,8 @@ public final class FixAcceptor implements AutoCloseable {
             visitors.forEach(Visitor::checkKey);
         }
 
-        void empty() {
-            visitors.forEach(visitor -> visitor.session().end("this router is stopping; connect to another"));
+        void empty(String why) {
+            visitors.forEach(visitor -> visitor.session().end(why));
         }
     }
 

@@ -1,5 +1,6 @@
 package io.crossvenue.api.http;
 
+import io.crossvenue.api.CutOff;
 import io.crossvenue.api.Lane;
 import io.crossvenue.api.json.JsonOut;
 import io.crossvenue.api.json.OrderJson;
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class OrderStream implements Front.StreamListener {
     private static final short BROKEN = 1002;
+    private static final short TRY_ELSEWHERE = 1013;
     private static final short KEY_REVOKED = 4401;
     private static final short TOO_SLOW = 4429;
     private static final int SOCKET_BYTES_MAX = 256 << 10;
@@ -110,6 +112,10 @@ final class OrderStream implements Front.StreamListener {
         if (owner == null || !owner.name().equals(trader)) {
             close(KEY_REVOKED, "the key has been revoked");
         }
+    }
+
+    void sendElsewhere() {
+        close(TRY_ELSEWHERE, CutOff.WHY);
     }
 
     void secondPassed() {

@@ -1,5 +1,6 @@
 package io.crossvenue.api.http;
 
+import io.crossvenue.api.CutOff;
 import io.crossvenue.api.Lane;
 import io.crossvenue.core.Refusal;
 import java.util.LinkedHashSet;
@@ -20,6 +21,7 @@ final class OrderStreams {
     OrderStreams(Lane lane) {
         this.lane = lane;
         lane.front().onDeskChange(() -> List.copyOf(open).forEach(OrderStream::checkKey));
+        CutOff.watch(lane, () -> List.copyOf(open).forEach(OrderStream::sendElsewhere));
         lane.loop().schedule(TICK_NS, this::tick);
     }
 

@@ -54,6 +54,8 @@ final class LedgerFront implements Front {
     /** How the next calls fail. */
     final Deque<Failure> failures = new ArrayDeque<>();
 
+    boolean cutOff;
+
     private final Loop loop;
     private final Ledger ledger = new Ledger(new OrderIds("K", 0), this::publish);
     private final List<Follower> followers = new ArrayList<>();
@@ -280,6 +282,11 @@ final class LedgerFront implements Front {
     @Override
     public boolean ready() {
         return true;
+    }
+
+    @Override
+    public boolean anyLeaderInReach() {
+        return !cutOff;
     }
 
     @Override

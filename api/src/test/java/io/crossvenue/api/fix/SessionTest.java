@@ -3,6 +3,7 @@ package io.crossvenue.api.fix;
 import static io.crossvenue.api.fix.Bench.BUY_100;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crossvenue.api.CutOff;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
@@ -50,6 +51,23 @@ class SessionTest {
         desk.send("D", "11=a|" + BUY_100);
 
         assertThat(bench.cluster.named("a").key().trader()).isEqualTo("alice");
+    }
+
+    @Test
+    void aRouterThatStaysCutOffSendsItsTradersElsewhere() {
+        RawTrader alice = bench.logOn("alice");
+        bench.cluster.cutOff = true;
+        bench.pass(8);
+        bench.cluster.cutOff = false;
+        bench.pass(2);
+        bench.cluster.cutOff = true;
+        bench.pass(8);
+        assertThat(alice.closed).isFalse();
+
+        bench.pass(3);
+
+        assertThat(alice.heard(35, 58)).containsExactly("35=5 58=" + CutOff.WHY);
+        assertThat(alice.closed).isTrue();
     }
 
     @Test

@@ -188,6 +188,11 @@ final class ScriptedFront implements Front {
     }
 
     @Override
+    public boolean anyLeaderInReach() {
+        return ready;
+    }
+
+    @Override
     public CompletableFuture<Accepted> amend(Trader viewer, OrderRef order, Amendment amendment) {
         return refuse(Refusal.Kind.UNAVAILABLE);
     }

@@ -198,6 +198,11 @@ public final class ClusterFront implements Front {
         return desk.revision() > 0 && shards.stream().allMatch(shard -> shard.hasLeaderWithDesk(desk.revision()));
     }
 
+    @Override
+    public boolean anyLeaderInReach() {
+        return shards.stream().anyMatch(ShardClient::hasLeader);
+    }
+
     private void awaitDesk(int revision, CompletableFuture<Desk> done, int millisLeft) {
         if (desk.revision() >= revision) {
             done.complete(desk);

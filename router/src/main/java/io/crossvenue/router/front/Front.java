@@ -83,6 +83,8 @@ public interface Front {
     /** Whether every shard has a leader in reach, and the desk has caught up with them. Until then it may lack keys. */
     boolean ready();
 
+    boolean anyLeaderInReach();
+
     /**
      * An order after a request.
      *

@@ -91,8 +91,12 @@ final class ShardClient {
     }
 
     /** Whether a leader is in reach, and had no newer desk than this when it was found. */
+    boolean hasLeader() {
+        return leader != null;
+    }
+
     boolean hasLeaderWithDesk(int revision) {
-        return leader != null && leadersDeskRevision <= revision;
+        return hasLeader() && leadersDeskRevision <= revision;
     }
 
     Stream<Front.ReplicaView> replicas() {
