@@ -37,7 +37,7 @@ final class RouterCommand implements Callable<Integer> {
         RouterConfig config = RouterConfig.read(file);
         WarmUp warmUp = new WarmUp(Duration.ofSeconds(warmUpSec));
         Lifetime.atExit(RouterProcess.start(config, config.self(id), warmUp::isOver)::close);
-        warmUp.run();
+        warmUp.run(config);
         return Lifetime.untilSignalled();
     }
 }

@@ -7,6 +7,7 @@ import ch.qos.logback.classic.turbo.TurboFilter;
 import ch.qos.logback.core.spi.FilterReply;
 import io.crossvenue.lab.cluster.Rehearsal;
 import io.crossvenue.platform.real.Sandbox;
+import io.crossvenue.router.config.RouterConfig;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -34,12 +35,12 @@ final class WarmUp {
     }
 
     /** Returns once it is over. If the rehearsal fails or drags on, the router goes on as warm as it is. */
-    void run() {
+    void run(RouterConfig real) {
         if (over) {
             return;
         }
         ((LoggerContext) LoggerFactory.getILoggerFactory()).addTurboFilter(new Hush());
-        Rehearsal rehearsal = new Rehearsal(time);
+        Rehearsal rehearsal = new Rehearsal(time, real);
         var unused = sandbox.failure().thenRun(rehearsal::cutShort);
         long startNs = System.nanoTime();
         CompletableFuture<Long> sent = new CompletableFuture<>();
