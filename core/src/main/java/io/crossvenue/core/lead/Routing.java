@@ -104,6 +104,9 @@ final class Routing {
         markUnanswered(order);
         if (!order.terms().immediate()) {
             pullChildren(order);
+            if (order.free() == 0 && order.children().stream().noneMatch(this::comingBack)) {
+                releaseMove(order); // A child that was being moved has filled where it was.
+            }
         }
         if (!order.isFinal() && order.stop() == null && order.amending() == null && order.free() > 0) {
             route(order);

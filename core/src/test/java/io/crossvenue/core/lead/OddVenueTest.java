@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.ledger.Command;
+import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Status;
 import io.crossvenue.core.order.TimeInForce;
 import io.crossvenue.core.settle.VenueReport;
@@ -15,7 +16,7 @@ import io.crossvenue.core.settle.VenueReport.Trouble;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** No reply from a venue stops a leader, or leaves a child with nobody looking after it. */
+/** No reply from a venue leaves a child, or the size set aside for it, with nobody looking after it. */
 class OddVenueTest {
     private final TestShard shard = new TestShard(Finality.NONE);
 
@@ -56,5 +57,22 @@ class OddVenueTest {
         assertThat(shard.a.cancels).containsExactly(shard.a.child());
         assertThat(shard.ledger.halt("A")).contains("reported it live");
         assertThat(shard.order(order).status()).isEqualTo(Status.CANCELLED);
+    }
+
+    @Test
+    void sizeClaimedForAMoveIsFreeAgainOnceTheChildHasFilledWhereItWas() {
+        long order = shard.restOnA();
+        String first = shard.a.child().childId();
+        shard.amend(order, new Amendment("more", 200, 0));
+        shard.a.reports(WORKING, 0);
+        shard.b.asks(5_000, 100);
+        shard.waitMillis(5);
+        assertThat(shard.a.cancels).hasSize(1);
+
+        shard.a.says(new VenueReport.Found(
+                first, shard.a.now(), 0, shard.a.now(), FILLED, 100, List.of(fill("e1", 100)), Trouble.NONE, ""));
+        shard.waitMillis(500);
+
+        assertThat(shard.a.cancels).contains(shard.a.child());
     }
 }
