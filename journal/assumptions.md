@@ -7,7 +7,7 @@ This is a reading of each assumption against the other side's source, and of the
 
 | We assume | Where | Holds? |
 |---|---|---|
-| The leader counts its own disk only up to `flushedLogIndex`, which we set after our sync. | `findQuorumMatchIndex` | Yes, when it has a flush task. |
+| The leader counts its own disk only up to `flushedLogIndex`, which we set after our sync. | `findQuorumMatchIndex` | Yes, since it is given a store. |
 | Only an entry of the current term commits by counting. | `tryAdvanceCommitIndex` | Yes. |
 | An answer with index 0 confirms a read and moves no match index. | `AppendEntriesSuccessResponseHandler` | Yes. |
 | A read that arrives during a round of confirmation waits for the next one. | `QueryState` | Yes. A refusal from a later term carries round 0, and confirms nothing. |
