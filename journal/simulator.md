@@ -75,5 +75,5 @@ faster, and would no longer be the real router.
 
 ## A wrong guess
 A test asserted that `one-venue` earns less surplus than the real router. At the peak it does (2.09 against 2.38). In the
-test's five-contract market it did not (1.30 against 1.25), probably because the desk drains every venue either way. The
-test now checks what the policy does, not what it earns.
+test's five-contract market, on one seed, it did not (1.30 against 1.25). We guessed that the desk drains every venue
+either way. It was noise: the real router wins on seven of seeds 1 to 8. The test now asks for 5% more over all eight.

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.crossvenue.lab.audit.Audit;
 import io.crossvenue.lab.audit.Report;
 import io.crossvenue.lab.scenario.Scenario;
+import io.crossvenue.lab.scenario.ScenarioFile;
 import io.crossvenue.lab.sim.Runs;
 import io.crossvenue.lab.sim.Setup;
 import java.io.IOException;
@@ -16,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -66,6 +68,22 @@ class BaselineTest {
 
         assertThat(run("one-venue").violations()).isEmpty();
         assertThat(mostVenuesOfAParent()).isOne();
+    }
+
+    /** One run has a few hundred orders, and its market drifts with what the router does, so it takes several. */
+    @Test
+    void splittingSavesClearlyMoreThanTheBestSingleVenue() {
+        assertThat(meanSurplus("standard")).isGreaterThan(1.05 * meanSurplus("one-venue"));
+    }
+
+    private double meanSurplus(String policy) {
+        List<Report> reports = IntStream.rangeClosed(1, 8)
+                .mapToObj(seed -> ScenarioFile.of(scenario.source(), List.of("seed=" + seed)))
+                .map(seeded -> Runs.run(Setup.plain(seeded, Baseline.named(policy)), folder)
+                        .report())
+                .toList();
+        assertThat(reports).flatMap(Report::violations).isEmpty();
+        return reports.stream().mapToDouble(Report::surplusCents).average().orElseThrow();
     }
 
     private int mostVenuesOfAParent() throws IOException {
