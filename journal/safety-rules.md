@@ -16,6 +16,7 @@ in `replication`. The unedited code passed the same runs.
 An edit that survived then met seeds 1 to 60 of `scenarios/campaign.yaml`, except 9s, since the simulator does not run
 `init`. `CampaignTest` runs 300 seeds, and would catch some more. `StormTest`, `BaselineTest` and the tests in `api` and
 `cli` were not tried. Last, a quick test was written for each survivor, and the edit was made again to see it fail.
+All the edits were then repeated on `c4945eb`, three of them reworded, and each was caught.
 
 | Checked by | Edits caught, of 97 |
 |---|--:|
