@@ -1,5 +1,6 @@
 package io.crossvenue.core.ledger;
 
+import io.crossvenue.core.Refusal;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.Fill;
@@ -51,6 +52,14 @@ final class Draft {
         longer.addAll(list);
         longer.add(item);
         return Collections.unmodifiableList(longer);
+    }
+
+    Child child(String childId) {
+        Child child = old.child(childId);
+        if (child == null) {
+            throw new Refusal(Refusal.Kind.NOT_FOUND, "unknown child '" + childId + "'");
+        }
+        return child;
     }
 
     void replace(Child child) {

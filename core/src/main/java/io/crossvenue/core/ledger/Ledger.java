@@ -6,13 +6,9 @@ import io.crossvenue.core.Refusal.Kind;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Kill;
-import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.desk.Revision;
-import io.crossvenue.core.money.Dollars;
-import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildState;
-import io.crossvenue.core.order.Fill;
 import io.crossvenue.core.order.Intent;
 import io.crossvenue.core.order.Note;
 import io.crossvenue.core.order.Order;
@@ -31,7 +27,6 @@ import java.util.Map;
  */
 public final class Ledger {
     private static final int ALERTS_MAX = 100;
-    private static final int AMENDMENTS_MAX = 1_000;
 
     private final OrderIds ids;
     private final Listener listener;
@@ -144,9 +139,13 @@ public final class Ledger {
         } else if (command instanceof Command.Amend amend) {
             return amend(draft(amend.order(), atMicros), amend);
         } else if (command instanceof Command.Settle settle) {
-            return settle(draft(settle.order(), atMicros), settle);
+            Draft draft = draft(settle.order(), atMicros);
+            alert(Interventions.settle(draft, settle));
+            return save(draft);
         } else if (command instanceof Command.Resume resume) {
-            return resume(draft(resume.order(), atMicros), resume.by());
+            Draft draft = draft(resume.order(), atMicros);
+            Interventions.resume(desk, draft, resume.by());
+            return save(draft);
         } else if (command instanceof Command.Revise revise) {
             return revise(revise.revision(), atMicros);
         } else if (command instanceof Command.SkipTo skip) {
@@ -162,7 +161,8 @@ public final class Ledger {
 
     /** How the report goes against what is known of its child. Empty if it does not. */
     public static String contradiction(Order order, Command.Report report) {
-        ReportMerge merge = new ReportMerge(new Draft(order, 0, 0), child(order, report.childId()), report);
+        Draft draft = new Draft(order, 0, 0);
+        ReportMerge merge = new ReportMerge(draft, draft.child(report.childId()), report);
         merge.apply();
         return merge.contradiction();
     }
@@ -219,7 +219,7 @@ public final class Ledger {
     }
 
     private boolean report(Draft draft, Command.Report report) {
-        Child child = child(draft.old, report.childId());
+        Child child = draft.child(report.childId());
         ReportMerge merge = new ReportMerge(draft, child, report);
         // A final order never changes, so there the alert alone holds the truth.
         boolean changed = merge.apply() && !draft.old.isFinal() && save(draft);
@@ -237,80 +237,15 @@ public final class Ledger {
     }
 
     private boolean stop(Draft draft, Stop why, String by) {
-        if (draft.old.isFinal() || draft.stop != null) {
-            return false;
-        }
-        draft.stop = why;
-        if (!by.isEmpty() && !by.equals(draft.old.key().trader())) {
-            draft.note(by, why == Stop.KILL_SWITCH ? "cancelled by the kill switch" : "cancelled");
-        }
-        return save(draft);
+        return Interventions.stop(draft, why, by) && save(draft);
     }
 
     private boolean amend(Draft draft, Command.Amend amend) {
-        Order order = draft.old;
-        Amendment amendment = amend.amendment();
-        if (order.amendments().contains(amendment)) {
+        if (draft.amendments.contains(amend.amendment())) {
             return false;
         }
         requireFresh(amend.checked());
-        Terms wanted = amendment.applyTo(draft.amending == null ? order.terms() : draft.amending);
-        conflictIf(orders.byKey(order.keyOf(amendment)) != null, "amendId is already in use");
-        conflictIf(order.terms().immediate(), "an ioc order cannot be amended");
-        conflictIf(order.isFinal() || order.stop() != null, "the order has ended or is being cancelled");
-        conflictIf(wanted.size() < order.filled(), "size is below the " + order.filled() + " already filled");
-        conflictIf(order.amendments().size() >= AMENDMENTS_MAX, "an order may be amended " + AMENDMENTS_MAX + " times");
-        // Only taking less of the same is sure to lower the risk.
-        if (wanted.limit() != order.terms().limit()
-                || wanted.size() > order.terms().size()) {
-            RiskCheck.order(this, order.key(), wanted, amend.checked().holding(), order.number());
-        }
-        draft.amendments = Draft.plus(draft.amendments, amendment);
-        draft.amending = wanted;
-        draft.note(amend.by(), "amended to " + wanted.size() + " at " + Dollars.priceText(wanted.limit()));
-        return save(draft);
-    }
-
-    private boolean settle(Draft draft, Command.Settle settle) {
-        Child child = child(draft.old, settle.childId());
-        conflictIf(child.settled(), child.id() + " is already settled");
-        ReportMerge fills = new ReportMerge(
-                draft, child, new Command.Report(0, child.id(), ChildState.PENDING, 0, settle.executions(), 0, ""));
-        fills.apply();
-        long filled = draft.fills.stream()
-                .filter(fill -> fill.childId().equals(child.id()))
-                .mapToLong(Fill::size)
-                .sum();
-        conflictIf(
-                filled < child.filled(),
-                child.venue() + " reported " + child.filled() + " filled; give all of those fills");
-        conflictIf(!fills.contradiction().isEmpty(), "these fills would mean that the venue " + fills.contradiction());
-        ChildState state = filled >= child.intent().size()
-                ? ChildState.FILLED
-                : filled > 0 || child.acknowledgedAtMicros() != 0 ? ChildState.CANCELLED : ChildState.LOST;
-        draft.replace(new Child(
-                child.id(),
-                child.intent(),
-                state,
-                filled,
-                filled,
-                child.createdAtMicros(),
-                child.acknowledgedAtMicros(),
-                draft.atMicros,
-                child.queries(),
-                "settled by hand"));
-        String text = "settled " + child.id() + " by hand with " + filled + " filled: " + settle.note();
-        draft.note(settle.by(), text);
-        alert(new Note(draft.atMicros, settle.by(), text));
-        return save(draft);
-    }
-
-    private boolean resume(Draft draft, String by) {
-        conflictIf(draft.old.isFinal() || !draft.old.atChildCap(), "the order is not held by its cap on children");
-        conflictIf(draft.childrenMax >= Limits.CHILDREN_MAX, "no order may have more children; cancel it");
-        int more = desk.limitsOf(draft.old.key().trader()).childrenCap();
-        draft.childrenMax = Math.min(draft.childrenMax + more, Limits.CHILDREN_MAX);
-        draft.note(by, "resumed, up to " + draft.childrenMax + " children");
+        Interventions.amend(this, draft, amend);
         return save(draft);
     }
 
@@ -361,19 +296,5 @@ public final class Ledger {
     private void alert(Note alert) {
         alerts = Draft.plus(alerts.subList(alerts.size() < ALERTS_MAX ? 0 : 1, alerts.size()), alert);
         listener.alerted(alert);
-    }
-
-    private static Child child(Order order, String childId) {
-        Child child = order.child(childId);
-        if (child == null) {
-            throw new Refusal(Kind.NOT_FOUND, "unknown child '" + childId + "'");
-        }
-        return child;
-    }
-
-    private static void conflictIf(boolean clash, String detail) {
-        if (clash) {
-            throw new Refusal(Kind.CONFLICT, detail);
-        }
     }
 }

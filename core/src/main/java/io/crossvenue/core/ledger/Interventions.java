@@ -1,0 +1,101 @@
+package io.crossvenue.core.ledger;
+
+import io.crossvenue.core.Refusal;
+import io.crossvenue.core.Refusal.Kind;
+import io.crossvenue.core.desk.Desk;
+import io.crossvenue.core.desk.Limits;
+import io.crossvenue.core.money.Dollars;
+import io.crossvenue.core.order.Amendment;
+import io.crossvenue.core.order.Child;
+import io.crossvenue.core.order.ChildState;
+import io.crossvenue.core.order.Fill;
+import io.crossvenue.core.order.Note;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.Stop;
+import io.crossvenue.core.order.Terms;
+
+/** What traders and operators may do to an order that exists. Each changes a draft, or throws a {@link Refusal}. */
+final class Interventions {
+    private static final int AMENDMENTS_MAX = 1_000;
+
+    private Interventions() {}
+
+    /** Returns whether the order was still going. */
+    static boolean stop(Draft draft, Stop why, String by) {
+        if (draft.old.isFinal() || draft.stop != null) {
+            return false;
+        }
+        draft.stop = why;
+        if (!by.isEmpty() && !by.equals(draft.old.key().trader())) {
+            draft.note(by, why == Stop.KILL_SWITCH ? "cancelled by the kill switch" : "cancelled");
+        }
+        return true;
+    }
+
+    static void amend(Ledger ledger, Draft draft, Command.Amend amend) {
+        Order order = draft.old;
+        Amendment amendment = amend.amendment();
+        Terms wanted = amendment.applyTo(draft.amending == null ? order.terms() : draft.amending);
+        conflictIf(ledger.orders().byKey(order.keyOf(amendment)) != null, "amendId is already in use");
+        conflictIf(order.terms().immediate(), "an ioc order cannot be amended");
+        conflictIf(order.isFinal() || order.stop() != null, "the order has ended or is being cancelled");
+        conflictIf(wanted.size() < order.filled(), "size is below the " + order.filled() + " already filled");
+        conflictIf(order.amendments().size() >= AMENDMENTS_MAX, "an order may be amended " + AMENDMENTS_MAX + " times");
+        // Only taking less of the same is sure to lower the risk.
+        if (wanted.limit() != order.terms().limit()
+                || wanted.size() > order.terms().size()) {
+            RiskCheck.order(ledger, order.key(), wanted, amend.checked().holding(), order.number());
+        }
+        draft.amendments = Draft.plus(draft.amendments, amendment);
+        draft.amending = wanted;
+        draft.note(amend.by(), "amended to " + wanted.size() + " at " + Dollars.priceText(wanted.limit()));
+    }
+
+    /** Returns what was done, for the alerts. */
+    static Note settle(Draft draft, Command.Settle settle) {
+        Child child = draft.child(settle.childId());
+        conflictIf(child.settled(), child.id() + " is already settled");
+        ReportMerge fills = new ReportMerge(
+                draft, child, new Command.Report(0, child.id(), ChildState.PENDING, 0, settle.executions(), 0, ""));
+        fills.apply();
+        long filled = draft.fills.stream()
+                .filter(fill -> fill.childId().equals(child.id()))
+                .mapToLong(Fill::size)
+                .sum();
+        conflictIf(
+                filled < child.filled(),
+                child.venue() + " reported " + child.filled() + " filled; give all of those fills");
+        conflictIf(!fills.contradiction().isEmpty(), "these fills would mean that the venue " + fills.contradiction());
+        ChildState state = filled >= child.intent().size()
+                ? ChildState.FILLED
+                : filled > 0 || child.acknowledgedAtMicros() != 0 ? ChildState.CANCELLED : ChildState.LOST;
+        draft.replace(new Child(
+                child.id(),
+                child.intent(),
+                state,
+                filled,
+                filled,
+                child.createdAtMicros(),
+                child.acknowledgedAtMicros(),
+                draft.atMicros,
+                child.queries(),
+                "settled by hand"));
+        String text = "settled " + child.id() + " by hand with " + filled + " filled: " + settle.note();
+        draft.note(settle.by(), text);
+        return new Note(draft.atMicros, settle.by(), text);
+    }
+
+    static void resume(Desk desk, Draft draft, String by) {
+        conflictIf(draft.old.isFinal() || !draft.old.atChildCap(), "the order is not held by its cap on children");
+        conflictIf(draft.childrenMax >= Limits.CHILDREN_MAX, "no order may have more children; cancel it");
+        int more = desk.limitsOf(draft.old.key().trader()).childrenCap();
+        draft.childrenMax = Math.min(draft.childrenMax + more, Limits.CHILDREN_MAX);
+        draft.note(by, "resumed, up to " + draft.childrenMax + " children");
+    }
+
+    private static void conflictIf(boolean clash, String detail) {
+        if (clash) {
+            throw new Refusal(Kind.CONFLICT, detail);
+        }
+    }
+}

@@ -1,0 +1,249 @@
+package io.crossvenue.core.settle;
+
+import io.crossvenue.core.Invariant;
+import io.crossvenue.core.RoutingEvent;
+import io.crossvenue.core.Time;
+import io.crossvenue.core.desk.Finality;
+import io.crossvenue.core.desk.VenueTerms;
+import io.crossvenue.core.order.Child;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Goes after one venue's unsettled children with cancels and queries, until each has been settled. Both may repeat, and
+ * nothing here concludes anything from an answer or from the lack of one.
+ */
+final class Chaser {
+    private static final long SWEEP_EVERY_NS = 200 * Time.MILLIS;
+    private static final long SWEEP_AGE_NS = 2_000 * Time.MILLIS;
+    private static final long DOUBT_AGE_NS = 500 * Time.MILLIS;
+
+    final VenueTiming timing = new VenueTiming();
+    final Contact contact;
+    final Outbox outbox;
+
+    private final Time time;
+    private final Asking asking;
+    private final Pace pace;
+    private final Gateway.Listener listener;
+
+    /** Least recently heard of first. */
+    private final Map<String, Watch> watches = new LinkedHashMap<>();
+
+    private @Nullable VenueLine line;
+    private long nextQueryId;
+    private boolean sweeping;
+
+    Chaser(VenueTerms venue, int shards, long term, Time time, Asking asking, Pace pace, Gateway.Listener listener) {
+        this.time = time;
+        this.asking = asking;
+        this.pace = pace;
+        this.listener = listener;
+        contact = new Contact(time, timing);
+        outbox = new Outbox(time, venue, shards, this::sendCancel, this::sendQuery);
+        // An answer to an earlier leader's query can then never pass for an answer to ours.
+        nextQueryId = (term << 36) + 1;
+    }
+
+    /** The connection that is logged on, if any. */
+    @Nullable
+    VenueLine line() {
+        return line;
+    }
+
+    @Nullable
+    Watch watch(String childId) {
+        return watches.get(childId);
+    }
+
+    int watched() {
+        return watches.size();
+    }
+
+    /** Nothing is said of the child until it has been {@link #written}. */
+    void proposed(Watch watch) {
+        watches.put(watch.ticket.childId(), watch);
+        outbox.childProposed();
+    }
+
+    void written(Watch watch) {
+        watch.writtenNs = time.nowNs();
+        contact.sent();
+        pace.childSent();
+        boolean hurried = watch.parentAgeNs >= 0 && outbox.roomToSpare();
+        await(watch, asking.firstAskNs(timing, hurried ? pace.spareNs(watch.parentAgeNs) : Asking.NO_HURRY));
+    }
+
+    void inherited(Watch watch) {
+        if (watches.putIfAbsent(watch.ticket.childId(), watch) == null) {
+            await(watch, Gateway.STUCK_NS);
+        }
+    }
+
+    /** The venue has told of the child, which the ledger now holds like this. */
+    void heard(Watch watch, Child child, boolean answer, Finality finality) {
+        boolean justArrived = !watch.acknowledged;
+        watch.follow(child);
+        watch.heardNs = time.nowNs();
+        watch.doubted = child.itemised() < child.filled();
+        if (child.settled()) {
+            forget(child.id());
+        } else if (watch.quiet()) {
+            stopWaiting(watch);
+        } else if (watch.cancelWanted && !watch.ended && (answer || justArrived)) {
+            cancelAgain(watch, justArrived && finality != Finality.ORDERED);
+        } else if (watch.waitingSinceNs == Watch.NEVER) {
+            await(watch, overdueNs());
+        } else if (watch.ended) {
+            listener.count(RoutingEvent.END_BEFORE_FILLS);
+        }
+    }
+
+    void cancel(String childId) {
+        Watch watch = watches.get(childId);
+        if (watch != null && !watch.cancelWanted && !watch.ended) {
+            watch.cancelWanted = true;
+            if (watch.boundTo == null && line != null) {
+                outbox.cancel(watch);
+            }
+        }
+    }
+
+    void doubt(String childId) {
+        Watch watch = watches.get(childId);
+        if (watch != null && watch.quiet() && time.nowNs() - watch.heardNs > DOUBT_AGE_NS) {
+            listener.count(RoutingEvent.FILL_SUSPECTED_FROM_FEED);
+            watch.doubted = true;
+            await(watch, overdueNs());
+        }
+    }
+
+    void forget(String childId) {
+        Watch watch = watches.remove(childId);
+        if (watch != null) {
+            watch.alarm.cancel();
+            outbox.forget(watch);
+        }
+        if (watches.isEmpty()) {
+            contact.idle();
+        }
+    }
+
+    /** Reports may have been missed, so every child is asked about. */
+    void connected(VenueLine connection) {
+        line = connection;
+        contact.connected();
+        List<Watch> written =
+                watches.values().stream().filter(watch -> watch.boundTo == null).toList();
+        written.stream().filter(watch -> watch.cancelWanted && !watch.ended).forEach(outbox::cancel);
+        written.stream().filter(watch -> !watch.quiet()).forEach(this::askNow);
+        for (Watch watch : written) {
+            if (watch.quiet()) {
+                stopWaiting(watch);
+                outbox.sweep(watch);
+            }
+        }
+    }
+
+    void disconnected() {
+        line = null;
+        contact.disconnected();
+        outbox.clear();
+        for (Watch watch : watches.values()) {
+            if (watch.boundTo == null && watch.waitingSinceNs == Watch.NEVER) {
+                await(watch, Gateway.STUCK_NS);
+            }
+        }
+    }
+
+    void askNow(Watch watch) {
+        if (line != null) {
+            outbox.ask(watch);
+        }
+        if (watch.waitedNs(time.nowNs()) >= Gateway.STUCK_NS) {
+            listener.waitChanged(watch.order);
+        }
+        await(watch, line == null ? Gateway.STUCK_NS / 4 : asking.askAgainNs(timing, watch.asked));
+    }
+
+    /** The child still works. Our cancel overtook it, or was refused or lost, unless this news is simply older. */
+    private void cancelAgain(Watch watch, boolean mayHaveOvertaken) {
+        boolean overdue = watch.cancelSentNs != Watch.NEVER
+                && time.nowNs() - watch.cancelSentNs > timing.roundTripNs(0.9) + timing.statusLagNs();
+        if (overdue || mayHaveOvertaken) {
+            listener.count(RoutingEvent.CANCEL_REPEATED);
+            outbox.cancel(watch);
+        }
+    }
+
+    private void sendCancel(Watch watch) {
+        watch.cancelSentNs = time.nowNs();
+        contact.sent();
+        Objects.requireNonNull(line).cancel(watch.ticket);
+        if (watch.waitingSinceNs == Watch.NEVER) {
+            await(watch, overdueNs());
+        }
+    }
+
+    private void sendQuery(Watch watch) {
+        Invariant.check(watch.boundTo == null, "a query would overtake its child");
+        watch.lastQueryId = nextQueryId++;
+        watch.lastQueryNs = time.nowNs();
+        watch.firstQueryId = Math.min(watch.firstQueryId, watch.lastQueryId);
+        watch.asked++;
+        if (watch.parentAgeNs >= 0) {
+            pace.asked();
+        }
+        contact.sent();
+        Objects.requireNonNull(line).query(watch.ticket, watch.lastQueryId);
+        if (watch.waitingSinceNs == Watch.NEVER) {
+            watch.doubted = true;
+            await(watch, asking.firstAskNs(timing, Asking.NO_HURRY));
+        }
+    }
+
+    /** How long to wait for a report that should come within a round trip. */
+    private long overdueNs() {
+        return asking.firstAskNs(timing, 2 * timing.roundTripNs(0.9) + timing.statusLagNs());
+    }
+
+    /** Notes that the child needs an answer, and asks for one after the delay. */
+    private void await(Watch watch, long delayNs) {
+        long now = time.nowNs();
+        if (watch.waitingSinceNs == Watch.NEVER) {
+            watch.waitingSinceNs = now;
+        }
+        watch.alarm.cancel();
+        watch.alarm = time.after(delayNs, () -> askNow(watch));
+    }
+
+    private void stopWaiting(Watch watch) {
+        if (watch.waitingSinceNs != Watch.NEVER) {
+            listener.waitChanged(watch.order);
+        }
+        watch.waitingSinceNs = Watch.NEVER;
+        watch.asked = 0;
+        forget(watch.ticket.childId());
+        watches.put(watch.ticket.childId(), watch);
+        if (!sweeping) {
+            sweeping = true;
+            time.after(SWEEP_EVERY_NS, this::sweep);
+        }
+    }
+
+    /** A resting child's fill can be lost with no sign of it, so each is asked about in turn. */
+    private void sweep() {
+        watches.values().stream()
+                .filter(Watch::quiet)
+                .findFirst()
+                .filter(watch -> line != null && time.nowNs() - watch.heardNs > SWEEP_AGE_NS)
+                .ifPresent(outbox::sweep);
+        sweeping = !watches.isEmpty();
+        if (sweeping) {
+            time.after(SWEEP_EVERY_NS, this::sweep);
+        }
+    }
+}
