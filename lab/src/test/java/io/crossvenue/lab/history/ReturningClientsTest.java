@@ -14,6 +14,7 @@ import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TimeInForce;
 import io.crossvenue.router.front.Cursor;
 import io.crossvenue.router.front.Front;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -64,6 +65,21 @@ class ReturningClientsTest {
         routers.awaitReady();
 
         assertThat(readyAt).isNotEmpty().isSubsetOf(0, 201);
+    }
+
+    @Test
+    void aRouterThatHasNotHeardOfATradersNewKeysListsNothingForThem() {
+        Routers routers = Routers.trading(1);
+        Routers.Node other = routers.follower();
+        List<CompletableFuture<?>> lists = new ArrayList<>();
+        var change = routers.leader().send(front -> front.change("olga", new DeskChange.PutTraders(List.of(ANN))));
+        for (int i = 0; i < 500; i++) {
+            lists.add(other.send(front -> front.orders(ANN.name(), true, Cursor.START, 1)));
+            routers.world.runFor(Duration.ofNanos(20_000));
+        }
+        routers.result(change);
+
+        assertThat(lists).anyMatch(CompletableFuture::isCompletedExceptionally);
     }
 
     private static List<Told> opening(Routers routers, Cursor from) {

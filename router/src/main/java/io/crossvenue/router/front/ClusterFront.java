@@ -229,7 +229,8 @@ public final class ClusterFront implements Front {
     }
 
     private CompletableFuture<List<Order>> orders(int shard, Call call) {
-        return map(call(shard, "", call, Notice.Many.class), Notice.Many::orders);
+        String by = call instanceof Call.Newest list ? list.owner() : "";
+        return map(call(shard, by, call, Notice.Many.class), Notice.Many::orders);
     }
 
     private List<Long> positions(Cursor from, long start) {
