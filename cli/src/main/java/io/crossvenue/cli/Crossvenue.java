@@ -15,6 +15,7 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
+import java.util.function.Supplier;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ParameterException;
@@ -53,7 +54,7 @@ import picocli.CommandLine.ScopeType;
             AdminCommand.class,
             CommandLine.HelpCommand.class,
         })
-public final class Crossvenue {
+public final class Crossvenue implements Supplier<CommandLine> {
     private static final int FAILED = 1;
     private static final int BAD_INPUT = 2;
 
@@ -72,6 +73,12 @@ public final class Crossvenue {
                 .setUsageHelpWidth(100)
                 .setParameterExceptionHandler(Crossvenue::misused)
                 .setExecutionExceptionHandler(Crossvenue::failed);
+    }
+
+    /** For a subcommand that runs other commands. */
+    @Override
+    public CommandLine get() {
+        return commandLine();
     }
 
     private static int misused(ParameterException mistake, String[] args) {

@@ -1,6 +1,6 @@
 package io.crossvenue.cli;
 
-import io.crossvenue.api.RouterProcess;
+import io.crossvenue.api.process.RouterProcess;
 import io.crossvenue.router.config.RouterConfig;
 import java.nio.file.Path;
 import java.time.Duration;

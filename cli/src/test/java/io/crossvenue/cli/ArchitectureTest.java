@@ -132,7 +132,7 @@ class ArchitectureTest {
     }
 
     @Test
-    void theLabsPackagesHaveNoCycles() {
-        slices().matching("io.crossvenue.lab.(*)..").should().beFreeOfCycles().check(CODE);
+    void noTwoPackagesDependOnEachOther() {
+        slices().matching("io.crossvenue.(**)").should().beFreeOfCycles().check(CODE);
     }
 }

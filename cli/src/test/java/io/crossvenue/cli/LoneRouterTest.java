@@ -6,7 +6,7 @@ import ch.qos.logback.classic.Logger;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.classic.spi.ThrowableProxyUtil;
 import ch.qos.logback.core.read.ListAppender;
-import io.crossvenue.api.RouterProcess;
+import io.crossvenue.api.process.RouterProcess;
 import io.crossvenue.router.config.ClusterInit;
 import io.crossvenue.router.config.RouterConfig;
 import java.io.IOException;

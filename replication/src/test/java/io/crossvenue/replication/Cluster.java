@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.crossvenue.platform.Address;
 import io.crossvenue.platform.Host;
 import io.crossvenue.platform.Loop;
+import io.crossvenue.replication.node.Replication;
 import io.crossvenue.replication.peer.Identity;
 import io.crossvenue.replication.peer.PeerPort;
 import io.crossvenue.virtual.Machine;

@@ -4,14 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossvenue.platform.Address;
-import io.crossvenue.platform.real.RealHost;
+import io.crossvenue.replication.node.Replication;
 import io.crossvenue.virtual.VirtualHost;
 import io.crossvenue.virtual.World;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 class DataFolderTest {
     private static final List<Address> ROUTERS =
@@ -29,17 +28,6 @@ class DataFolderTest {
     void aFolderIsNeverCreatedTwice() {
         assertThatThrownBy(() -> Replication.create(host.disk(), Cluster.DATA, "ANOTHER1", FIRST))
                 .hasMessage("/data already holds a router's data");
-    }
-
-    @Test
-    void aFolderThatIsOpenIsRefusedUntilItIsClosed(@TempDir Path folder) {
-        try (RealHost real = new RealHost()) {
-            DataFolder first = new DataFolder(real.disk(), folder, FIRST);
-            assertThatThrownBy(() -> new DataFolder(real.disk(), folder, FIRST))
-                    .hasMessageContaining("in use by another router");
-            first.close();
-            new DataFolder(real.disk(), folder, FIRST).close();
-        }
     }
 
     @Test

@@ -1,9 +1,9 @@
 package io.crossvenue.api.http;
 
 import io.crossvenue.api.json.Words;
-import io.crossvenue.core.desk.Listing;
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.order.Fill;
+import io.crossvenue.core.order.Listing;
 import io.crossvenue.core.order.Order;
 import java.io.IOException;
 import java.util.Objects;

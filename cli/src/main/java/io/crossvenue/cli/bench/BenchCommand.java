@@ -10,13 +10,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.ParentCommand;
 import picocli.CommandLine.Spec;
 
 @SuppressWarnings("NullAway.Init")
@@ -26,6 +29,9 @@ import picocli.CommandLine.Spec;
 public final class BenchCommand implements Callable<Integer> {
     private static final String LINE = "%-14s %-64s %-9s %-10s %-28s %s%n";
     private static final int SEEDS = 1_000_000_000;
+
+    @ParentCommand
+    Supplier<CommandLine> commands;
 
     @Spec
     CommandSpec spec;
@@ -70,7 +76,7 @@ public final class BenchCommand implements Callable<Integer> {
         PrintWriter progress = spec.commandLine().getErr();
         progress.printf("Playing %d scenarios on each of the seeds %s...%n", needed.size(), seeds);
 
-        Trials trials = new Trials(dir, length, progress);
+        Trials trials = new Trials(commands, dir, length, progress);
         trials.play(needed, seeds);
         Map<Check, List<Check.Reading>> results = new LinkedHashMap<>();
         for (Check check : checks) {

@@ -3,7 +3,6 @@ package io.crossvenue.cli.bench;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.MissingNode;
-import io.crossvenue.cli.Crossvenue;
 import io.crossvenue.lab.audit.Report;
 import io.crossvenue.lab.cluster.Folders;
 import java.io.IOException;
@@ -15,15 +14,19 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import picocli.CommandLine;
 
 /** Plays trials with the ordinary commands. Each leaves its scenario, output and report; a failed one, everything. */
 final class Trials {
+    private final Supplier<CommandLine> commands;
     private final Path folder;
     private final double length;
     private final PrintWriter progress;
     private final Map<String, JsonNode> reports = new ConcurrentHashMap<>();
 
-    Trials(Path folder, double length, PrintWriter progress) {
+    Trials(Supplier<CommandLine> commands, Path folder, double length, PrintWriter progress) {
+        this.commands = commands;
         this.folder = folder;
         this.length = length;
         this.progress = progress;
@@ -59,7 +62,7 @@ final class Trials {
                     .toString());
             words.add("--out=" + run);
             out.println("crossvenue " + String.join(" ", words));
-            if (Crossvenue.commandLine().setOut(out).setErr(out).execute(words.toArray(String[]::new)) != 0) {
+            if (commands.get().setOut(out).setErr(out).execute(words.toArray(String[]::new)) != 0) {
                 progress.println(name + " FAILED: see " + output);
                 return;
             }

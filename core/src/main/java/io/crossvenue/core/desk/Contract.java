@@ -1,6 +1,7 @@
 package io.crossvenue.core.desk;
 
 import io.crossvenue.core.Refusal;
+import io.crossvenue.core.order.Listing;
 import io.crossvenue.core.order.Outcome;
 import java.util.HashSet;
 import java.util.List;

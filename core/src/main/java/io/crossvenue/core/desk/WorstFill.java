@@ -3,6 +3,7 @@ package io.crossvenue.core.desk;
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.money.FeeSchedule;
 import io.crossvenue.core.order.Intent;
+import io.crossvenue.core.order.Listing;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Terms;

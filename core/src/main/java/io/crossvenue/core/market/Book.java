@@ -1,6 +1,6 @@
 package io.crossvenue.core.market;
 
-import io.crossvenue.core.desk.Listing;
+import io.crossvenue.core.order.Listing;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
 import org.jspecify.annotations.Nullable;

@@ -1,7 +1,7 @@
 package io.crossvenue.core.market;
 
-import io.crossvenue.core.desk.Listing;
 import io.crossvenue.core.money.Dollars;
+import io.crossvenue.core.order.Listing;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Terms;
 import java.util.ArrayList;

@@ -2,8 +2,8 @@ package io.crossvenue.core.market;
 
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.Desk;
-import io.crossvenue.core.desk.Listing;
 import io.crossvenue.core.desk.VenueTerms;
+import io.crossvenue.core.order.Listing;
 import io.crossvenue.core.order.OrderIds;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -1,7 +1,5 @@
 package io.crossvenue.core.order;
 
-import io.crossvenue.core.desk.Listing;
-
 /**
  * A child as the planner proposes it.
  *

@@ -3,6 +3,7 @@ package io.crossvenue.core.desk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.core.Fees;
+import io.crossvenue.core.order.Listing;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Terms;

@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.lab.scenario.Scenario;
 import io.crossvenue.platform.real.RealHost;
-import io.crossvenue.replication.Replication;
+import io.crossvenue.replication.node.Replication;
 import io.crossvenue.venue.config.VenueConfig;
 import java.io.IOException;
 import java.io.UncheckedIOException;

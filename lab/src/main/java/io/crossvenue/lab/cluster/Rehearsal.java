@@ -1,6 +1,6 @@
 package io.crossvenue.lab.cluster;
 
-import io.crossvenue.api.RouterProcess;
+import io.crossvenue.api.process.RouterProcess;
 import io.crossvenue.lab.Packaged;
 import io.crossvenue.lab.client.Floor;
 import io.crossvenue.lab.load.Load;

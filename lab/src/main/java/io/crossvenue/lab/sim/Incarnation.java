@@ -1,8 +1,8 @@
 package io.crossvenue.lab.sim;
 
 import io.crossvenue.platform.Loop;
-import io.crossvenue.router.Router;
 import io.crossvenue.router.front.Front;
+import io.crossvenue.router.node.Router;
 import io.crossvenue.virtual.VirtualHost;
 import java.util.LinkedHashSet;
 import java.util.List;

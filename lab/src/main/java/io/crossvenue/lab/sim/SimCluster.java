@@ -10,7 +10,7 @@ import io.crossvenue.lab.scenario.Scenario;
 import io.crossvenue.lab.scenario.Timetable;
 import io.crossvenue.platform.Address;
 import io.crossvenue.replication.Membership;
-import io.crossvenue.replication.Replication;
+import io.crossvenue.replication.node.Replication;
 import io.crossvenue.router.RouterSettings;
 import io.crossvenue.venue.config.VenueEvent;
 import io.crossvenue.virtual.Machine;

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.crossvenue.platform.Disk;
 import io.crossvenue.platform.real.RealHost;
-import io.crossvenue.replication.Replication;
+import io.crossvenue.replication.node.Replication;
 import io.crossvenue.router.Codec;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -3,7 +3,7 @@ package io.crossvenue.router.config;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.Contract;
-import io.crossvenue.core.desk.Listing;
+import io.crossvenue.core.order.Listing;
 import io.crossvenue.core.order.Outcome;
 import java.util.ArrayList;
 import java.util.List;

@@ -8,7 +8,7 @@ import io.crossvenue.platform.Loop;
 import io.crossvenue.platform.Tables;
 import io.crossvenue.replication.Membership;
 import io.crossvenue.replication.Options;
-import io.crossvenue.replication.Replication;
+import io.crossvenue.replication.node.Replication;
 import io.crossvenue.replication.peer.Peers;
 import io.crossvenue.router.RouterSettings;
 import io.crossvenue.virtual.DiskTables;

@@ -1,6 +1,5 @@
 package io.crossvenue.router.archive;
 
-import io.crossvenue.core.desk.Listing;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Arrival;
 import io.crossvenue.core.order.Child;
@@ -8,6 +7,7 @@ import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Fill;
 import io.crossvenue.core.order.Intent;
 import io.crossvenue.core.order.Level;
+import io.crossvenue.core.order.Listing;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.core.order.OrderKey;

@@ -1,8 +1,9 @@
-package io.crossvenue.router;
+package io.crossvenue.router.node;
 
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.Revision;
 import io.crossvenue.replication.peer.Link;
+import io.crossvenue.router.Codec;
 import io.crossvenue.router.call.DeskNews;
 import io.crossvenue.router.call.Inbox;
 import java.util.ArrayList;

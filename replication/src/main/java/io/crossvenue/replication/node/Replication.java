@@ -1,9 +1,16 @@
-package io.crossvenue.replication;
+package io.crossvenue.replication.node;
 
 import io.crossvenue.platform.Disk;
 import io.crossvenue.platform.Host;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.platform.Network;
+import io.crossvenue.replication.Group;
+import io.crossvenue.replication.Membership;
+import io.crossvenue.replication.Options;
+import io.crossvenue.replication.Replica;
+import io.crossvenue.replication.ReplicaStatus;
+import io.crossvenue.replication.ReplicationEvent;
+import io.crossvenue.replication.StateMachine;
 import io.crossvenue.replication.log.Chores;
 import io.crossvenue.replication.log.Copy;
 import io.crossvenue.replication.log.LogFolder;

@@ -1,5 +1,10 @@
-package io.crossvenue.replication;
+package io.crossvenue.replication.node;
 
+import io.crossvenue.replication.Group;
+import io.crossvenue.replication.Replica;
+import io.crossvenue.replication.ReplicaStatus;
+import io.crossvenue.replication.ReplicationEvent;
+import io.crossvenue.replication.StateMachine;
 import io.crossvenue.replication.copy.CopyClient;
 import io.crossvenue.replication.copy.CopyServer;
 import io.crossvenue.replication.log.Batch;

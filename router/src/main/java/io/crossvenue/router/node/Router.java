@@ -1,4 +1,4 @@
-package io.crossvenue.router;
+package io.crossvenue.router.node;
 
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
@@ -9,7 +9,9 @@ import io.crossvenue.platform.Loop;
 import io.crossvenue.replication.Membership;
 import io.crossvenue.replication.Replica;
 import io.crossvenue.replication.ReplicaStatus;
-import io.crossvenue.replication.Replication;
+import io.crossvenue.replication.node.Replication;
+import io.crossvenue.router.Policy;
+import io.crossvenue.router.RouterSettings;
 import io.crossvenue.router.archive.Archive;
 import io.crossvenue.router.archive.OrderStore;
 import io.crossvenue.router.archive.ShardArchive;

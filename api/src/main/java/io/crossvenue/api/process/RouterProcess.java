@@ -1,5 +1,6 @@
-package io.crossvenue.api;
+package io.crossvenue.api.process;
 
+import io.crossvenue.api.Lane;
 import io.crossvenue.api.fix.FixAcceptor;
 import io.crossvenue.api.http.Capacity;
 import io.crossvenue.api.http.HttpApi;
@@ -8,10 +9,10 @@ import io.crossvenue.platform.Loop;
 import io.crossvenue.platform.Tls;
 import io.crossvenue.platform.real.RealHost;
 import io.crossvenue.router.Policy;
-import io.crossvenue.router.Router;
 import io.crossvenue.router.archive.OrderStore;
 import io.crossvenue.router.config.RouterConfig;
 import io.crossvenue.router.config.RouterEntry;
+import io.crossvenue.router.node.Router;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;

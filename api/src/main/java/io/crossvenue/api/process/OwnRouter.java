@@ -1,12 +1,12 @@
-package io.crossvenue.api;
+package io.crossvenue.api.process;
 
 import io.crossvenue.api.http.LocalRouter;
 import io.crossvenue.platform.real.RealHost;
 import io.crossvenue.replication.ReplicaStatus;
-import io.crossvenue.router.Router;
 import io.crossvenue.router.config.Keys;
 import io.crossvenue.router.config.RouterConfig;
 import io.crossvenue.router.front.Front;
+import io.crossvenue.router.node.Router;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

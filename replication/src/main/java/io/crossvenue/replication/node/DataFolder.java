@@ -1,7 +1,8 @@
-package io.crossvenue.replication;
+package io.crossvenue.replication.node;
 
 import io.crossvenue.platform.Address;
 import io.crossvenue.platform.Disk;
+import io.crossvenue.replication.Membership;
 import io.crossvenue.replication.log.WholeFiles;
 import io.crossvenue.replication.peer.Identity;
 import java.nio.charset.StandardCharsets;

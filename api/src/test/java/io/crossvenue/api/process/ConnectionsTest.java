@@ -1,4 +1,4 @@
-package io.crossvenue.api;
+package io.crossvenue.api.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package io.crossvenue.api;
+package io.crossvenue.api.process;
 
 import com.sun.management.UnixOperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
