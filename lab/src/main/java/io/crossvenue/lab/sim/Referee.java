@@ -117,7 +117,12 @@ final class Referee {
 
     /** Each replica's archive must be a prefix of one history, whenever it is looked at. */
     void inspect(String router, Path folder, OrderStore store) {
-        List<Order> stored = store.after(0, Integer.MAX_VALUE);
+        List<Order> stored = new ArrayList<>();
+        for (List<Order> page = store.after(0, Integer.MAX_VALUE);
+                !page.isEmpty();
+                page = store.after(page.get(page.size() - 1).version(), Integer.MAX_VALUE)) {
+            stored.addAll(page);
+        }
         List<Order> history = histories.computeIfAbsent(folder, unused -> new ArrayList<>());
         for (int i = 0; i < stored.size(); i++) {
             if (i == history.size()) {
