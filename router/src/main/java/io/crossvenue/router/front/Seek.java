@@ -8,7 +8,7 @@ import java.util.function.LongFunction;
 /** Finds a time in one shard's finished orders by halving, since their times rise with their versions. */
 final class Seek {
     /** More changes than a shard makes in a century. A longer history would only be read from further back. */
-    private static final long FIRST_STEP = 1L << 47;
+    private static final long FIRST_STEP = 1L << 49;
 
     private Seek() {}
 
