@@ -186,8 +186,10 @@ public final class Gateway {
 
     public void received(VenueReport report) {
         clock(report.atMicros());
-        chaser.contact.heard();
         Watch watch = chaser.watch(report.childId());
+        if (isReply(report, watch)) {
+            chaser.contact.heard();
+        }
         if (watch != null && watch.boundTo != null) {
             // Ours is not yet written. We have been deposed, and our successor gave the same id to a child of its own.
             listener.count(RoutingEvent.SUCCESSORS_CHILD_HEARD_OF);
@@ -198,6 +200,13 @@ public final class Gateway {
         } else if (watch != null) {
             notFound(watch, (VenueReport.NotFound) report);
         }
+    }
+
+    /** A venue that has stopped reading goes on reporting resting children's fills, which shows nothing. */
+    private static boolean isReply(VenueReport report, @Nullable Watch watch) {
+        return !(report instanceof VenueReport.Found found)
+                || found.queryId() != 0
+                || (watch != null && (!watch.acknowledged || found.state() == ChildState.CANCELLED));
     }
 
     private void found(@Nullable Watch watch, VenueReport.Found report) {
