@@ -36,8 +36,9 @@ final class RouterCommand implements Callable<Integer> {
         Lifetime.endWithParent();
         RouterConfig config = RouterConfig.read(file);
         WarmUp warmUp = new WarmUp(Duration.ofSeconds(warmUpSec));
-        Lifetime.atExit(RouterProcess.start(config, config.self(id), warmUp::isOver)::close);
-        warmUp.run(config);
+        RouterProcess process = RouterProcess.start(config, config.self(id), warmUp::isOver);
+        Lifetime.atExit(process::close);
+        warmUp.run(config, process.whenTrading());
         return Lifetime.untilSignalled();
     }
 }

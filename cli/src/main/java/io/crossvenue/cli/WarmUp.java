@@ -34,9 +34,10 @@ final class WarmUp {
         return over;
     }
 
-    /** Returns once it is over. If the rehearsal fails or drags on, the router goes on as warm as it is. */
-    void run(RouterConfig real) {
+    /** Returns once it is over. If the rehearsal fails, drags on or must give way to real {@code trading}, the router goes on as warm as it is. */
+    void run(RouterConfig real, CompletableFuture<Void> trading) {
         if (over) {
+            trading.cancel(false);
             return;
         }
         ((LoggerContext) LoggerFactory.getILoggerFactory()).addTurboFilter(new Hush());
@@ -50,13 +51,17 @@ final class WarmUp {
             within(EXIT_WITHIN, sent);
         });
 
-        long orders = within(time.plus(START_AND_STOP_WITHIN), sent);
+        long orders = within(
+                time.plus(START_AND_STOP_WITHIN), sent.applyToEither(trading.thenApply(none -> 0L), count -> count));
+        boolean gaveWay = !trading.cancel(false);
         rehearsal.cutShort();
         over = true;
         if (sandbox.failure().isDone()) {
             LOG.warn(
                     "The warm-up failed, so this router may be slow when it first leads",
                     sandbox.failure().join());
+        } else if (gaveWay) {
+            LOG.info("Ending the warm-up, because this router leads real orders");
         } else if (!sent.isDone()) {
             LOG.warn("The warm-up is taking too long; going on without it");
         } else {

@@ -17,10 +17,12 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,6 +39,8 @@ public final class RouterProcess implements AutoCloseable {
     /** What {@link #close} does, last started first. */
     private final Deque<Runnable> stops =
             new ArrayDeque<>(List.of(host::close, metrics::close, () -> stores.forEach(OrderStore::close)));
+
+    private Supplier<CompletableFuture<Void>> whenTrading = CompletableFuture::new;
 
     private RouterProcess() {}
 
@@ -57,6 +61,11 @@ public final class RouterProcess implements AutoCloseable {
         return process;
     }
 
+    /** See {@link Router#whenTrading}. */
+    public synchronized CompletableFuture<Void> whenTrading() {
+        return whenTrading.get();
+    }
+
     private synchronized void open(RouterConfig config, int id, BooleanSupplier warm) {
         RouterEntry entry = config.routers().get(id);
         Tls httpTls = config.httpTls(id);
@@ -64,6 +73,7 @@ public final class RouterProcess implements AutoCloseable {
         long startedMicros = host.wallMicros();
         Router router = new Router(host, config.settings(id), Policy.STANDARD, this::openStore);
         stops.addLast(router::close);
+        whenTrading = router::whenTrading;
         router.onFinished(order -> {
             if (order.updatedAtMicros() >= startedMicros) {
                 metrics.finished(order);

@@ -28,6 +28,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One router: a thread for each shard that it holds, and a {@link Front} for each thread that serves traders. */
 public final class Router {
+    private static final long LOOK_NS = 100_000_000;
+
     private final Site site;
     private final Replication replication;
     private final Loop control;
@@ -124,6 +126,21 @@ public final class Router {
                 .toList();
         return CompletableFuture.allOf(views.toArray(CompletableFuture[]::new))
                 .thenApply(none -> views.stream().map(CompletableFuture::join).toList());
+    }
+
+    /** Completes once this router leads a shard that has open orders. It looks ten times a second until cancelled. */
+    public CompletableFuture<Void> whenTrading() {
+        CompletableFuture<Void> trading = new CompletableFuture<>();
+        held.forEach(each -> each.loop.execute(() -> lookForTrading(each, trading)));
+        return trading;
+    }
+
+    private static void lookForTrading(Held each, CompletableFuture<Void> trading) {
+        if (each.shard != null && each.shard.leadsOpenOrders()) {
+            trading.complete(null);
+        } else if (!trading.isDone()) {
+            each.loop.schedule(LOOK_NS, () -> lookForTrading(each, trading));
+        }
     }
 
     /** Closes the logs and frees the data folder. Call it only once the host's threads have stopped. */

@@ -87,6 +87,10 @@ public final class Shard implements StateMachine {
         return replica;
     }
 
+    public boolean leadsOpenOrders() {
+        return service != null && ledger.orders().openCount() > 0;
+    }
+
     /** The router has heard of a newer desk. */
     public void deskHeard(Desk desk) {
         newestDesk = desk;

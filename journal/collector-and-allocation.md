@@ -1,0 +1,41 @@
+# The collector, and allocation
+
+## The problem
+
+The baseline ran ZGC with a heap that grew from 256 MB. Its peak had a needless election and a p99 of 1.5 s on a shared
+machine ([baseline.md](baseline.md)), and ZGC had stalled the venues ([simulated-venue.md](simulated-venue.md)).
+
+## Options
+
+`router-only.yaml`, 12 s after 15 s of warm-up, with `gtd` orders cut to 2 to 6 s to shorten the run. One run each, on 32
+AMD EPYC cores and JDK 17. Every heap is 2 GB and touched at the start.
+
+| Collector | `timeToVenue` p50 | p99 | p99.9 | Leader's cores | Pauses at the peak |
+|---|--:|--:|--:|--:|---|
+| G1 | 1.60 | 4.23 | 12.2 | 1.25 | 12 to 19 ms, every 10 s |
+| ZGC | 1.59 | 4.14 | 7.5 | 1.27 | not logged |
+| Parallel, 4 threads, early tenuring | 1.58 | 4.31 | 22.5 | 1.23 | 17 to 24 ms, every 10 s |
+
+The guess that ZGC itself was to blame was wrong: with a whole heap and warm code, it has the best tail. No collector
+moves p99, because pauses take about 0.15% of the time.
+
+## The choice
+
+G1, narrowly. A killed ZGC router took 0.5 to 0.8 s to exit, against 0.1 to 0.2 s for a small serial one, which would
+hold up the closing of its links; ZGC routers could not start at the peak on machines of 2 to 4 cores, though that was
+before the warm-up; and on JDK 17 ZGC is not generational. With 8 cores or more and a need for p99.9, try ZGC.
+
+The price of touching the heap is that a router holds 2.5 GB from the start.
+
+## Allocation
+
+A leader allocates about 110 MB a second at the peak, widely spread. No collector moved p99, so it was left.
+A book's level is now one `long` in one array, since `Ladder.set` was the shard's hottest method and its time is cache
+misses. It is still the hottest Java method, at 9% of the thread; the gain was not measured apart.
+
+## Cost
+
+| | Leader | Followers |
+|---|--:|--:|
+| The peak on routers of 4 cores (cores used, 18 s) | 1.44 | 0.86 |
+| Idle, with 1,800 traders connected, just after a little trading | 0.07 | 0.03 to 0.06 |
