@@ -3,8 +3,11 @@ package io.crossvenue.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import ch.qos.logback.classic.Logger;
+import ch.qos.logback.classic.LoggerContext;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.classic.spi.ThrowableProxyUtil;
+import ch.qos.logback.classic.util.ContextInitializer;
+import ch.qos.logback.core.joran.spi.JoranException;
 import ch.qos.logback.core.read.ListAppender;
 import io.crossvenue.api.process.RouterProcess;
 import io.crossvenue.router.config.ClusterInit;
@@ -94,8 +97,12 @@ class LoneRouterTest {
     }
 
     @Test
-    void aKeySentInTheClearByMistakeStaysOutOfTheLog() throws IOException {
-        Logger root = (Logger) LoggerFactory.getLogger(Logger.ROOT_LOGGER_NAME);
+    void aKeySentInTheClearByMistakeStaysOutOfTheLog() throws IOException, JoranException {
+        // A simulation in this JVM may have turned logging off.
+        LoggerContext logging = (LoggerContext) LoggerFactory.getILoggerFactory();
+        logging.reset();
+        new ContextInitializer(logging).autoConfig();
+        Logger root = logging.getLogger(Logger.ROOT_LOGGER_NAME);
         ListAppender<ILoggingEvent> log = new ListAppender<>();
         log.start();
         root.addAppender(log);
