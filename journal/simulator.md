@@ -67,6 +67,24 @@ first also survived 600 seeds in which overdue timers may run after input, as th
 each has a second defence. A leader steps down on waking before its read is answered, and the ledger itself refuses a
 submit whose check is out of date. The campaign is no evidence for those two lines.
 
+## Reaching more branches
+The first recorded campaign missed ten branches, and reached overload in 2 seeds of 10,000. Adding kinds to the seeds' faults
+would have thinned out the others, so upheavals are drawn on top, from a generator of their own.
+
+A short retention during trading was passed over: a trader who is cut off for longer is promised nothing, so the referee
+would have had to excuse repeats. It is lowered after trading instead, once every archive has been checked whole. The cost
+is that removal never meets new orders here.
+
+Three of the first 3,600 widened seeds failed. In each, the seed had done something that the manual rules out, and the routers did
+what it says. We changed the seeds, not the routers:
+
+| seeds | what the seed did | what happened |
+|---|---|---|
+| 1,089 and 2,338 | Restored the old machine's backup on its replacement, before any peer knew the new address. That moves a router with its folder, which needs every configuration changed. | One halted when the old machine came back. The other stayed unready. |
+| 3,276 | Brought the old machine back with an empty disk, for 14 ms. Of two empty machines, the later keeps the number. | The real replacement was turned away for good. |
+
+Neither overfilled, repeated a child or diverged. Both need an operator, and are easy mistakes to make.
+
 ## Speed
 A campaign seed takes about 0.2 s of one thread. `desk-peak` takes 90 to 125 s on a busy machine, where we had hoped for
 well under a minute. In its profile the world's own event queue is about 4%; the rest is the real code, with three

@@ -108,6 +108,7 @@ class RecoveryTest {
 
         assertThat(cluster.commitsAnything()).isFalse();
         assertThat(cluster.status(stale).waitingFor()).contains("an operator", "empty");
+        assertThat(cluster.count(ReplicationEvent.TOO_MANY_DISKS_LOST)).isPositive();
 
         vouch(forgetful, stale);
         cluster.commit(10).awaitReady();

@@ -65,6 +65,7 @@ class ReplacementTest {
 
         assertThat(cluster.commitsAnything()).isFalse();
         assertThat(halts).singleElement().extracting(Halt::why).asString().contains("taken the place of router 0");
+        assertThat(cluster.count(ReplicationEvent.OLD_GENERATION_REFUSED)).isPositive();
         cluster.start(0);
         assertThat(cluster.commitsAnything())
                 .as("its witness no longer vouches for it")

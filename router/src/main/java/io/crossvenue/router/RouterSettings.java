@@ -6,6 +6,7 @@ import io.crossvenue.platform.Address;
 import io.crossvenue.platform.Tls;
 import io.crossvenue.replication.Membership;
 import io.crossvenue.replication.Options;
+import io.crossvenue.router.archive.ArchiveOptions;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Supplier;
@@ -16,7 +17,6 @@ import org.jspecify.annotations.Nullable;
  *
  * @param firstDesk contracts, traders and limits for a new cluster. It is read once, by the first leader of shard 0
  * @param keepInMemoryMillis how long a finished order stays in the ledger, where late reports can still find it
- * @param retentionMillis how long it stays in the archive
  */
 public record RouterSettings(
         Membership membership,
@@ -27,10 +27,9 @@ public record RouterSettings(
         List<VenueEndpoint> venues,
         Supplier<DeskChange> firstDesk,
         long keepInMemoryMillis,
-        long retentionMillis) {
+        ArchiveOptions archive) {
 
     public static final long KEEP_IN_MEMORY_MILLIS = 5_000;
-    public static final long RETENTION_MILLIS = 7 * 24 * 3_600_000L;
 
     /**
      * Where a venue is.

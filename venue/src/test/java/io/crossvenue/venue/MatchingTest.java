@@ -2,6 +2,7 @@ package io.crossvenue.venue;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crossvenue.venue.runtime.VenueBranch;
 import io.crossvenue.wire.orders.Reply;
 import io.crossvenue.wire.orders.Request;
 import java.util.Collections;
@@ -52,6 +53,7 @@ class MatchingTest {
 
         assertThat(desk.news()).containsExactly("B-1 WORKING 0", "B-1 WORKING 30 30@50", "B-1 CANCELLED 30 SELF_TRADE");
         assertThat(rig.recorded("done", "id", "reason")).containsExactly("B-1 self-trade");
+        assertThat(rig.world.countsByEvent()).containsEntry(VenueBranch.SELF_TRADE, 1L);
         assertThat(rig.watch(1).book()).isEqualTo("500@49 100@50 |");
     }
 

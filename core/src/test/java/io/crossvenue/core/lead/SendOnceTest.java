@@ -3,6 +3,7 @@ package io.crossvenue.core.lead;
 import static io.crossvenue.core.order.TimeInForce.IOC;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crossvenue.core.RoutingEvent;
 import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.order.Child;
@@ -47,6 +48,7 @@ class SendOnceTest {
 
         assertThat(shard.leader.ahead().orders().byNumber(order)).isEqualTo(proposed);
         assertThat(shard.a.queries).isEmpty();
+        assertThat(shard.events).contains(RoutingEvent.SUCCESSORS_CHILD_HEARD_OF);
     }
 
     @Test

@@ -25,6 +25,7 @@ public final class Coverage {
             VenueBranch.class,
             Fault.class,
             Trouble.class,
+            Upheavals.Upheaval.class,
             Whims.Whim.class,
             Storage.PowerCut.class);
 

@@ -1,6 +1,5 @@
 package io.crossvenue.lab.sim;
 
-import io.crossvenue.lab.scenario.Event;
 import io.crossvenue.lab.scenario.Scenario;
 import io.crossvenue.virtual.Delay;
 import io.crossvenue.virtual.Machine;
@@ -34,7 +33,6 @@ final class Mischief {
     private final Consumer<String> story;
     private final RandomGenerator random;
     private final MarketTrouble market;
-    private final boolean disksAreOurs;
     private final long startNs;
     private final long endNs;
 
@@ -45,8 +43,6 @@ final class Mischief {
         this.story = story;
         random = world.newRandom();
         this.market = market;
-        disksAreOurs = scenario.events().stream()
-                .noneMatch(event -> event instanceof Event.AtRouters fault && fault.disk() != Event.Disk.KEPT);
         startNs = world.nowNs();
         endNs = startNs + scenario.endMicros() * 1_000;
     }
@@ -89,7 +85,7 @@ final class Mischief {
             case ISOLATED -> () -> strike(kind, victim.get(), cluster::isolate);
             case ONE_WAY_PARTITION -> () -> strike(kind, victim.get(), this::cutOneWay);
             case CUT_FROM_A_VENUE ->
-                () -> strike(kind, victim.get(), router -> cutAnyWay(router.machine, any(cluster.venues.machines())));
+                () -> strike(kind, victim.get(), router -> cutAnyWay(router.machine(), any(cluster.venues.machines())));
             case SKEWED_CLOCK ->
                 () -> strike(
                         kind,
@@ -114,7 +110,7 @@ final class Mischief {
     private void strikeFor(Trouble kind, SimRouter router, LongConsumer fault) {
         if (world.nowNs() < endNs) {
             long forNs = lastingNs();
-            tell(kind, router.machine + " for " + forNs / MILLIS + " ms");
+            tell(kind, router.machine() + " for " + forNs / MILLIS + " ms");
             fault.accept(forNs);
         }
     }
@@ -184,8 +180,9 @@ final class Mischief {
                 .toList();
         return SimCluster.each(
                 others,
-                other ->
-                        deaf ? cluster.cut(other.machine, router.machine) : cluster.cut(router.machine, other.machine));
+                other -> deaf
+                        ? cluster.cut(other.machine(), router.machine())
+                        : cluster.cut(router.machine(), other.machine()));
     }
 
     private Runnable cutAnyWay(Machine one, Machine other) {
@@ -205,13 +202,13 @@ final class Mischief {
     }
 
     private Runnable slowDisk(SimRouter router) {
-        router.machine.disk().setSyncDelay(new Delay(MILLIS, between(5, 800), 0, 0));
-        return () -> router.machine.disk().setSyncDelay(null);
+        router.machine().disk().setSyncDelay(new Delay(MILLIS, between(5, 800), 0, 0));
+        return () -> router.machine().disk().setSyncDelay(null);
     }
 
     private static Runnable fillDisk(SimRouter router) {
-        router.machine.disk().setFull(true);
-        return () -> router.machine.disk().setFull(false);
+        router.machine().disk().setFull(true);
+        return () -> router.machine().disk().setFull(false);
     }
 
     /** The backup is taken at some time in the first tenth of the run. */
@@ -219,8 +216,13 @@ final class Mischief {
         List<Storage.Image> backup = new ArrayList<>();
         world.schedule(
                 random.nextLong((endNs - startNs) / 10),
-                () -> backup.add(router.machine.disk().copy()));
-        return () -> tamper(Trouble.OLD_DISK, router, disk -> disk.restore(backup.get(0)));
+                () -> backup.add(router.machine().disk().copy()));
+        return () -> {
+            // That would move a router with its folder, which needs a change to every router's configuration.
+            if (!router.moving()) {
+                tamper(Trouble.OLD_DISK, router, disk -> disk.restore(backup.get(0)));
+            }
+        };
     }
 
     private void damageLog(Storage disk) {
@@ -232,12 +234,8 @@ final class Mischief {
         }
     }
 
-    /** The promises cover a minority of replicas that have forgotten at the same time, and no more. */
     private void tamper(Trouble kind, SimRouter router, Consumer<Storage> change) {
-        long forgetful = cluster.routers.stream()
-                .filter(other -> other == router || other.forgetful())
-                .count();
-        if (disksAreOurs && forgetful <= cluster.membership().replicas() / 2) {
+        if (cluster.mayForget(router)) {
             strike(kind, router, victim -> {
                 Runnable restart = random.nextBoolean() ? victim.kill() : victim.powerOff();
                 victim.tamper(change);
@@ -248,12 +246,16 @@ final class Mischief {
 
     private void tell(Trouble kind, String what) {
         world.count(kind);
-        story.accept(String.format(
+        story.accept(line(world.nowNs() - startNs, kind, what));
+    }
+
+    static String line(long atNs, Enum<?> kind, String what) {
+        return String.format(
                 Locale.ROOT,
                 "%.3f s: %s, %s",
-                (world.nowNs() - startNs) / 1e9,
+                atNs / 1e9,
                 kind.name().toLowerCase(Locale.ROOT).replace('_', ' '),
-                what));
+                what);
     }
 
     private long lastingNs() {

@@ -5,6 +5,7 @@ import io.crossvenue.core.RoutingEvent;
 import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.Fill;
+import io.crossvenue.core.order.Holding;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Status;
 import io.crossvenue.lab.audit.Violations;
@@ -46,8 +47,13 @@ final class Referee {
     private final Scenario scenario;
     private final Set<String> submitted = new HashSet<>();
     private final Set<String> submittedUnderKill = new HashSet<>();
+    private final Set<String> replacedMachines = new HashSet<>();
+    private final Map<HoldingAt, Holding> holdings = new HashMap<>();
+    private boolean ordersExpire;
     private @Nullable Kill kill;
     private boolean halted;
+
+    private record HoldingAt(Path folder, long through, String trader, String contract) {}
 
     Referee(Scenario scenario) {
         this.scenario = scenario;
@@ -59,8 +65,22 @@ final class Referee {
                 return;
             }
         }
+        if (replacedMachines.contains(halt.process().machine().name())
+                && halt.why().contains("has taken the place of router")) {
+            return;
+        }
         halted = true;
         violations.add("halted", halt + whereThrown(halt.cause()));
+    }
+
+    /** If that machine comes back, it is right to halt on hearing of its successor. */
+    void replaced(String machine) {
+        replacedMachines.add(machine);
+    }
+
+    /** Call it once every archive has been inspected whole. From then on they may lack orders. */
+    void retentionLowered() {
+        ordersExpire = true;
     }
 
     /** After such a halt a run is not worth going on with. */
@@ -124,6 +144,13 @@ final class Referee {
             stored.addAll(page);
         }
         List<Order> history = histories.computeIfAbsent(folder, unused -> new ArrayList<>());
+        if (ordersExpire && !history.isEmpty()) {
+            long known = history.get(history.size() - 1).version();
+            stored.stream()
+                    .filter(order -> order.version() <= known && !history.contains(order))
+                    .forEach(order -> violations.add("diverged", router + " stored " + order + ", and no other did"));
+            return;
+        }
         for (int i = 0; i < stored.size(); i++) {
             if (i == history.size()) {
                 history.add(stored.get(i));
@@ -131,6 +158,21 @@ final class Referee {
                 violations.add(
                         "diverged", router + " stored " + stored.get(i) + " where another stored " + history.get(i));
                 return;
+            }
+        }
+    }
+
+    /** For an archive that is not being copied. Holdings outlast the orders that they count. */
+    void inspectHoldings(String router, Path folder, OrderStore store) {
+        for (int trader = 0; trader < scenario.traders(); trader++) {
+            for (int contract = 0; contract < scenario.contracts(); contract++) {
+                HoldingAt at = new HoldingAt(
+                        folder, store.through(), Scenario.traderName(trader), Scenario.contractName(contract));
+                Holding held = store.holding(at.trader, at.contract);
+                Holding first = holdings.computeIfAbsent(at, unused -> held);
+                if (!first.equals(held)) {
+                    violations.add("diverged", router + " has " + held + " for " + at + ", and another had " + first);
+                }
             }
         }
     }

@@ -4,6 +4,7 @@ import io.crossvenue.lab.scenario.Scenario;
 import io.crossvenue.replication.Options;
 import io.crossvenue.router.Policy;
 import io.crossvenue.router.RouterSettings;
+import io.crossvenue.router.archive.ArchiveOptions;
 import io.crossvenue.virtual.Conditions;
 
 /**
@@ -12,18 +13,28 @@ import io.crossvenue.virtual.Conditions;
  * @param scenario its seed also seeds the world
  * @param keepInMemoryMillis how long a finished order stays in the ledger
  * @param varied whether the seed adds faults, amendments and orders for NO to what the scenario says
+ * @param burst whether the seed has added a burst to the scenario, for a leader to stall in
  */
 public record Setup(
         Scenario scenario,
         Policy policy,
         Conditions conditions,
         Options replication,
+        ArchiveOptions archive,
         long keepInMemoryMillis,
-        boolean varied) {
+        boolean varied,
+        boolean burst) {
     /** The scenario as written, with a real router's settings. */
     public static Setup plain(Scenario scenario, Policy policy) {
         return new Setup(
-                scenario, policy, Conditions.CALM, Options.DEFAULT, RouterSettings.KEEP_IN_MEMORY_MILLIS, false);
+                scenario,
+                policy,
+                Conditions.CALM,
+                Options.DEFAULT,
+                ArchiveOptions.DEFAULT,
+                RouterSettings.KEEP_IN_MEMORY_MILLIS,
+                false,
+                false);
     }
 
     /** Everything but the policy, for a person. */
@@ -32,6 +43,7 @@ public record Setup(
                 "\n",
                 scenario.source().toString(),
                 conditions.toString(),
+                archive.toString(),
                 replication + ", finished orders kept in memory for " + keepInMemoryMillis + " ms");
     }
 }

@@ -6,6 +6,7 @@ import io.crossvenue.lab.scenario.Scenario;
 import io.crossvenue.lab.scenario.ScenarioFile;
 import io.crossvenue.replication.Options;
 import io.crossvenue.router.Policy;
+import io.crossvenue.router.archive.ArchiveOptions;
 import io.crossvenue.venue.config.Fault;
 import io.crossvenue.venue.config.Faults;
 import io.crossvenue.virtual.Conditions;
@@ -61,8 +62,27 @@ public final class Shapes {
         Options replication = Options.DEFAULT
                 .withSnapshotEntries(pick(20, 100, 500, 50_000))
                 .withSegmentBytes(pick(4 << 10, 32 << 10, 256 << 10));
+        Conditions conditions = conditions();
+        long keepInMemoryMillis = pick(0, 0, 200, 5_000);
+        ArchiveOptions archive = random.nextDouble() < 0.15
+                ? ArchiveOptions.DEFAULT.withQueues(pick(1, 5, 20), pick(1, 2, 8))
+                : ArchiveOptions.DEFAULT;
+        boolean burst = base.events().isEmpty()
+                && base.durationSec() > 2 * Upheavals.BURST_AT_SEC
+                && random.nextDouble() < 0.05;
+        if (burst) {
+            sets.add("events=[{atSec: " + Upheavals.BURST_AT_SEC + ", do: burst, contract: " + Scenario.contractName(0)
+                    + ", orders: 150, withinMs: 20, side: buy}]");
+        }
         return new Setup(
-                ScenarioFile.of(base.source(), sets), policy, conditions(), replication, pick(0, 0, 200, 5_000), true);
+                ScenarioFile.of(base.source(), sets),
+                policy,
+                conditions,
+                replication,
+                archive,
+                keepInMemoryMillis,
+                true,
+                burst);
     }
 
     private void drawVenue(String name) {

@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.Function;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -38,11 +39,15 @@ final class SimCluster implements Timetable.Stage {
     final SimVenues venues;
 
     private final World world;
+    private final Setup setup;
+    private final Referee referee;
     private final Membership membership;
     private final Map<SimRouter, Storage.Image> disksAfterWarmup = new HashMap<>();
 
     SimCluster(World world, Setup setup, SimVenues venues, Referee referee) {
         this.world = world;
+        this.setup = setup;
+        this.referee = referee;
         this.venues = venues;
         Scenario scenario = setup.scenario();
         Scenario.Cluster shape = scenario.cluster();
@@ -52,22 +57,7 @@ final class SimCluster implements Timetable.Stage {
         membership = new Membership(0, peers, shape.shards(), shape.replicasOfEachShard());
         String identity = Replication.newIdentity(new SplittableRandom(scenario.seed()));
         for (int id = 0; id < peers.size(); id++) {
-            Machine machine = world.machine(peers.get(id).host());
-            Membership member = new Membership(id, peers, membership.shards(), membership.replicas());
-            VirtualHost init = machine.start();
-            Replication.create(init.disk(), SimRouter.DATA, identity, member);
-            init.kill();
-            RouterSettings settings = new RouterSettings(
-                    member,
-                    SimRouter.DATA,
-                    WITNESSES,
-                    null,
-                    setup.replication(),
-                    venues.endpoints(),
-                    () -> firstDesk(scenario),
-                    setup.keepInMemoryMillis(),
-                    RouterSettings.RETENTION_MILLIS);
-            routers.add(new SimRouter(world, machine, settings, setup.policy(), referee));
+            routers.add(create(identity, memberAt(id, peers.get(id).host())));
         }
         routers.forEach(SimRouter::start);
     }
@@ -98,6 +88,27 @@ final class SimCluster implements Timetable.Stage {
         return membership.replicasOf(shard).stream().map(routers::get).toList();
     }
 
+    /** The promises cover a minority of replicas that have forgotten at the same time, and no more. */
+    boolean mayForget(SimRouter router) {
+        boolean scenarioTakesDisks = setup.scenario().events().stream()
+                .anyMatch(event -> event instanceof Event.AtRouters fault && fault.disk() != Event.Disk.KEPT);
+        long forgetful = routers.stream()
+                .filter(other -> other == router || other.forgetful())
+                .count();
+        return !scenarioTakesDisks && forgetful <= membership.replicas() / 2;
+    }
+
+    /** Only its own configuration has the new address. Returns the router on the old machine. */
+    SimRouter replaceMachine(SimRouter router) {
+        String name = router.machine().name() + "-new";
+        return router.moveTo(world.machine(name), memberAt(routers.indexOf(router), name));
+    }
+
+    /** A router of another cluster of the same shape, which has this one's addresses by mistake. It is not started. */
+    SimRouter stranger(int id, RandomGenerator random) {
+        return create(Replication.newIdentity(random), memberAt(id, "stranger"));
+    }
+
     /** Returns what heals it. */
     Runnable cut(Machine from, Machine to) {
         world.cut(from, to);
@@ -107,7 +118,7 @@ final class SimCluster implements Timetable.Stage {
     Runnable isolate(SimRouter router) {
         return each(
                 routers.stream().filter(other -> other != router).toList(),
-                other -> both(cut(router.machine, other.machine), cut(other.machine, router.machine)));
+                other -> both(cut(router.machine(), other.machine()), cut(other.machine(), router.machine())));
     }
 
     /** Does a fault to each, and returns what undoes them all. */
@@ -123,7 +134,7 @@ final class SimCluster implements Timetable.Stage {
     @Override
     public void warmupEnded() {
         routers.forEach(
-                router -> disksAfterWarmup.put(router, router.machine.disk().copy()));
+                router -> disksAfterWarmup.put(router, router.machine().disk().copy()));
     }
 
     @Override
@@ -143,6 +154,30 @@ final class SimCluster implements Timetable.Stage {
 
     @Override
     public void timeOver() {}
+
+    private Membership memberAt(int id, String machine) {
+        List<Address> peers = new ArrayList<>(membership.routers());
+        peers.set(id, new Address(machine, 1));
+        return new Membership(id, peers, membership.shards(), membership.replicas());
+    }
+
+    private SimRouter create(String identity, Membership member) {
+        Machine machine = world.machine(member.routers().get(member.self()).host());
+        VirtualHost init = machine.start();
+        Replication.create(init.disk(), SimRouter.DATA, identity, member);
+        init.kill();
+        RouterSettings settings = new RouterSettings(
+                member,
+                SimRouter.DATA,
+                WITNESSES,
+                null,
+                setup.replication(),
+                venues.endpoints(),
+                () -> firstDesk(setup.scenario()),
+                setup.keepInMemoryMillis(),
+                setup.archive());
+        return new SimRouter(world, machine, settings, setup.policy(), referee);
+    }
 
     private Runnable kill(SimRouter router, Event.Disk disk) {
         Runnable restart = router.kill();

@@ -2,8 +2,10 @@ package io.crossvenue.lab.sim;
 
 import io.crossvenue.platform.Host;
 import io.crossvenue.platform.Tables;
+import io.crossvenue.replication.Membership;
 import io.crossvenue.router.Policy;
 import io.crossvenue.router.RouterSettings;
+import io.crossvenue.router.archive.ArchiveOptions;
 import io.crossvenue.router.archive.OrderStore;
 import io.crossvenue.router.node.Router;
 import io.crossvenue.virtual.DiskTables;
@@ -24,19 +26,19 @@ final class SimRouter {
     private static final long RESTART_NS = 20_000_000;
     private static final long READY_POLL_NS = 50_000_000;
 
-    final Machine machine;
-
     private final World world;
-    private final RouterSettings settings;
     private final Policy policy;
     private final Referee referee;
     private final Map<Path, OrderStore> stores = new TreeMap<>();
+    private Machine machine;
+    private RouterSettings settings;
     private Consumer<VirtualHost> onStart = host -> {};
     private @Nullable Incarnation latest;
     private @Nullable VirtualHost process;
     private int holds;
     private long skewMillis;
     private boolean forgetful;
+    private boolean moving;
     private boolean archiveDamaged;
 
     SimRouter(World world, Machine machine, RouterSettings settings, Policy policy, Referee referee) {
@@ -45,6 +47,10 @@ final class SimRouter {
         this.settings = settings;
         this.policy = policy;
         this.referee = referee;
+    }
+
+    Machine machine() {
+        return machine;
     }
 
     /** Null while it is down. */
@@ -61,6 +67,11 @@ final class SimRouter {
     /** Whether it has lost data that it has not yet recovered. */
     boolean forgetful() {
         return forgetful;
+    }
+
+    /** Whether it is on a new machine, whose address the others may not have learned yet. */
+    boolean moving() {
+        return moving;
     }
 
     /** Hears of each new process before that has done anything. */
@@ -120,6 +131,22 @@ final class SimRouter {
         forgetful = true;
     }
 
+    /** Puts a router that is down on an empty machine. Returns the old one, which stays down until it is started. */
+    SimRouter moveTo(Machine fresh, Membership membership) {
+        SimRouter old = new SimRouter(world, machine, settings, policy, referee);
+        referee.replaced(machine.name());
+        machine = fresh;
+        configure(membership, settings.archive());
+        forgetful = true;
+        moving = true;
+        return old;
+    }
+
+    void restartWithRetention(long millis) {
+        configure(settings.membership(), settings.archive().withRetentionMillis(millis));
+        kill().run();
+    }
+
     /** The next one that it opens fails its checksums, as RocksDB would report it. */
     void damageAnArchive() {
         archiveDamaged = true;
@@ -137,9 +164,25 @@ final class SimRouter {
         }
     }
 
+    private void configure(Membership membership, ArchiveOptions archive) {
+        settings = new RouterSettings(
+                membership,
+                settings.dataDir(),
+                settings.witnessDir(),
+                settings.peerTls(),
+                settings.replication(),
+                settings.venues(),
+                settings.firstDesk(),
+                settings.keepInMemoryMillis(),
+                archive);
+    }
+
     private void awaitRecovery(Incarnation started) {
         if (forgetful && started.host.alive()) {
-            askReady(ready -> forgetful &= !(ready && started.host.alive()));
+            askReady(ready -> {
+                forgetful &= !(ready && started.host.alive());
+                moving &= forgetful;
+            });
             world.schedule(READY_POLL_NS, () -> awaitRecovery(started));
         }
     }

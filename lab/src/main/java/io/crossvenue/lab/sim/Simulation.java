@@ -37,11 +37,14 @@ public final class Simulation {
     /** Long enough for every archive to write what it has gathered. */
     private static final Duration ARCHIVE_PAUSE = Duration.ofMillis(200);
 
+    private static final Duration AGEING = Duration.ofSeconds(2);
+
     private final Setup setup;
     private final World world;
     private final Referee referee;
     private final List<String> story = new ArrayList<>();
     private final SimCluster cluster;
+    private final Upheavals upheavals;
     private final Loop desk;
 
     private Simulation(Setup setup) {
@@ -52,6 +55,7 @@ public final class Simulation {
         world.onHalt(referee::halted);
         desk = world.machine("traders").start().newLoop("traders");
         cluster = new SimCluster(world, setup, new SimVenues(world, setup.scenario()), referee);
+        upheavals = new Upheavals(world, cluster, setup, story::add);
     }
 
     /** Leaves the records in the folder, in place of any earlier run's. {@code progress} hears each virtual second. */
@@ -85,9 +89,14 @@ public final class Simulation {
                 throw new IOException("cannot write " + folder.resolve(Audit.CLIENT_RECORD));
             }
         }
-        boolean settled = !referee.sawHalt() && awaitReplicas();
-        cluster.routers.forEach(router ->
-                router.stores().forEach((path, store) -> referee.inspect(router.machine.name(), path, store)));
+        boolean settled = settleAndInspect();
+        if (settled && upheavals.perhapsLowerRetention()) {
+            referee.retentionLowered();
+            settleAndInspect();
+            world.runFor(AGEING);
+            upheavals.emptyADisk();
+            settleAndInspect();
+        }
         cluster.venues.export(folder.resolve(Audit.VENUE_RECORDS));
         Report report = Audit.of(folder, Audit.Options.STRICT, referee.findings(world.counts(), settled));
         return new Verdict(report, story, world.countsByEvent(), world.fingerprint());
@@ -115,11 +124,23 @@ public final class Simulation {
                             scenario,
                             story::add)
                     .start();
+            upheavals.start();
         }
         CompletableFuture<Void> finished = floor.trade(startMicros);
         for (int second = 1; !world.runUntil(() -> finished.isDone() || referee.sawHalt(), SLICE); second++) {
             progress.accept(second + " s: " + floor.tally().progress());
         }
+    }
+
+    private boolean settleAndInspect() {
+        boolean settled = !referee.sawHalt() && awaitReplicas();
+        cluster.routers.forEach(router -> router.stores().forEach((path, store) -> {
+            referee.inspect(router.machine().name(), path, store);
+            if (settled) {
+                referee.inspectHoldings(router.machine().name(), path, store);
+            }
+        }));
+        return settled;
     }
 
     /** With the faults over, every replica must come back, and store all that the others have. */
@@ -146,7 +167,7 @@ public final class Simulation {
         Map<Path, Long> positions = new HashMap<>();
         for (SimRouter router : cluster.routers) {
             if (!ready.contains(router)) {
-                return router.machine + " is not ready";
+                return router.machine() + " is not ready";
             }
             for (Map.Entry<Path, OrderStore> store : router.stores().entrySet()) {
                 long through = store.getValue().through();

@@ -27,6 +27,7 @@ import io.crossvenue.replication.ReplicaStatus;
 import io.crossvenue.replication.node.Replication;
 import io.crossvenue.router.Policy;
 import io.crossvenue.router.RouterSettings;
+import io.crossvenue.router.archive.ArchiveOptions;
 import io.crossvenue.router.archive.OrderStore;
 import io.crossvenue.router.front.Cursor;
 import io.crossvenue.router.front.Front;
@@ -237,7 +238,7 @@ final class Routers {
                 List.of(new RouterSettings.VenueEndpoint(alder, ORDERS, FEED, null)),
                 () -> desk,
                 0,
-                RouterSettings.RETENTION_MILLIS);
+                ArchiveOptions.DEFAULT);
     }
 
     /** A router's machine, and the process on it. */

@@ -12,20 +12,12 @@ import org.junit.jupiter.api.io.TempDir;
 class CampaignTest {
     /** Branches that these seeds cannot or need not reach. docs/simulator.md says why. */
     private static final List<String> RARER = List.of(
-            "ArchiveEvent.BACKLOG_LEFT_TO_PEERS",
             "ArchiveEvent.COPY_INTERRUPTED",
-            "ArchiveEvent.HOLDINGS_COPIED",
-            "ArchiveEvent.ORDERS_REMOVED",
-            "ArchiveEvent.READ_REFUSED",
             "ReplicationEvent.LOG_BACKED_UP",
             "ReplicationEvent.OLD_GENERATION_REFUSED",
-            "ReplicationEvent.PEER_MOVED",
-            "ReplicationEvent.PEER_REFUSED",
             "ReplicationEvent.TOO_MANY_DISKS_LOST",
             "ReplicationEvent.WITNESS_AHEAD_OF_ALL",
-            "RouterEvent.ARCHIVE_CHECK_REPEATED",
             "RoutingEvent.SUCCESSORS_CHILD_HEARD_OF",
-            "RouterEvent.OVERLOADED",
             "VenueBranch.RATE_LIMITED",
             "RoutingEvent.RATE_LIMITED",
             "VenueBranch.SELF_TRADE");

@@ -76,8 +76,10 @@ class SimulationTest {
                         setup.policy(),
                         setup.conditions(),
                         setup.replication().withSync(false),
+                        setup.archive(),
                         setup.keepInMemoryMillis(),
-                        true))
+                        true,
+                        setup.burst()))
                 .map(setup -> Runs.run(setup, folder))
                 .filter(verdict -> verdict.counts().containsKey(Trouble.POWER_CUT_OF_ALL));
 

@@ -24,11 +24,6 @@ import org.slf4j.LoggerFactory;
  * Orders reach the store strictly in order: while earlier ones are missing, later ones wait.
  */
 public final class ShardArchive implements Archive {
-    /** More than this many wait only if no majority has them, and then the ledger holds the same objects. */
-    static final int BACKLOG_MAX = 50_000;
-
-    static final int READS_MAX = 4_096;
-
     private static final Logger LOG = LoggerFactory.getLogger(ShardArchive.class);
     private static final int BATCH_MAX = 1_000;
     private static final long GATHER_NS = 50_000_000;
@@ -37,6 +32,7 @@ public final class ShardArchive implements Archive {
     private final Host host;
     private final Loop loop;
     private final int shard;
+    private final ArchiveOptions options;
     private final OrderStore store;
     private final Executor writer;
     private final Executor reader;
@@ -66,10 +62,11 @@ public final class ShardArchive implements Archive {
             int shard,
             OrderStore.Factory stores,
             Path folder,
-            long retentionMillis) {
+            ArchiveOptions options) {
         this.host = host;
         this.loop = loop;
         this.shard = shard;
+        this.options = options;
         StoreFolder storeFolder = new StoreFolder(host, folder);
         store = storeFolder.open(stores, membership.replicas() > 1);
         writer = storeFolder.newWorker("archive-write-" + shard);
@@ -79,7 +76,7 @@ public final class ShardArchive implements Archive {
         fellows = new Fellows(new Message.Standing(synced, store.marks().wholeAfter()), new FromFellows());
         copier = new Copier(host, loop, fellows, this::advance);
         fellows.connect(loop, peers, membership, shard);
-        loop.execute(new Retention(host, loop, retentionMillis, this::write, this::announce)::start);
+        loop.execute(new Retention(host, loop, options.retentionMillis(), this::write, this::announce)::start);
     }
 
     @Override
@@ -91,7 +88,7 @@ public final class ShardArchive implements Archive {
             return;
         }
         backlog.add(finished);
-        if (backlog.size() > BACKLOG_MAX && backlog.getFirst().version() <= fellows.safeThrough()) {
+        if (backlog.size() > options.backlogMax() && backlog.getFirst().version() <= fellows.safeThrough()) {
             host.count(ArchiveEvent.BACKLOG_LEFT_TO_PEERS);
             leaveToPeers(fellows.safeThrough());
         }
@@ -143,7 +140,7 @@ public final class ShardArchive implements Archive {
 
     @Override
     public <T> boolean read(Function<FinishedOrders, T> read, Consumer<T> then) {
-        if (reads >= READS_MAX) {
+        if (reads >= options.readsMax()) {
             host.count(ArchiveEvent.READ_REFUSED);
             return false;
         }

@@ -4,7 +4,7 @@ import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.Limits;
 import io.crossvenue.replication.Membership;
 import io.crossvenue.replication.Options;
-import io.crossvenue.router.RouterSettings;
+import io.crossvenue.router.archive.ArchiveOptions;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.List;
@@ -59,7 +59,7 @@ record ClusterFile(
         witnessDir = Objects.requireNonNullElse(witnessDir, "/dev/shm");
         retentionDays = Objects.requireNonNullElse(
                 retentionDays,
-                BigDecimal.valueOf(RouterSettings.RETENTION_MILLIS).divide(DAY_MILLIS));
+                BigDecimal.valueOf(ArchiveOptions.DEFAULT.retentionMillis()).divide(DAY_MILLIS));
         Refusal.require(
                 retentionDays.doubleValue() >= 0.001 && retentionDays.doubleValue() <= 36_500,
                 "retentionDays must be from 0.001 to 36500");

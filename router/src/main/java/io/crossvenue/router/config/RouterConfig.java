@@ -4,6 +4,7 @@ import io.crossvenue.platform.Address;
 import io.crossvenue.platform.Tls;
 import io.crossvenue.replication.Membership;
 import io.crossvenue.router.RouterSettings;
+import io.crossvenue.router.archive.ArchiveOptions;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -120,7 +121,7 @@ public final class RouterConfig {
                 List.copyOf(venues),
                 () -> FirstDesk.read(dataDir(id)),
                 RouterSettings.KEEP_IN_MEMORY_MILLIS,
-                file.retentionMillis());
+                ArchiveOptions.DEFAULT.withRetentionMillis(file.retentionMillis()));
     }
 
     ClusterFile file() {

@@ -158,7 +158,7 @@ public final class Router {
                 each.number,
                 stores,
                 settings.dataDir().resolve("shard-" + each.number).resolve("archive"),
-                settings.retentionMillis());
+                settings.archive());
         Shard shard = new Shard(
                 site,
                 each.loop,

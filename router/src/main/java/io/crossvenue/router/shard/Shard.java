@@ -17,6 +17,7 @@ import io.crossvenue.replication.Replica;
 import io.crossvenue.replication.StateMachine;
 import io.crossvenue.replication.node.Replication;
 import io.crossvenue.router.Codec;
+import io.crossvenue.router.RouterEvent;
 import io.crossvenue.router.archive.Archive;
 import io.crossvenue.router.call.Ask;
 import io.crossvenue.router.call.DeskNews;
@@ -157,6 +158,7 @@ public final class Shard implements StateMachine {
         leading.upkeep.copy(newestDesk);
         VenueReach.watch(leading.term, () -> reachesAVenue(leading.term), () -> {
             LOG.warn("Shard {}: no venue is in reach of this router, so it offers the lead to another", ids.shard());
+            site.host().count(RouterEvent.VENUES_OUT_OF_REACH);
             replica.handOver();
         });
     }

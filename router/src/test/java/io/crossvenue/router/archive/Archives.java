@@ -10,7 +10,6 @@ import io.crossvenue.replication.Membership;
 import io.crossvenue.replication.Options;
 import io.crossvenue.replication.node.Replication;
 import io.crossvenue.replication.peer.Peers;
-import io.crossvenue.router.RouterSettings;
 import io.crossvenue.virtual.DiskTables;
 import io.crossvenue.virtual.Machine;
 import io.crossvenue.virtual.VirtualHost;
@@ -60,7 +59,7 @@ final class Archives {
 
     final class Node {
         final Machine machine;
-        long retentionMillis = RouterSettings.RETENTION_MILLIS;
+        long retentionMillis = ArchiveOptions.DEFAULT.retentionMillis();
         UnaryOperator<Tables> wrap = tables -> tables;
         VirtualHost host;
         ShardArchive archive;
@@ -83,7 +82,15 @@ final class Archives {
             Peers peers = new Replication(host, host.network(null), membership, DATA, Path.of("/shm"), Options.DEFAULT)
                     .peers();
             OrderStore.Factory stores = folder -> new OrderStore(wrap.apply(new DiskTables(host.disk(), folder)));
-            archive = new ShardArchive(host, loop, peers, membership, 0, stores, FOLDER, retentionMillis);
+            archive = new ShardArchive(
+                    host,
+                    loop,
+                    peers,
+                    membership,
+                    0,
+                    stores,
+                    FOLDER,
+                    ArchiveOptions.DEFAULT.withRetentionMillis(retentionMillis));
         }
 
         void restartEmpty() {

@@ -10,7 +10,6 @@ import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.platform.Tables;
-import io.crossvenue.router.RouterSettings;
 import io.crossvenue.virtual.Delay;
 import io.crossvenue.virtual.Halt;
 import io.crossvenue.virtual.Step;
@@ -169,7 +168,7 @@ class ShardArchiveTest {
 
     @Test
     void aSlowDiskLeavesItsBacklogToThePeersAndCatchesUpLater() {
-        int orders = ShardArchive.BACKLOG_MAX + 10;
+        int orders = ArchiveOptions.DEFAULT.backlogMax() + 10;
         addToAAndB(range(1, 100));
         c.add(range(1, orders));
         cluster.runFor(3);
@@ -181,11 +180,12 @@ class ShardArchiveTest {
     @Test
     void readsPastTheBoundAreRefused() {
         List<Boolean> taken = new ArrayList<>();
-        a.run(archive -> IntStream.rangeClosed(0, ShardArchive.READS_MAX)
+        a.run(archive -> IntStream.rangeClosed(0, ArchiveOptions.DEFAULT.readsMax())
                 .forEach(read -> taken.add(archive.read(orders -> "", done -> {}))));
         cluster.runFor(5);
 
-        assertThat(taken.indexOf(false)).isEqualTo(ShardArchive.READS_MAX);
+        assertThat(taken.indexOf(false)).isEqualTo(ArchiveOptions.DEFAULT.readsMax());
+        assertThat(cluster.count(ArchiveEvent.READ_REFUSED)).isOne();
         a.assertHas(1, 0);
     }
 
@@ -223,7 +223,7 @@ class ShardArchiveTest {
 
     private void forgetOnAAndB(List<Order> orders) {
         addToAAndB(orders);
-        for (long retentionMillis : List.of(500L, RouterSettings.RETENTION_MILLIS)) {
+        for (long retentionMillis : List.of(500L, ArchiveOptions.DEFAULT.retentionMillis())) {
             for (Archives.Node node : List.of(a, b)) {
                 node.retentionMillis = retentionMillis;
                 node.restart();

@@ -58,7 +58,8 @@ class RouterConfigTest {
         assertThat(settings.dataDir()).isEqualTo(folder.resolve("r1"));
         assertThat(settings.witnessDir()).isEqualTo(Path.of("/dev/shm"));
         assertThat(settings.replication()).isEqualTo(Options.DEFAULT);
-        assertThat(settings.retentionMillis()).isEqualTo(Duration.ofDays(7).toMillis());
+        assertThat(settings.archive().retentionMillis())
+                .isEqualTo(Duration.ofDays(7).toMillis());
         assertThat(config.faultHooks()).isFalse();
         assertThat(config.usesTls()).isFalse();
         FeeSchedule fee =

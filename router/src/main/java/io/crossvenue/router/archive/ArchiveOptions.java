@@ -1,0 +1,21 @@
+package io.crossvenue.router.archive;
+
+/**
+ * An archive's bounds.
+ *
+ * @param retentionMillis how long it keeps a finished order
+ * @param backlogMax more orders than this wait for the disk only if no majority has them, and then the ledger holds the
+ *     same objects
+ * @param readsMax reads that may wait for the disk
+ */
+public record ArchiveOptions(long retentionMillis, int backlogMax, int readsMax) {
+    public static final ArchiveOptions DEFAULT = new ArchiveOptions(7 * 24 * 3_600_000L, 50_000, 4_096);
+
+    public ArchiveOptions withRetentionMillis(long millis) {
+        return new ArchiveOptions(millis, backlogMax, readsMax);
+    }
+
+    public ArchiveOptions withQueues(int backlog, int reads) {
+        return new ArchiveOptions(retentionMillis, backlog, reads);
+    }
+}
