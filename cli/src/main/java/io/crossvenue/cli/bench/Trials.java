@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine;
 
 /** Plays trials with the ordinary commands. Each leaves its scenario, output and report; a failed one, everything. */
@@ -44,6 +45,8 @@ final class Trials {
                 }
             }
         }
+        // While one thread sets logging up, SLF4J gives the others a stand-in, which the simulator cannot quieten.
+        LoggerFactory.getILoggerFactory();
         simulations.parallelStream().forEach(Runnable::run);
     }
 
