@@ -1,0 +1,89 @@
+# Checking the promises from outside
+
+The simulator and the audit were written with the router, and share its blind spots. So the promises were listed again
+from the docs alone, and checked by a separate Python client that shares no code with it. That client is not in this repository.
+
+## Method
+
+Beside `load` at the desk's peak, 12 more traders sent 30 orders a second over HTTP and FIX: YES and NO, with
+amendments, cancels, reads and paged lists on random routers. Each submit was repeated up to three times: at once on
+another router, about when it left memory, and at the end. Each trader kept a WebSocket and a FIX session, dropped them
+every few seconds, and resumed by cursor on a random router. Everything sent and heard was compared with the venues'
+records and the export of fills. The load's orders also went through `audit` and a second, independent audit.
+
+To show that the checks can fail, a clean record was spoiled in 30 ways, aimed at 39 checks. Each was caught.
+
+## Separate machines
+
+Three routers on 4-core virtual machines, the six venues on one of 8 cores and the clients on another; AMD EPYC, JDK 17,
+TLS everywhere, set up with `init --out`. Traffic went through tunnels that took about a fifth of a router's CPU, so the
+times are worse than a real network's. A power cut dropped unsynced writes, and `/dev/shm` was emptied after it. The checks allowed
+50 ms between clocks. Each run was made once.
+
+| Run | Commit | Orders acknowledged | The client's checks | Both audits |
+|---|---|--:|---|---|
+| A: power cuts, two routers killed | 61a8a47, with fault 1 fixed | 127,298 | Fault 2, and nothing else | Clean |
+| B: partitions, slow disks, a new machine | Shortly before d382c43, with its fix | 171,957 | Clean | Clean |
+| C: as A, with 3 shards and a router cut from the venues | 27ddf81 | 94,966 | Clean | Clean |
+| Control: `unsafeNoSync`, power cut of all three | As B | 24,146 | **Failed** | **Failed** |
+
+In the control all three logs came back damaged, the cluster waited for an operator, and 252 of the load's acknowledged orders never ended.
+
+| Fault | Run | Longest wait for any acknowledgement |
+|---|---|--:|
+| Power cut of the leader; of a follower | A | 457 ms; 277 ms |
+| Power cut of all three, for 3 s and 1 s | A; C (3 s) | 13.4 s, 9.7 s; 11.9 s |
+| Two killed, and one started 12 s (A) or 7 s (C) later. Meanwhile orders got 503 and no child left. | A; C | 17.4 s; 12.9 s |
+| Leader cut from its peers: both ways; unheard; deaf | B | 287 ms; 262 ms; 333 ms |
+| Leader cut from one follower; from everything | B | under 150 ms; 272 ms |
+| Leader cut from the venues for 10 s | B | 7.4 s, and 10 s without a child: fault 5 |
+| Leader's disk at 20 operations a second; all three at 100 | B | under 150 ms; 152 ms |
+| The leader's machine destroyed | B | 334 ms |
+| The next leader killed while the replacement was still copying finished orders | B | 2.5 s |
+
+The replacement was ready 13 s after it started, with roughly 150,000 orders to copy.
+
+## One machine
+
+A 32-core AMD EPYC virtual machine, JDK 17, overloaded by other work (load average 65 to 87). The times say little.
+
+`chaos.yaml` at d382c43 passed both audits on each of five fresh seeds:
+
+| Seed | Orders | Children | Refused | Longest wait for an acknowledgement |
+|--:|--:|--:|--:|--:|
+| 7301 | 110,132 | 187,487 | 4,326 | 18.5 s |
+| 7302 | 110,033 | 170,318 | 14,893 | 12.5 s |
+| 7303 | 109,400 | 167,871 | 15,917 | 17.3 s |
+| 7304 | 109,898 | 186,258 | 4,653 | 22.2 s |
+| 7305 | 110,546 | 175,997 | 13,903 | 8.8 s |
+
+The outside client also ran at the peak through kills with kept, old and empty disks, pauses, isolation, clock skew and
+venue faults. Forty scripted checks drove `up` with a still market, through the control API and `cluster.json` only: the
+known races, bad input, lost and damaged disks, resuming a folder, 5 routers, 4 shards and `finality: none`.
+After the fixes below, at 49f2561, all forty passed, and so did the peak run: 73,686 acknowledged orders, clean under the client's checks and both audits.
+
+## Faults found
+
+None overfilled an order, sent a child twice or broke a limit. Neither audit could see 2, 3 or 6.
+
+| # | What happened | Cause | Fix |
+|--:|---|---|---|
+| 1 | After the first power cut of all three, `load` never recovered: 77,000 orders open, and the routers idle. | Every repeated submit opened a TLS connection, and the load's one thread did nothing but handshakes. | A bound on each trader's connections (78c39cd), and `--parts 6` in later runs. The bound was not tried alone. |
+| 2 | A restarted router answered 401 to valid keys for a moment. | It judged keys by a half-replayed desk. | It is not ready until its desk has reached the leader's, and answers 503 to an unknown key until then (d382c43). |
+| 3 | A stream that broke during its opening missed the orders that ended before it resumed. | Those cursors meant "now", which is later by the time that they are used. | They carry the version from which finished orders are owed (d382c43). |
+| 4 | Two routers restarted on empty disks waited for an operator, though the third had everything. | An empty disk counted as a loss even when its witness showed none. | The witness decides, where there is one (ee13204). |
+| 5 | A leader cut off from the venues alone kept the lead, and refused orders. | Only peers could depose it. | It hands over (27ddf81). In run C that took 3 s, most of it the FIX sessions' timeout. |
+| 6 | Just after a revocation, not every router answered 401 to a list. | Lists were not checked against the leader's keys, as other order calls are. | They are (49f2561). A router that is behind answers 503, which the check now accepts for 2 s; never 200. |
+
+The outside client had a fault too: it traded before its streams had first connected, and then blamed the router for what they missed.
+
+## Not fixed
+
+- **Coming back from a total outage at the peak is slow.** 1,800 traders reconnect and repeat their submits against cold
+  JVMs. In run A latency was normal about 30 s after the cut. In run C every shard had a leader after 18 s, but `ioc` orders
+  still took 20 to 40 s when the load stopped, 40 s after the cut. The routers' warm-up ran for 8 to 10 s of that, beside
+  recovery; in `chaos.yaml` it ran for up to 24 s. The shares of the warm-up, TLS and the load itself were not separated.
+- A router that is behind still honours a revoked key for books, quotes, a new stream and an operator's lists, until it hears of the revocation.
+- A handover goes to the first follower that keeps up, whether or not that one reaches the venues.
+- Routers sometimes log a stack trace from Netty or Vert.x as connections come and go in a storm. No wrong answer came of it.
+- Not tried here: a full disk, and a venue that reports more than a child's size, which no control call can cause.
