@@ -49,6 +49,7 @@ public final class Leader {
     private final Pace pace = new Pace();
     private final Map<String, Gateway> gateways = new LinkedHashMap<>();
     private final Set<Long> undecided = new LinkedHashSet<>();
+    private boolean pressing;
 
     /** Hears from a leader. */
     public interface Listener {
@@ -146,13 +147,27 @@ public final class Leader {
         return proposals.propose(command);
     }
 
-    /** Decides for every order that something has happened to, and hands over the commands so far, if any. */
-    public @Nullable Entry nextEntry() {
+    /**
+     * Decides for every order that something has happened to. Returns whether the commands so far send a child or end
+     * an order. The others only bring news, and can wait for company.
+     */
+    public boolean decide() {
         while (!undecided.isEmpty()) {
             long number = undecided.iterator().next();
             routing.decide(number);
             undecided.remove(number);
         }
+        return pressing;
+    }
+
+    public boolean hasCommands() {
+        return !proposals.isEmpty();
+    }
+
+    /** Hands over the commands so far, if any. */
+    public @Nullable Entry nextEntry() {
+        decide();
+        pressing = false;
         return proposals.take();
     }
 
@@ -219,8 +234,14 @@ public final class Leader {
     private final class Changes implements Ledger.Listener {
         @Override
         public void changed(Order order) {
+            pressing |= order.isFinal();
             standing.follow(order);
             attend(order.number());
+        }
+
+        @Override
+        public void accepted(Order order) {
+            pressing = true;
         }
 
         @Override

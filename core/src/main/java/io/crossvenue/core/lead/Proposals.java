@@ -51,6 +51,10 @@ final class Proposals {
         return true;
     }
 
+    boolean isEmpty() {
+        return batch.isEmpty();
+    }
+
     Order order(long number) {
         return Objects.requireNonNull(ahead.orders().byNumber(number));
     }

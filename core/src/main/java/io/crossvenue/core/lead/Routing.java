@@ -95,7 +95,7 @@ final class Routing {
         if (order == null) {
             return;
         }
-        if (order.terms().expiredAt(proposals.atMicros())) {
+        if (order.terms().expiredAt(time.wallMicros())) {
             stop(order, Stop.EXPIRY);
         } else if (liquidity.closed(order.key().contract())) {
             stop(order, Stop.CONTRACT_CLOSED);

@@ -29,6 +29,12 @@ final class Term implements Leader.Listener, Time {
     /** Past this many entries that have not committed, new orders are refused. */
     private static final int IN_FLIGHT_MAX = 5_000;
 
+    /**
+     * Acknowledgements and part fills wait this long to share an entry with something that a trader or a child is
+     * waiting for. Each entry costs every replica a sync, and holds up the one behind it.
+     */
+    private static final long NEWS_HOLD_NS = 3 * Time.MILLIS;
+
     final long number;
     final Leader leader;
 
@@ -43,6 +49,8 @@ final class Term implements Leader.Listener, Time {
 
     private List<Runnable> waiting = new ArrayList<>();
     private Unheld unheld = (order, venue, report) -> {};
+    private Alarm hold = Alarm.NONE;
+    private boolean holding;
     private boolean flushing;
     private boolean over;
 
@@ -161,10 +169,21 @@ final class Term implements Leader.Listener, Time {
     }
 
     private void flush() {
+        if (leader.decide() || !waiting.isEmpty()) {
+            propose();
+        } else if (!holding && leader.hasCommands()) {
+            holding = true;
+            hold = after(NEWS_HOLD_NS, this::propose);
+        }
+        flushing = false;
+    }
+
+    private void propose() {
+        hold.cancel();
+        holding = false;
         Entry entry = leader.nextEntry();
         List<Runnable> tasks = waiting;
         waiting = new ArrayList<>();
-        flushing = false;
         if (entry != null) {
             inFlight.add(tasks);
             replica.propose(number, Codec.encode(entry));
