@@ -83,7 +83,10 @@ what it says. We changed the seeds, not the routers:
 | 1,089 and 2,338 | Restored the old machine's backup on its replacement, before any peer knew the new address. That moves a router with its folder, which needs every configuration changed. | One halted when the old machine came back. The other stayed unready. |
 | 3,276 | Brought the old machine back with an empty disk, for 14 ms. Of two empty machines, the later keeps the number. | The real replacement was turned away for good. |
 
-Neither overfilled, repeated a child or diverged. Both need an operator, and are easy mistakes to make.
+None overfilled, repeated a child or diverged. Both mistakes are easy to make, and the unready router needs an operator.
+
+Then 10,000 seeds passed, with four branches unreached and overload in 306 seeds. The new check on holdings can fail: with one
+holding dropped from each copied page, all 6 of the first 300 seeds that copy holdings failed.
 
 ## Speed
 A campaign seed takes about 0.2 s of one thread. `desk-peak` takes 90 to 125 s on a busy machine, where we had hoped for
@@ -95,3 +98,5 @@ faster, and would no longer be the real router.
 A test asserted that `one-venue` earns less surplus than the real router. At the peak it does (2.09 against 2.38). In the
 test's five-contract market, on one seed, it did not (1.30 against 1.25). We guessed that the desk drains every venue
 either way. It was noise: the real router wins on seven of seeds 1 to 8. The test now asks for 5% more over all eight.
+That is a different claim, not a stricter form of the old one: seed 1 still loses (1.25 against 1.40). Over seeds 1 to 40 the real
+router wins 35, and the five groups of eight give 7.8%, 11.7%, 9.5%, 7.2% and 10.4%.
