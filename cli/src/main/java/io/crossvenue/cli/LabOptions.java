@@ -1,14 +1,19 @@
 package io.crossvenue.cli;
 
 import io.crossvenue.lab.cluster.Jvms;
+import io.crossvenue.lab.scenario.Scenario;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options of the commands that start a local cluster. */
 final class LabOptions {
+    private static final int FEW_CORES = 4;
+    private static final int LIGHT_UPDATES_PER_SEC = 20_000;
+
     @Mixin
     ScenarioOptions scenario = new ScenarioOptions();
 
@@ -28,18 +33,25 @@ final class LabOptions {
     @Option(names = "--other-jvm", paramLabel = "OPTION", description = "One more JVM option for venues and load.")
     List<String> otherOptions = new ArrayList<>();
 
-    @Option(names = "--frugal", description = "Start small JVMs that compile little, for light work on few cores.")
-    boolean frugal;
+    @Option(
+            names = "--frugal",
+            negatable = true,
+            description =
+                    "Start small JVMs that compile little. Default: only for a light market on four cores or fewer.")
+    @Nullable
+    Boolean frugal;
 
     List<String> sets() {
         return scenario.sets();
     }
 
-    Jvms jvms() {
+    Jvms jvms(Scenario played) {
         if (routerCores < 0) {
             throw new IllegalArgumentException("--router-cores must be at least 1");
         }
-        List<String> forAll = frugal ? Jvms.FRUGAL : List.of();
+        boolean light = Runtime.getRuntime().availableProcessors() <= FEW_CORES
+                && played.market().updatesPerSec() <= LIGHT_UPDATES_PER_SEC;
+        List<String> forAll = Objects.requireNonNullElse(frugal, light) ? Jvms.FRUGAL : List.of();
         List<String> forOthers = new ArrayList<>(forAll);
         forOthers.addAll(otherOptions);
         List<String> forRouters = new ArrayList<>(forAll);

@@ -47,7 +47,7 @@ final class RunCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         PrintWriter out = spec.commandLine().getOut();
         Scenario scenario = ScenarioFile.read(file, options.sets());
-        try (LocalCluster cluster = new LocalCluster(scenario, dir, options.jvms(), true)) {
+        try (LocalCluster cluster = new LocalCluster(scenario, dir, options.jvms(scenario), true)) {
             Lifetime.atExit(cluster::close);
             ScenarioRun run = new ScenarioRun(cluster, out::println);
             out.printf(

@@ -46,7 +46,8 @@ final class UpCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         PrintWriter out = spec.commandLine().getOut();
-        LocalCluster cluster = new LocalCluster(scenario(), dir, options.jvms(), false);
+        Scenario scenario = scenario();
+        LocalCluster cluster = new LocalCluster(scenario, dir, options.jvms(scenario), false);
         Lifetime.atExit(() -> {
             cluster.close();
             if (!failed) {
