@@ -6,7 +6,6 @@ import io.crossvenue.platform.Address;
 import io.crossvenue.platform.Tls;
 import io.crossvenue.replication.Membership;
 import io.crossvenue.replication.Options;
-import io.crossvenue.router.archive.ArchiveOptions;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Supplier;

@@ -7,6 +7,7 @@ import io.crossvenue.platform.Loop;
 import io.crossvenue.replication.Membership;
 import io.crossvenue.replication.peer.Link;
 import io.crossvenue.replication.peer.Peers;
+import io.crossvenue.router.ArchiveOptions;
 import io.crossvenue.router.Codec;
 import java.nio.file.Path;
 import java.util.ArrayDeque;

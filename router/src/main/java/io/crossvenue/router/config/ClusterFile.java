@@ -4,7 +4,7 @@ import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.Limits;
 import io.crossvenue.replication.Membership;
 import io.crossvenue.replication.Options;
-import io.crossvenue.router.archive.ArchiveOptions;
+import io.crossvenue.router.ArchiveOptions;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.List;

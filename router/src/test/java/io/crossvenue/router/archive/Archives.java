@@ -10,6 +10,7 @@ import io.crossvenue.replication.Membership;
 import io.crossvenue.replication.Options;
 import io.crossvenue.replication.node.Replication;
 import io.crossvenue.replication.peer.Peers;
+import io.crossvenue.router.ArchiveOptions;
 import io.crossvenue.virtual.DiskTables;
 import io.crossvenue.virtual.Machine;
 import io.crossvenue.virtual.VirtualHost;

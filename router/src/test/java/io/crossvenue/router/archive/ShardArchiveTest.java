@@ -10,6 +10,7 @@ import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.platform.Tables;
+import io.crossvenue.router.ArchiveOptions;
 import io.crossvenue.virtual.Delay;
 import io.crossvenue.virtual.Halt;
 import io.crossvenue.virtual.Step;

@@ -1,4 +1,4 @@
-package io.crossvenue.router.archive;
+package io.crossvenue.router;
 
 /**
  * An archive's bounds.
