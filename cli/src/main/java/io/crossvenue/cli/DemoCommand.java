@@ -12,6 +12,8 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -36,18 +38,24 @@ final class DemoCommand implements Callable<Integer> {
     @Nullable
     Path kept;
 
+    private final Deque<Runnable> cleanUps = new ArrayDeque<>();
+
     @Override
     public Integer call() throws IOException {
         PrintWriter out = spec.commandLine().getOut();
         Scenario scenario = ScenarioFile.parse(Packaged.text("scenarios/small.yaml"), "small.yaml", SHORTER);
-        Path dir = kept == null ? Files.createTempDirectory("crossvenue-demo") : kept;
-        LocalCluster cluster = new LocalCluster(scenario, dir, Jvms.frugal(Crossvenue.class.getName()), true);
-        Lifetime.atExit(() -> {
-            cluster.close();
+        Path dir;
+        LocalCluster cluster;
+        // The hook comes first and waits for this block, so a Ctrl-C within it leaves no folder either.
+        synchronized (cleanUps) {
+            Lifetime.atExit(this::cleanUp);
+            dir = kept == null ? Files.createTempDirectory("crossvenue-demo") : kept;
             if (kept == null) {
-                Folders.delete(dir);
+                cleanUps.push(() -> Folders.delete(dir));
             }
-        });
+            cluster = new LocalCluster(scenario, dir, Jvms.frugal(Crossvenue.class.getName()), true);
+            cleanUps.push(cluster::close);
+        }
         ScenarioRun run = new ScenarioRun(cluster, line -> out.println("  " + line));
         heading("1. Starting three routers and six simulated venues, each its own process");
         run.start();
@@ -64,6 +72,12 @@ final class DemoCommand implements Callable<Integer> {
         Report report = run.audit();
         report.print(out);
         return report.clean() ? 0 : 1;
+    }
+
+    private void cleanUp() {
+        synchronized (cleanUps) {
+            cleanUps.forEach(Runnable::run);
+        }
     }
 
     private void heading(String text) {
