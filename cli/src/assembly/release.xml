@@ -19,9 +19,11 @@
       <directoryMode>0755</directoryMode>
       <includes>
         <include>README.md</include>
+        <include>CHANGELOG.md</include>
         <include>LICENSE</include>
         <include>deploy/**</include>
         <include>docs/**</include>
+        <include>journal/**</include>
         <include>jvm/**</include>
         <include>scenarios/**</include>
       </includes>
