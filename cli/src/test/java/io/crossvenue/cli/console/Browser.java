@@ -3,7 +3,10 @@ package io.crossvenue.cli.console;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.crossvenue.lab.cluster.Folders;
 import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
@@ -29,9 +32,12 @@ final class Browser implements AutoCloseable {
     /** It warns that Selenium's DevTools bindings are missing. These tests do not use them. */
     private static final Logger DEVTOOLS_LOG = Logger.getLogger("org.openqa.selenium.devtools");
 
+    /** Chromium leaves a folder for its socket wherever its temporary files go. */
+    private final Path scratch = Files.createTempDirectory("crossvenue-browser");
+
     private final ChromeDriver driver;
 
-    Browser(Path downloads) {
+    Browser(Path downloads) throws IOException {
         DEVTOOLS_LOG.setLevel(Level.OFF);
         ChromeOptions options = new ChromeOptions()
                 .setBinary(onPath("chromium"))
@@ -44,6 +50,7 @@ final class Browser implements AutoCloseable {
         // Given a driver, Selenium looks for no other and downloads nothing.
         ChromeDriverService service = new ChromeDriverService.Builder()
                 .usingDriverExecutable(onPath("chromedriver"))
+                .withEnvironment(Map.of("TMPDIR", scratch.toString()))
                 .build();
         driver = new ChromeDriver(service, options);
     }
@@ -138,6 +145,7 @@ final class Browser implements AutoCloseable {
     @Override
     public void close() {
         driver.quit();
+        Folders.delete(scratch);
     }
 
     private static File onPath(String program) {

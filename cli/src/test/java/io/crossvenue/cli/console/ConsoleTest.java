@@ -33,7 +33,7 @@ class ConsoleTest {
     private Browser browser;
 
     @BeforeEach
-    void openBrowser() {
+    void openBrowser() throws IOException {
         browser = new Browser(downloads);
     }
 

@@ -3,6 +3,7 @@ package io.crossvenue.cli.console;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.cli.TestCluster;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
@@ -34,7 +35,7 @@ class LongBlotterTest {
     static final TestCluster CLUSTER = new TestCluster();
 
     @Test
-    void everyOrderIsListedButOnlyThoseInViewAreDrawn(@TempDir Path downloads) {
+    void everyOrderIsListedButOnlyThoseInViewAreDrawn(@TempDir Path downloads) throws IOException {
         int orders = Integer.getInteger("blotter.orders");
         CLUSTER.call(0, "PATCH", "/v1/admin/limits", CLUSTER.info().operatorKey(), Map.of("messagesPerSec", 0));
         CLUSTER.setBook("alder", "C0", "", "0.50 1000000");
