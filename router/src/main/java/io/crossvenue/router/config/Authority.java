@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
 import java.util.List;
+import java.util.stream.Stream;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x500.X500NameBuilder;
@@ -25,8 +26,10 @@ import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
 import org.bouncycastle.asn1.x509.Extension;
 import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
+import org.bouncycastle.asn1.x509.GeneralSubtree;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.asn1.x509.NameConstraints;
 import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
 import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
@@ -58,11 +61,19 @@ final class Authority {
         this.key = key;
     }
 
-    static Authority create(String identity) throws IOException, GeneralSecurityException {
+    /** Browsers will trust it, so it may vouch only for names in the domains of these hosts, and for no other site. */
+    static Authority create(String identity, Stream<String> hosts) throws IOException, GeneralSecurityException {
+        GeneralSubtree[] domains = Stream.concat(hosts, Stream.of("localhost"))
+                .filter(host -> !IPAddress.isValid(bare(host)))
+                .map(host -> host.split("\\.").length > 2 ? host.substring(host.indexOf('.') + 1) : host)
+                .distinct()
+                .map(domain -> new GeneralSubtree(new GeneralName(GeneralName.dNSName, domain)))
+                .toArray(GeneralSubtree[]::new);
         KeyPair keys = newKeys();
         X500Name name = named("Crossvenue cluster " + identity);
         X509v3CertificateBuilder draft = draft(name, name, keys, OWN_LIFE)
                 .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
+                .addExtension(Extension.nameConstraints, true, new NameConstraints(domains, null))
                 .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign | KeyUsage.cRLSign));
         return new Authority(signed(draft, keys.getPrivate()), keys.getPrivate());
     }
@@ -81,7 +92,7 @@ final class Authority {
     Pem issue(String holder, List<String> hosts, boolean router) throws IOException, GeneralSecurityException {
         KeyPair keys = newKeys();
         GeneralName[] names = hosts.stream()
-                .map(host -> host.replaceAll("[\\[\\]]", ""))
+                .map(Authority::bare)
                 .map(host ->
                         new GeneralName(IPAddress.isValid(host) ? GeneralName.iPAddress : GeneralName.dNSName, host))
                 .toArray(GeneralName[]::new);
@@ -120,6 +131,10 @@ final class Authority {
         } catch (OperatorCreationException e) {
             throw new GeneralSecurityException(e);
         }
+    }
+
+    private static String bare(String host) {
+        return host.replaceAll("[\\[\\]]", "");
     }
 
     private static KeyPair newKeys() throws GeneralSecurityException {

@@ -16,7 +16,6 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
-import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -52,7 +51,13 @@ public final class ClusterInit {
         try (RealHost host = new RealHost()) {
             refuseFoldersInUse(host.disk());
             if (config.usesTls()) {
-                Authority authority = Authority.create(result.identity());
+                Authority authority = Authority.create(
+                        result.identity(),
+                        Stream.concat(
+                                config.routers().stream().flatMap(router -> router.hosts().stream()),
+                                config.venues().values().stream()
+                                        .filter(venue -> venue.authority() == null)
+                                        .flatMap(ClusterInit::hosts)));
                 save(credentials(), Credentials.AUTHORITY, authority.own());
                 issueAll(authority);
             }
@@ -129,13 +134,13 @@ public final class ClusterInit {
             VenueEntry venue = entry.getValue();
             if (venue.authority() == null) {
                 String name = Credentials.venueName(entry.getKey());
-                List<String> hosts = Stream.of(
-                                venue.orders().host(), venue.feed().host())
-                        .distinct()
-                        .toList();
-                save(credentials(), name, authority.issue(name, hosts, false));
+                save(credentials(), name, authority.issue(name, hosts(venue).toList(), false));
             }
         }
+    }
+
+    private static Stream<String> hosts(VenueEntry venue) {
+        return Stream.of(venue.orders().host(), venue.feed().host()).distinct();
     }
 
     private static void save(Credentials in, String holder, Authority.Pem pem) throws IOException {
