@@ -26,3 +26,7 @@ The two audits agreed on every figure that both print. `./crossvenue demo` passe
 
 Alone on the machine, with its heap touched beforehand, `router-only.yaml` gave a `timeToVenue` of 1.83 ms (p50) and
 5.65 ms (p99) over 15 s.
+
+That comparison is in [docs/performance.md](../docs/performance.md). Alone on an idle machine, on seeds 7101 to 7103, the
+baseline's p99 `timeToDone` was 77.9, 72.5 and 74.4 ms, with a mean `fillShare` of 0.887, `orderFillShare` of 0.9636 and
+`surplusCents` of 2.384, nothing refused, no election, and both audits clean.
