@@ -18,7 +18,10 @@ final class Ports implements AutoCloseable {
     private static final String LOOPBACK = "127.0.0.1";
     private static final int FIRST = 10_240;
     private static final int BLOCK = 64;
-    private static final int BLOCKS = (32_768 - FIRST) / BLOCK;
+    /** Linux dials out from 32,768 up by default, but some machines are set to start here. */
+    private static final int END = 16_384;
+
+    private static final int BLOCKS = (END - FIRST) / BLOCK;
 
     private final List<ServerSocket> signs = new ArrayList<>();
     private final Set<Integer> spokenFor;

@@ -27,6 +27,15 @@ class ThrowawayTest {
     }
 
     @Test
+    void noPortIsOneThatAnOutgoingConnectionCouldTakeFirst() throws IOException {
+        for (int hint = 0; hint < 400; hint += 25) {
+            try (Ports ports = new Ports(hint)) {
+                assertThat(ports.take().port()).isLessThan(16_384);
+            }
+        }
+    }
+
+    @Test
     void onlyTheFoldersOfDeadRehearsalsAreDeleted() throws IOException {
         new ClusterFolder(parent.resolve("rehearsal-dead"), true).close();
         new ClusterFolder(parent.resolve("kept"), true).close();
