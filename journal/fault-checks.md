@@ -77,12 +77,75 @@ None overfilled an order, sent a child twice or broke a limit. Neither audit cou
 
 The outside client had a fault too: it traded before its streams had first connected, and then blamed the router for what they missed.
 
+## The repeat at 0cece4b
+
+After the later fixes and speed work, the runs on separate machines, `chaos.yaml` and the simulator were repeated. The forty scripted checks were not.
+
+### Separate machines again
+
+The same set-up, with one shard. Each run was made once.
+
+| Run | Seed | Orders acknowledged | Refused | The client's checks | Both audits |
+|---|--:|--:|--:|---|---|
+| D: power cuts, two routers killed | 8401 | 145,164 | 7,499 | **One failed**, see below | Clean |
+| E: partitions, slow disks, a new machine | 8402 | 197,743 | 124 | Clean | Clean |
+
+| Fault | Run | Longest wait for any acknowledgement |
+|---|---|--:|
+| Power cut of the leader; of a follower | D | 353 ms; under 150 ms |
+| Power cut of all three, for 3 s | D | 12.3 s |
+| Two killed, and one started 7 s later | D | 17.4 s |
+| Leader cut from its peers: both ways; unheard; deaf | E | 344 ms; 282 ms; 343 ms |
+| Leader cut from the venues for 10 s | E | 264 ms, and 2.9 s without a child |
+| Leader's disk at 20 operations a second; all three at 100 | E | under 150 ms |
+| The leader's machine destroyed | E | 314 ms |
+
+After the power cut of all three, the p99 of acknowledged `ioc` orders was back under 100 ms about 30 s after the cut, as in
+run A. The slowest in the run took 27.5 s. The replacement was ready 21 s after it started.
+
+The failed check asks that orders be refused while there is no quorum, and looks for `refused` lines in the load's record.
+There were none in those 7 s. The surviving router did refuse: it gave the outside client's submits 739 answers of 503, and
+nothing was acknowledged or sent to a venue. But the load repeated each 503 at a dead router, and it counts a refused
+connection as "may have been saved", so it never recorded a refusal. In run C the same load did record some; why the two
+differ was not established. The check and the load were left as they are, and the run was not repeated.
+
+### `chaos.yaml` again
+
+Each seed had an 8-core virtual machine to itself, for the routers, the venues and the load. Both audits passed all ten runs.
+The second figure of each pair is the same seed with fault 7 fixed.
+
+| Seed | Orders | Children | Refused | Never answered for certain | Longest wait for an acknowledgement |
+|--:|--:|--:|--:|--:|--:|
+| 8411 | 110,105 | 185,230; 187,349 | 7,582; 6,783 | 1,270; 1,150 | 12.9 s; 13.7 s |
+| 8412 | 110,029 | 185,878; 184,861 | 6,669; 7,065 | 1,496; 1,366 | 15.2 s; 11.9 s |
+| 8413 | 109,718 | 180,863; 178,054 | 8,837; 8,883 | 1,347; 2,629 | 12.7 s; 21.0 s |
+| 8414 | 110,580 | 186,163; 189,628 | 7,319; 5,803 | 1,369; 1,376 | 13.2 s; 13.2 s |
+| 8415 | 109,792 | 185,868; 180,275 | 7,188; 10,511 | 1,412; 1,383 | 15.0 s; 15.3 s |
+
+Most refusals follow the kill of all three routers, and say that the shard has more new orders than it can take. When the load
+stopped, 20 s after that kill, `ioc` orders still took over 10 s. Three runs also shed 2,600 to 3,700 orders in their first
+15 s, before any fault, and one of those shed 1,300 more after its leader was paused.
+
+**Fault 7.** In three of the first five runs a router's warm-up failed with "Address already in use". Local clusters took ports
+up to 32,767, and these machines dial out from 16,384, so a reconnecting trader could get there first. The same could have
+stopped a router of `up` or `run` from restarting. Ports now stay below 16,384, and no warm-up failed in the second five runs.
+
+### The simulator again
+
+`campaign.yaml`, with 8 threads on 8 cores. Both ranges missed the same [four branches](../docs/simulator.md#the-recorded-campaign).
+
+| Seeds | Passed | Time | Orders | Children |
+|---|--:|--:|--:|--:|
+| 1 to 10,000 | 10,000 | 222 s | 2,476,465 | 4,320,220 |
+| 20,001 to 30,000 | 10,000 | 237 s | 2,477,638 | 4,305,203 |
+
 ## Not fixed
 
 - **Coming back from a total outage at the peak is slow.** 1,800 traders reconnect and repeat their submits against cold
   JVMs. In run A latency was normal about 30 s after the cut. In run C every shard had a leader after 18 s, but `ioc` orders
   still took 20 to 40 s when the load stopped, 40 s after the cut. The routers' warm-up ran for 8 to 10 s of that, beside
   recovery; in `chaos.yaml` it ran for up to 24 s. The shares of the warm-up, TLS and the load itself were not separated.
+  At 0cece4b a router ends its warm-up once it leads open orders, and the repeat's recovery was no faster.
 - A router that is behind still honours a revoked key for books, quotes, a new stream and an operator's lists, until it hears of the revocation.
 - A handover goes to the first follower that keeps up, whether or not that one reaches the venues.
 - Routers sometimes log a stack trace from Netty or Vert.x as connections come and go in a storm. No wrong answer came of it.
