@@ -2,7 +2,9 @@ package io.crossvenue.api.json;
 
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.order.Child;
+import io.crossvenue.core.order.Correction;
 import io.crossvenue.core.order.Fill;
+import io.crossvenue.core.order.LiquidityFlag;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
@@ -56,7 +58,8 @@ public final class OrderJson {
                 .time("createdAt", order.createdAtMicros())
                 .time("updatedAt", order.updatedAtMicros())
                 .list("children", order.children(), OrderJson::child)
-                .list("fills", order.fills(), OrderJson::fill);
+                .list("fills", order.fills(), OrderJson::fill)
+                .list("corrections", order.corrections(), OrderJson::correction);
     }
 
     public static void page(JsonOut out, Front.Page page) throws IOException {
@@ -100,6 +103,14 @@ public final class OrderJson {
                 .price("price", fill.price())
                 .number("size", fill.size())
                 .money("fee", fill.feeMicros())
-                .time("at", fill.atMicros());
+                .time("at", fill.atMicros())
+                .time("venueAt", fill.venueAtMicros());
+        if (fill.liquidity() != LiquidityFlag.UNKNOWN) {
+            out.word("liquidity", fill.liquidity());
+        }
+    }
+
+    private static void correction(JsonOut out, Correction correction) throws IOException {
+        fill(out.word("kind", correction.kind()).text("id", correction.id()), correction.trade());
     }
 }

@@ -99,7 +99,8 @@ final class ScriptedFront implements Front {
                 List.of(),
                 1,
                 2,
-                fills);
+                fills,
+                List.of());
     }
 
     static CompletableFuture<Page> page(Long next, Order... orders) {

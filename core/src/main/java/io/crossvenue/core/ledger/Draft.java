@@ -3,6 +3,7 @@ package io.crossvenue.core.ledger;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Child;
+import io.crossvenue.core.order.Correction;
 import io.crossvenue.core.order.Fill;
 import io.crossvenue.core.order.Note;
 import io.crossvenue.core.order.Order;
@@ -32,6 +33,7 @@ final class Draft {
     List<Child> children;
     List<Fill> fills;
     List<Note> notes;
+    List<Correction> corrections;
 
     Draft(Order old, long atMicros, long version) {
         this.old = old;
@@ -45,6 +47,7 @@ final class Draft {
         children = old.children();
         fills = old.fills();
         notes = old.notes();
+        corrections = old.corrections();
     }
 
     static <T> List<T> plus(List<T> list, T item) {
@@ -104,7 +107,8 @@ final class Draft {
                 notes,
                 old.createdAtMicros(),
                 atMicros,
-                version);
+                version,
+                corrections);
     }
 
     private Status status(boolean settled, long free) {

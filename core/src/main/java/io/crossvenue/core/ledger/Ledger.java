@@ -202,7 +202,8 @@ public final class Ledger {
                 List.of(),
                 atMicros,
                 atMicros,
-                version + 1));
+                version + 1,
+                List.of()));
         return true;
     }
 

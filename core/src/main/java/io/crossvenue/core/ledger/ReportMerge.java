@@ -57,7 +57,9 @@ final class ReportMerge {
     private void add(Execution execution) {
         for (Fill fill : draft.fills) {
             if (fill.execId().equals(execution.execId()) && fill.childId().equals(child.id())) {
-                if (!execution.equals(new Execution(fill.execId(), fill.price(), fill.size(), fill.feeMicros()))) {
+                if (execution.price() != fill.price()
+                        || execution.size() != fill.size()
+                        || execution.feeMicros() != fill.feeMicros()) {
                     contradiction = "reported execution " + fill.execId() + " in two ways";
                 }
                 return;
@@ -78,7 +80,9 @@ final class ReportMerge {
                         execution.size(),
                         execution.feeMicros(),
                         draft.atMicros,
-                        draft.version));
+                        draft.version,
+                        execution.venueAtMicros(),
+                        execution.liquidity()));
     }
 
     private ChildState nextState(long filled) {

@@ -1,10 +1,14 @@
 package io.crossvenue.core.order;
 
+import java.util.Objects;
+
 /**
  * One execution.
  *
  * @param price of the parent's outcome
+ * @param atMicros when the leader heard of it
  * @param version the parent's version that first held this fill
+ * @param venueAtMicros when it traded, on the venue's clock; 0 if that is not known
  */
 public record Fill(
         String childId,
@@ -14,4 +18,34 @@ public record Fill(
         long size,
         long feeMicros,
         long atMicros,
-        long version) {}
+        long version,
+        long venueAtMicros,
+        LiquidityFlag liquidity) {
+
+    public Fill {
+        liquidity = Objects.requireNonNullElse(liquidity, LiquidityFlag.UNKNOWN);
+    }
+
+    public Fill(
+            String childId,
+            String execId,
+            String venue,
+            int price,
+            long size,
+            long feeMicros,
+            long atMicros,
+            long version) {
+        this(childId, execId, venue, price, size, feeMicros, atMicros, version, 0, LiquidityFlag.UNKNOWN);
+    }
+
+    /** The venue's time if it gave one, else ours. Exports and reconciliation select by this. */
+    public long tradedAtMicros() {
+        return venueAtMicros != 0 ? venueAtMicros : atMicros;
+    }
+
+    /** The same trade with other figures. */
+    public Fill with(int newPrice, long newSize, long newFeeMicros) {
+        return new Fill(
+                childId, execId, venue, newPrice, newSize, newFeeMicros, atMicros, version, venueAtMicros, liquidity);
+    }
+}

@@ -3,6 +3,7 @@ package io.crossvenue.core.order;
 import io.crossvenue.core.money.Dollars;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param unanswered a child has been unknown for so long that the trader should know
  * @param childrenMax it takes no more children than this until an operator resumes it
  * @param version counts changes to its shard's orders: each change to any of them takes a higher number
+ * @param corrections oldest first. They never change {@code fills}, {@link #filled} or the status.
  */
 public record Order(
         String id,
@@ -35,7 +37,12 @@ public record Order(
         List<Note> notes,
         long createdAtMicros,
         long updatedAtMicros,
-        long version) {
+        long version,
+        List<Correction> corrections) {
+
+    public Order {
+        corrections = Objects.requireNonNullElse(corrections, List.of());
+    }
 
     /** Counts only fills whose price and fee are known, so it may lag the venues. */
     public long filled() {
@@ -120,8 +127,22 @@ public record Order(
         return new OrderKey(key.trader(), key.contract(), amendment.id());
     }
 
-    /** What its fills added to the trader's holding of YES. */
+    /** What stands after corrections: the fills and late fills that were not busted, at their latest prices. */
+    public List<Fill> netFills() {
+        return corrections.isEmpty() ? fills : Correction.net(fills, corrections);
+    }
+
+    /** The size of {@link #netFills}. */
+    public long netFilled() {
+        long net = filled();
+        for (Correction correction : corrections) {
+            net += correction.sizeChange();
+        }
+        return net;
+    }
+
+    /** What its fills and corrections added to the trader's holding of YES. */
     public long netYes() {
-        return terms.yesSide().cost(filled());
+        return terms.yesSide().cost(netFilled());
     }
 }

@@ -100,6 +100,7 @@ public final class Finished {
                 List.of(),
                 now,
                 now + random.nextInt(20_000),
-                version);
+                version,
+                List.of());
     }
 }
