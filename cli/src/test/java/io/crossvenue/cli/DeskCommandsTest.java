@@ -89,7 +89,7 @@ class DeskCommandsTest {
                 .asString()
                 .endsWith(",alder,C1,yes,0.60,30,0.51");
         assertThat(terminal.run("buy C1 1 1.5"))
-                .isEqualTo(new Terminal.Run(2, "", "crossvenue: limit must be above 0 and below 1\n"));
+                .isEqualTo(new Terminal.Run(2, "", "crossvenue: limit must be from 0 to 1\n"));
         assertThat(terminal.refused("admin kill desk --as T1")).contains("operator");
     }
 

@@ -53,7 +53,8 @@ final class OrderCalls {
         Amendment amendment = new Amendment(
                 body.has("amendId") ? body.text("amendId") : UUID.randomUUID().toString(),
                 body.has("size") ? body.size("size") : 0,
-                body.has("limit") ? body.price("limit") : 0);
+                body.has("limit") ? body.limit("limit") : 0,
+                body.has("limit"));
         return front.amend(call.trader(), named(call), amendment)
                 .thenApply(accepted -> answer(accepted.changed() ? 202 : 200, accepted.order()));
     }

@@ -13,10 +13,12 @@ import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import io.crossvenue.core.Refusal;
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.order.Terms;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -118,6 +120,10 @@ public final class Fields {
         return Dollars.price(path + name, decimal(name));
     }
 
+    public int limit(String name) {
+        return Dollars.limit(path + name, decimal(name));
+    }
+
     public int priceOrZero(String name) {
         return decimal(name).signum() == 0 ? 0 : price(name);
     }
@@ -142,14 +148,28 @@ public final class Fields {
         return new Fields(path + name, required(name), known);
     }
 
+    public List<String> texts(String name) {
+        List<String> texts = new ArrayList<>();
+        for (JsonNode value : array(name)) {
+            Refusal.require(value.isTextual(), path + name + " must hold only strings");
+            texts.add(value.textValue());
+        }
+        return texts;
+    }
+
     public List<Fields> objects(String name, List<String> known) {
+        JsonNode array = array(name);
+        return IntStream.range(0, array.size())
+                .mapToObj(i -> new Fields(path + name + "[" + i + "]", array.get(i), known))
+                .toList();
+    }
+
+    private JsonNode array(String name) {
         JsonNode array = required(name);
         if (!array.isArray()) {
             throw invalid(path + name + " must be an array");
         }
-        return IntStream.range(0, array.size())
-                .mapToObj(i -> new Fields(path + name + "[" + i + "]", array.get(i), known))
-                .toList();
+        return array;
     }
 
     private BigDecimal decimal(String name) {

@@ -6,6 +6,7 @@ import io.crossvenue.core.order.Correction;
 import io.crossvenue.core.order.Fill;
 import io.crossvenue.core.order.LiquidityFlag;
 import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderOptions;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Status;
@@ -19,8 +20,18 @@ import java.util.List;
 
 /** Orders, as traders send and see them. */
 public final class OrderJson {
-    public static final List<String> ORDER_FIELDS =
-            List.of("clientOrderId", "contract", "side", "outcome", "size", "limit", "timeInForce", "expireAt");
+    public static final List<String> ORDER_FIELDS = List.of(
+            "clientOrderId",
+            "contract",
+            "side",
+            "outcome",
+            "size",
+            "limit",
+            "timeInForce",
+            "expireAt",
+            "workForMs",
+            "venues",
+            "postOnly");
 
     private OrderJson() {}
 
@@ -29,9 +40,21 @@ public final class OrderJson {
                 body.choice("side", Side.class),
                 body.choice("outcome", Outcome.YES),
                 body.size("size"),
-                body.price("limit"),
+                body.limit("limit"),
                 timeInForce,
-                body.has("expireAt") ? body.time("expireAt") : 0);
+                body.has("expireAt") ? body.time("expireAt") : 0,
+                options(body));
+    }
+
+    private static OrderOptions options(Fields body) {
+        OrderOptions options = OrderOptions.NONE.withPostOnly(body.has("postOnly") && body.flag("postOnly"));
+        if (body.has("workForMs")) {
+            options = options.withWorkForMillis((int) body.whole("workForMs", 0, OrderOptions.WORK_FOR_MILLIS_MAX));
+        }
+        if (body.has("venues")) {
+            options = options.withVenues(body.texts("venues"));
+        }
+        return options;
     }
 
     public static void order(JsonOut out, Order order) throws IOException {
@@ -73,6 +96,16 @@ public final class OrderJson {
                 .word("outcome", terms.outcome())
                 .number("size", terms.size())
                 .price("limit", terms.limit());
+        OrderOptions options = terms.options();
+        if (options.workForMillis() != OrderOptions.UNSET) {
+            out.number("workForMs", options.workForMillis());
+        }
+        if (!options.venues().isEmpty()) {
+            out.texts("venues", options.venues());
+        }
+        if (options.postOnly()) {
+            out.flag("postOnly", true);
+        }
     }
 
     static void result(JsonOut out, long filled, long feesMicros, long averageNetMicros) throws IOException {

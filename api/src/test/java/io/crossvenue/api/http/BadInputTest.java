@@ -38,8 +38,9 @@ class BadInputTest {
             100      | 100,"size":5                               | Duplicate field 'size'
             100      | 100,"sise":5                               | unknown field 'sise'
             100      | [[[[[[[[[1]]]]]]]]]                        | nested more than 8 deep
-            "0.53"   | "1"                                        | limit must be above 0 and below 1
-            "0.53"   | -0.5                                       | limit must be above 0 and below 1
+            "0.53"   | "0"                                        | limit must be above 0 and at most 1 for a buy
+            "0.53"   | "1.0001"                                   | limit must be from 0 to 1
+            "0.53"   | -0.5                                       | limit must be from 0 to 1
             "0.53"   | 0.530000000000000000001                    | limit may have at most 4 decimals
             "0.53"   | 1e-999999999                               | limit is out of range
             "0.53"   | 1e-99999999999                             | not valid JSON

@@ -2,6 +2,8 @@ package io.crossvenue.cli.trade;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.crossvenue.cli.client.ApiClient;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -20,13 +22,33 @@ final class Ticket {
     @Option(names = "--no", description = "Trade the contract's NO side. The limit is then a price of NO.")
     boolean no;
 
+    @Option(
+            names = "--work-for-ms",
+            paramLabel = "MS",
+            description =
+                    "For ioc: send children, and wait for size to come back, for this long. 0 is one round. By default it does not wait, and stops sending after 5 s.")
+    @Nullable
+    Long workForMillis;
+
+    @Option(names = "--venues", paramLabel = "NAME", split = ",", description = "Use only these venues.")
+    List<String> venues = List.of();
+
+    @Option(names = "--post-only", description = "For gtc and gtd: only rest, and never take.")
+    boolean postOnly;
+
     ObjectNode body(String side) {
-        return ApiClient.JSON
+        ObjectNode body = ApiClient.JSON
                 .createObjectNode()
                 .put("contract", contract)
                 .put("side", side)
                 .put("outcome", no ? "no" : "yes")
                 .put("size", size)
-                .put("limit", limit);
+                .put("limit", limit)
+                .put("workForMs", workForMillis)
+                .put("postOnly", postOnly);
+        if (!venues.isEmpty()) {
+            venues.forEach(body.putArray("venues")::add);
+        }
+        return body;
     }
 }

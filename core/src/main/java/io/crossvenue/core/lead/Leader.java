@@ -112,7 +112,7 @@ public final class Leader {
     public boolean amend(Order order, Amendment amendment, Command.Checked checked, String by) {
         if (!order.amendments().contains(amendment)) {
             admission.rate(order.key().trader());
-            if (amendment.limit() != 0) {
+            if (amendment.setsLimit()) {
                 admission.distance(order.key(), amendment.applyTo(order.terms()));
             }
         }

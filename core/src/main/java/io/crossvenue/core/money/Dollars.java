@@ -21,6 +21,13 @@ public final class Dollars {
         return (int) units;
     }
 
+    /** An order's limit, from 0 to 1. A {@link Refusal} names the field otherwise. */
+    public static int limit(String field, BigDecimal dollars) {
+        long units = scaled(field, dollars, 4);
+        Refusal.require(units >= 0 && units <= ONE, field + " must be from 0 to 1");
+        return (int) units;
+    }
+
     /** Money or a rate, in millionths. */
     public static long micros(String field, BigDecimal dollars) {
         return scaled(field, dollars, 6);

@@ -3,23 +3,27 @@ package io.crossvenue.core.order;
 import io.crossvenue.core.Refusal;
 
 /**
- * A new total size, a new limit, or both. What is left at 0 stays as it is.
+ * A new total size, a new limit, or both. A size of 0 leaves the size as it is.
  *
  * @param id makes a repeat harmless, and afterwards finds the order as its {@code clientOrderId} does
+ * @param setsLimit tells a new limit of 0 from no new limit
  */
-public record Amendment(String id, long size, int limit) {
+public record Amendment(String id, long size, int limit, boolean setsLimit) {
     public Amendment {
+        setsLimit |= limit != 0;
         OrderKey.checkId("amendId", id);
-        Refusal.require(size != 0 || limit != 0, "give a new size or a new limit");
+        Refusal.require(size != 0 || setsLimit, "give a new size or a new limit");
         if (size != 0) {
             Terms.checkSize(size);
         }
-        if (limit != 0) {
-            Terms.checkLimit(limit);
-        }
+    }
+
+    /** A limit of 0 leaves the limit as it is. */
+    public Amendment(String id, long size, int limit) {
+        this(id, size, limit, false);
     }
 
     public Terms applyTo(Terms terms) {
-        return terms.with(size == 0 ? terms.size() : size, limit == 0 ? terms.limit() : limit);
+        return terms.with(size == 0 ? terms.size() : size, setsLimit ? limit : terms.limit());
     }
 }

@@ -2,6 +2,7 @@ package io.crossvenue.core.order;
 
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.money.Dollars;
+import java.util.Objects;
 
 /**
  * What a trader asks for.
@@ -9,22 +10,40 @@ import io.crossvenue.core.money.Dollars;
  * @param limit net of fees, as a price of {@code outcome}
  * @param expireAtMicros 0 unless the order is {@code GTD}
  */
-public record Terms(Side side, Outcome outcome, long size, int limit, TimeInForce timeInForce, long expireAtMicros) {
+public record Terms(
+        Side side,
+        Outcome outcome,
+        long size,
+        int limit,
+        TimeInForce timeInForce,
+        long expireAtMicros,
+        OrderOptions options) {
     public static final long SIZE_MAX = 10_000_000;
 
     public Terms {
+        options = Objects.requireNonNullElse(options, OrderOptions.NONE); // Format version 1 has none.
+        options.check(timeInForce);
         checkSize(size);
-        checkLimit(limit);
+        checkLimit(side, limit);
         Refusal.require(timeInForce != TimeInForce.GTD || expireAtMicros != 0, "expireAt is required for gtd");
         Refusal.require(timeInForce == TimeInForce.GTD || expireAtMicros == 0, "expireAt is only for gtd");
+    }
+
+    public Terms(Side side, Outcome outcome, long size, int limit, TimeInForce timeInForce, long expireAtMicros) {
+        this(side, outcome, size, limit, timeInForce, expireAtMicros, OrderOptions.NONE);
     }
 
     static void checkSize(long size) {
         Refusal.require(size >= 1 && size <= SIZE_MAX, "size must be from 1 to " + SIZE_MAX);
     }
 
-    static void checkLimit(int limit) {
-        Refusal.require(limit > 0 && limit < Dollars.ONE, "limit must be above 0 and below 1");
+    /** A buy may offer 1 and a sell may ask 0, so that the last tick can be reached where its fee rounds up. */
+    private static void checkLimit(Side side, int limit) {
+        if (side == Side.BUY) {
+            Refusal.require(limit > 0 && limit <= Dollars.ONE, "limit must be above 0 and at most 1 for a buy");
+        } else {
+            Refusal.require(limit >= 0 && limit < Dollars.ONE, "limit must be at least 0 and below 1 for a sell");
+        }
     }
 
     public Side yesSide() {
@@ -44,7 +63,11 @@ public record Terms(Side side, Outcome outcome, long size, int limit, TimeInForc
     }
 
     public Terms with(long newSize, int newLimit) {
-        return new Terms(side, outcome, newSize, newLimit, timeInForce, expireAtMicros);
+        return new Terms(side, outcome, newSize, newLimit, timeInForce, expireAtMicros, options);
+    }
+
+    public Terms with(OrderOptions newOptions) {
+        return new Terms(side, outcome, size, limit, timeInForce, expireAtMicros, newOptions);
     }
 
     /** What a trade at a price of this outcome saves against the limit, net of its fee. Below 0 breaks the limit. */

@@ -1,0 +1,59 @@
+package io.crossvenue.core.order;
+
+import io.crossvenue.core.Refusal;
+import java.util.List;
+
+/**
+ * The terms that a trader may leave out. It is stored, so components are only ever added, at the end.
+ *
+ * @param workForMillis how long an immediate order sends children and waits for size; {@link #UNSET} if not given
+ * @param venues the only venues that it may use, sorted; empty for all
+ * @param postOnly it never takes
+ * @param enterByMicros after this time no copy of the submit can become an order; 0 if not given
+ * @param account the trader's label, which returns on every report; empty if not given
+ */
+public record OrderOptions(
+        int workForMillis, List<String> venues, boolean postOnly, long enterByMicros, String account) {
+    public static final int UNSET = -1;
+    public static final int WORK_FOR_MILLIS_MAX = 600_000;
+    public static final int VENUES_MAX = 64;
+    public static final OrderOptions NONE = new OrderOptions(UNSET, List.of(), false, 0, "");
+
+    public OrderOptions withWorkForMillis(int millis) {
+        return new OrderOptions(millis, venues, postOnly, enterByMicros, account);
+    }
+
+    /** Sorted, so that a repeated submit matches however it lists them. */
+    public OrderOptions withVenues(List<String> names) {
+        Refusal.require(
+                !names.isEmpty() && names.size() <= VENUES_MAX, "venues must name 1 to " + VENUES_MAX + " venues");
+        names.forEach(name -> OrderKey.checkId("venues", name));
+        return new OrderOptions(
+                workForMillis, names.stream().distinct().sorted().toList(), postOnly, enterByMicros, account);
+    }
+
+    public OrderOptions withPostOnly(boolean never) {
+        return new OrderOptions(workForMillis, venues, never, enterByMicros, account);
+    }
+
+    public OrderOptions withEnterByMicros(long micros) {
+        return new OrderOptions(workForMillis, venues, postOnly, micros, account);
+    }
+
+    public OrderOptions withAccount(String label) {
+        return new OrderOptions(workForMillis, venues, postOnly, enterByMicros, label);
+    }
+
+    public boolean allows(String venue) {
+        return venues.isEmpty() || venues.contains(venue);
+    }
+
+    void check(TimeInForce timeInForce) {
+        boolean immediate = timeInForce == TimeInForce.IOC;
+        Refusal.require(
+                workForMillis >= UNSET && workForMillis <= WORK_FOR_MILLIS_MAX,
+                "workForMs must be from 0 to " + WORK_FOR_MILLIS_MAX);
+        Refusal.require(immediate || workForMillis == UNSET, "workForMs is only for ioc");
+        Refusal.require(!immediate || !postOnly, "postOnly is only for gtd and gtc");
+    }
+}
