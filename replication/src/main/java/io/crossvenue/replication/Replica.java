@@ -1,5 +1,7 @@
 package io.crossvenue.replication;
 
+import java.util.List;
+
 /** This router's member of one shard's Raft group. Used only on the shard's loop. */
 public interface Replica {
     /**
@@ -23,6 +25,12 @@ public interface Replica {
      * it. Naming this router itself accepts the loss of what only its own disk held.
      */
     void vouchWithout(int router);
+
+    /**
+     * The newest doubt of each kind about the log's history. From {@link StateMachine#startLeading} on, it includes all
+     * that the replicas which elected this one knew.
+     */
+    List<HistoryDoubt> doubts();
 
     ReplicaStatus status();
 }

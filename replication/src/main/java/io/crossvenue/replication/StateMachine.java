@@ -22,6 +22,9 @@ public interface StateMachine {
     /** This replica leads, and has applied every entry of earlier terms. Called at most once for a term. */
     void startLeading(long term);
 
+    /** While this replica leads, {@link Replica#doubts} has gained a newer one. */
+    default void doubtsChanged() {}
+
     /** Comes before any entry of a later term is applied. Proposals not yet applied may or may not commit. */
     void stopLeading();
 }

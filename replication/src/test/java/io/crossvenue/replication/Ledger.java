@@ -3,6 +3,7 @@ package io.crossvenue.replication;
 import io.crossvenue.platform.Loop;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Supplier;
 
 /**
@@ -17,6 +18,7 @@ final class Ledger implements StateMachine {
     long count;
     long hash;
     long leadingTerm = -1;
+    List<HistoryDoubt> doubtsAtTermStart = List.of();
     int restores;
     long recoveryNs;
     private long lastTerm;
@@ -111,6 +113,7 @@ final class Ledger implements StateMachine {
         referee.check(!leads(), "leading began twice");
         referee.elected(term);
         leadingTerm = term;
+        doubtsAtTermStart = replica.doubts();
         proposed = 0;
     }
 

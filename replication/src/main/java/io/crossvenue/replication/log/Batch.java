@@ -19,7 +19,8 @@ public record Batch(Promises promises, long commitIndex, Position base, List<Ent
         Promises promises = Promises.read(from, replicas);
         long commitIndex = Fields.naturalLong(from);
         Position base = Position.read(from);
-        Batch batch = new Batch(promises, commitIndex, base, Entry.readAll(from, base.term()));
+        List<Entry> entries = Entry.readAll(from, base.term());
+        Batch batch = new Batch(promises.withDoubts(Doubts.read(from)), commitIndex, base, entries);
         Fields.require(commitIndex <= batch.last().index(), "more is committed than was logged");
         return batch;
     }
@@ -28,10 +29,15 @@ public record Batch(Promises promises, long commitIndex, Position base, List<Ent
         promises.write(to);
         base.write(to.putLong(commitIndex));
         Entry.writeAll(to, entries);
+        promises.doubts().write(to);
     }
 
     int encodedBytes() {
-        return promises.encodedBytes() + Long.BYTES + Position.BYTES + Entry.encodedBytes(entries);
+        return promises.encodedBytes()
+                + Long.BYTES
+                + Position.BYTES
+                + Entry.encodedBytes(entries)
+                + promises.doubts().encodedBytes();
     }
 
     public Position last() {

@@ -13,9 +13,14 @@ import java.util.stream.Stream;
  * @param vote the router that has its vote in this term, or {@link #NO_VOTE}
  * @param generations for each replica of the shard, itself included, the only one of its lives that counts. A replica
  *     begins a new generation each time that it recovers.
+ * @param doubts not read or written with the rest, because they go at the end of the enclosing record
  */
-public record Promises(int term, int vote, List<Long> generations) {
+public record Promises(int term, int vote, List<Long> generations, Doubts doubts) {
     public static final int NO_VOTE = -1;
+
+    public Promises(int term, int vote, List<Long> generations) {
+        this(term, vote, generations, Doubts.NONE);
+    }
 
     public static Promises none(int replicas) {
         return new Promises(0, NO_VOTE, Collections.nCopies(replicas, 0L));
@@ -45,13 +50,17 @@ public record Promises(int term, int vote, List<Long> generations) {
     }
 
     public Promises withVote(int newTerm, int newVote) {
-        return new Promises(newTerm, newVote, generations);
+        return new Promises(newTerm, newVote, generations, doubts);
+    }
+
+    public Promises withDoubts(Doubts more) {
+        return new Promises(term, vote, generations, doubts.merge(more));
     }
 
     /** Generations only rise. */
     public Promises withGeneration(int rank, long generation) {
         List<Long> raised = new ArrayList<>(generations);
         raised.set(rank, Math.max(generation(rank), generation));
-        return new Promises(term, vote, List.copyOf(raised));
+        return new Promises(term, vote, List.copyOf(raised), doubts);
     }
 }

@@ -1,6 +1,7 @@
 package io.crossvenue.replication.node;
 
 import io.crossvenue.replication.Group;
+import io.crossvenue.replication.HistoryDoubt;
 import io.crossvenue.replication.Replica;
 import io.crossvenue.replication.ReplicaStatus;
 import io.crossvenue.replication.ReplicationEvent;
@@ -21,6 +22,7 @@ import io.crossvenue.replication.recovery.Informant;
 import io.crossvenue.replication.recovery.Question;
 import io.crossvenue.replication.recovery.Recovery;
 import io.crossvenue.replication.recovery.Standing;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -89,6 +91,11 @@ final class ShardReplica implements Replica, AutoCloseable {
         if (recovery != null && group.routers().contains(router)) {
             recovery.vouchWithout(router);
         }
+    }
+
+    @Override
+    public List<HistoryDoubt> doubts() {
+        return log == null ? List.of() : log.promises().doubts().newest();
     }
 
     @Override

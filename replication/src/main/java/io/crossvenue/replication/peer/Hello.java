@@ -16,7 +16,7 @@ record Hello(String identity, String shape, int from, int to, long seat, Address
     static final int BYTES_MAX = 2048;
     private static final int MAGIC = 0x43565052; // CVPR
     /** Of every message between routers' replicas. Routers of different versions do not link. */
-    private static final int VERSION = 1;
+    private static final int VERSION = 2;
 
     byte[] encode() {
         return Fields.write(BYTES_MAX, bytes -> {

@@ -1,5 +1,6 @@
 package io.crossvenue.replication.raft;
 
+import io.crossvenue.replication.log.Doubts;
 import io.crossvenue.replication.log.Entry;
 import io.crossvenue.replication.log.Position;
 import java.util.List;
@@ -38,6 +39,9 @@ sealed interface Message {
 
     /** The replica that should lead the shard is back, and asks to. */
     record Reclaim() implements Message {}
+
+    /** The sender's doubts about the log's history. It follows the greeting, and so comes before any vote. */
+    record Doubted(Doubts doubts) implements Message {}
 
     /** The kinds of ballot. */
     enum Poll {

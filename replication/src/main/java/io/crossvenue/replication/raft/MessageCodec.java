@@ -3,11 +3,13 @@ package io.crossvenue.replication.raft;
 import io.crossvenue.replication.format.Fields;
 import io.crossvenue.replication.format.MalformedException;
 import io.crossvenue.replication.log.Batch;
+import io.crossvenue.replication.log.Doubts;
 import io.crossvenue.replication.log.Entry;
 import io.crossvenue.replication.log.Position;
 import io.crossvenue.replication.raft.Message.Append;
 import io.crossvenue.replication.raft.Message.Appended;
 import io.crossvenue.replication.raft.Message.Ballot;
+import io.crossvenue.replication.raft.Message.Doubted;
 import io.crossvenue.replication.raft.Message.Greeting;
 import io.crossvenue.replication.raft.Message.Mismatch;
 import io.crossvenue.replication.raft.Message.Offer;
@@ -29,6 +31,7 @@ final class MessageCodec {
     private static final byte TAKE_OVER = 7;
     private static final byte OFFER = 8;
     private static final byte RECLAIM = 9;
+    private static final byte DOUBTED = 10;
     /** An append's fields before its entries. No other message is longer. */
     private static final int FIXED_BYTES = 1 + Integer.BYTES + Position.BYTES + 3 * Long.BYTES;
 
@@ -38,7 +41,8 @@ final class MessageCodec {
 
     static byte[] encode(Message message) {
         int entryBytes = message instanceof Append append ? Entry.encodedBytes(append.entries()) : 0;
-        return Fields.write(FIXED_BYTES + entryBytes, to -> write(message, to));
+        int doubtBytes = message instanceof Doubted doubted ? doubted.doubts().encodedBytes() : 0;
+        return Fields.write(FIXED_BYTES + entryBytes + doubtBytes, to -> write(message, to));
     }
 
     static Message decode(byte[] frame) {
@@ -73,6 +77,8 @@ final class MessageCodec {
             to.put(GREETING).putLong(m.mine()).putLong(m.yours());
         } else if (message instanceof Reclaim) {
             to.put(RECLAIM);
+        } else if (message instanceof Doubted m) {
+            m.doubts().write(to.put(DOUBTED));
         }
     }
 
@@ -97,6 +103,7 @@ final class MessageCodec {
             case OFFER -> new Offer(Position.read(from));
             case GREETING -> new Greeting(Fields.naturalLong(from), Fields.naturalLong(from));
             case RECLAIM -> new Reclaim();
+            case DOUBTED -> new Doubted(Doubts.read(from));
             default -> throw new MalformedException("the type of message is unknown");
         };
     }

@@ -7,9 +7,11 @@ import io.crossvenue.replication.StateMachine;
 import io.crossvenue.replication.copy.CopyClient;
 import io.crossvenue.replication.log.Batch;
 import io.crossvenue.replication.log.Chores;
+import io.crossvenue.replication.log.Doubts;
 import io.crossvenue.replication.log.DurableLog;
 import io.crossvenue.replication.log.LogFolder;
 import io.crossvenue.replication.log.Position;
+import io.crossvenue.replication.log.Promises;
 import io.crossvenue.replication.log.Snapshot;
 import io.crossvenue.replication.peer.PeerPort;
 import java.util.List;
@@ -197,6 +199,21 @@ public final class RaftReplica {
         settle();
     }
 
+    private void tellDoubts(int router) {
+        if (!log.promises().doubts().equals(Doubts.NONE)) {
+            mesh.send(router, new Message.Doubted(log.promises().doubts()));
+        }
+    }
+
+    private void hear(Doubts doubts) {
+        Promises before = log.promises();
+        log.promise(before.withDoubts(doubts));
+        if (!log.promises().equals(before)) {
+            group.others().forEach(this::tellDoubts);
+            lead(node.term(), leading -> machine.doubtsChanged());
+        }
+    }
+
     private void follow(int router, Message.Append append) {
         node.handle(router, append);
         if (node.leader() == router && append.term() == node.term()) {
@@ -210,6 +227,7 @@ public final class RaftReplica {
     private final class Inputs implements Mesh.Listener {
         @Override
         public void linked(int router) {
+            tellDoubts(router);
             ifLeading(leading -> leading.relink(router));
         }
 
@@ -227,6 +245,8 @@ public final class RaftReplica {
                 if (router == node.leader() && !node.commitIfHeld(offer.snapshot())) {
                     snapshots.fetch(router, RaftReplica.this::install);
                 }
+            } else if (message instanceof Message.Doubted doubted) {
+                hear(doubted.doubts());
             } else if (message instanceof Message.Reclaim) {
                 ifLeading(leading -> leading.handOver(follower -> follower == router));
             } else if (message instanceof Message.Vote vote && vote.trial() && !vote.granted()) {

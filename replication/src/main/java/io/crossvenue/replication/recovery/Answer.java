@@ -1,9 +1,11 @@
 package io.crossvenue.replication.recovery;
 
 import io.crossvenue.replication.format.Fields;
+import io.crossvenue.replication.log.Doubts;
 import io.crossvenue.replication.log.Position;
 import io.crossvenue.replication.log.Promises;
 import io.crossvenue.replication.log.Stored;
+import io.crossvenue.replication.recovery.Standing.Phase;
 import java.nio.ByteBuffer;
 import java.util.List;
 
@@ -11,25 +13,32 @@ import java.util.List;
 record Answer(long round, Standing standing) {
     private static final List<Stored.Condition> CONDITIONS =
             List.of(Stored.Condition.INTACT, Stored.Condition.DAMAGED, Stored.Condition.EMPTY);
+    private static final List<Phase> PHASES = List.of(Phase.VOTING, Phase.WITNESSED, Phase.UNWITNESSED);
+    private static final int FIXED_BYTES = 2 * Long.BYTES + 2 * Position.BYTES + 2;
 
     byte[] encode() {
-        return Fields.write(2 * Long.BYTES + standing.promises().encodedBytes() + 2 * Position.BYTES + 1, to -> {
-            standing.promises().write(to.putLong(round).putLong(standing.generation()));
-            standing.last().write(to);
-            standing.witnessed().write(to.put((byte) CONDITIONS.indexOf(standing.condition())));
-        });
+        Promises promises = standing.promises();
+        return Fields.write(
+                FIXED_BYTES + promises.encodedBytes() + promises.doubts().encodedBytes(), to -> {
+                    promises.write(to.putLong(round).putLong(standing.generation()));
+                    standing.last().write(to);
+                    standing.witnessed().write(to.put((byte) CONDITIONS.indexOf(standing.condition())));
+                    promises.doubts().write(to.put((byte) PHASES.indexOf(standing.phase())));
+                });
     }
 
     static Answer decode(byte[] frame, int replicas) {
         return Fields.parse(
-                ByteBuffer.wrap(frame),
-                from -> new Answer(
-                        Fields.naturalLong(from),
-                        new Standing(
-                                Fields.naturalLong(from),
-                                Promises.read(from, replicas),
-                                Position.read(from),
-                                Fields.oneOf(from, CONDITIONS),
-                                Position.read(from))));
+                ByteBuffer.wrap(frame), from -> new Answer(Fields.naturalLong(from), readStanding(from, replicas)));
+    }
+
+    private static Standing readStanding(ByteBuffer from, int replicas) {
+        long generation = Fields.naturalLong(from);
+        Promises promises = Promises.read(from, replicas);
+        Position last = Position.read(from);
+        Stored.Condition condition = Fields.oneOf(from, CONDITIONS);
+        Position witnessed = Position.read(from);
+        Phase phase = Fields.oneOf(from, PHASES);
+        return new Standing(generation, promises.withDoubts(Doubts.read(from)), last, condition, witnessed, phase);
     }
 }

@@ -5,6 +5,7 @@ import io.crossvenue.replication.ReplicationEvent;
 import io.crossvenue.replication.copy.CopyClient;
 import io.crossvenue.replication.log.Batch;
 import io.crossvenue.replication.log.Copy;
+import io.crossvenue.replication.log.Doubts;
 import io.crossvenue.replication.log.Position;
 import io.crossvenue.replication.log.Promises;
 import io.crossvenue.replication.log.Snapshot;
@@ -46,6 +47,7 @@ public final class Recovery implements Informant.Source {
     private final Stored own;
     private final Witness witness;
     private final Position witnessed;
+    private final Standing.Phase phase;
     private Promises promises;
     private long claim;
     /** The count of broken links at the end of the last round in which all had shut out this replica's earlier lives. */
@@ -67,6 +69,7 @@ public final class Recovery implements Informant.Source {
         this.inquiry = new Inquiry(group, vouched, this::consider);
         this.promises = own.copy().log().promises();
         this.witnessed = testimony == null ? Position.START : testimony.last();
+        this.phase = testimony == null ? Standing.Phase.UNWITNESSED : Standing.Phase.WITNESSED;
         if (testimony != null) {
             raiseTerm(testimony.term());
             promises = promises.withGeneration(group.rank(), testimony.generation());
@@ -107,7 +110,7 @@ public final class Recovery implements Informant.Source {
     private Standing standing() {
         Batch log = own.copy().log();
         long generation = claim > 0 ? claim : log.promises().generation(group.rank());
-        return new Standing(generation, promises, log.last(), own.condition(), witnessed);
+        return new Standing(generation, promises, log.last(), own.condition(), witnessed, phase);
     }
 
     private void consider(NavigableMap<Integer, Standing> answers) {
@@ -133,7 +136,11 @@ public final class Recovery implements Informant.Source {
             inquiry.ask(claim, promises);
         } else {
             answers.put(group.self(), standing());
-            act(Verdict.of(group.self(), group.majority(), answers, vouched));
+            Verdict verdict = Verdict.of(group.self(), group.majority(), answers, vouched);
+            if (verdict.objection().isEmpty()) {
+                doubt(answers, verdict.newest());
+            }
+            act(verdict);
         }
     }
 
@@ -146,7 +153,20 @@ public final class Recovery implements Informant.Source {
         return (counter << RANDOM_BITS) | random.nextLong(1L << RANDOM_BITS);
     }
 
+    private void doubt(NavigableMap<Integer, Standing> standings, Position newest) {
+        Suspicion suspicion = new Suspicion(group, standings, newest);
+        long serial = Math.max(promises.doubts().highestSerial() + 1, claim);
+        suspicion.ofUnwitnessedStart(serial).ifPresent(doubt -> promises = promises.withDoubts(Doubts.of(doubt)));
+        if (standings.size() < group.routers().size()
+                || Verdict.of(group.self(), group.majority(), standings, Set.of())
+                        .objection()
+                        .isPresent()) {
+            promises = promises.withDoubts(Doubts.of(suspicion.ofLoss(serial, List.copyOf(vouched))));
+        }
+    }
+
     private void hear(Standing standing) {
+        promises = promises.withDoubts(standing.promises().doubts());
         raiseTerm(Math.max(standing.promises().term(), standing.last().term()));
         for (int rank = 0; rank < group.routers().size(); rank++) {
             promises = promises.withGeneration(rank, standing.promises().generation(rank));

@@ -12,10 +12,23 @@ import io.crossvenue.replication.log.Stored;
  * @param witnessed where its log once ended, if a witness says so and it has not yet recovered
  */
 public record Standing(
-        long generation, Promises promises, Position last, Stored.Condition condition, Position witnessed) {
+        long generation,
+        Promises promises,
+        Position last,
+        Stored.Condition condition,
+        Position witnessed,
+        Phase phase) {
+    /** Whether a replica takes part in Raft, and if it is recovering, whether it has a witness. */
+    public enum Phase {
+        VOTING,
+        WITNESSED,
+        UNWITNESSED
+    }
+
     /** That of a replica that takes part in Raft. */
     public static Standing of(DurableLog log) {
-        return new Standing(log.generation(), log.promises(), log.last(), Stored.Condition.INTACT, Position.START);
+        return new Standing(
+                log.generation(), log.promises(), log.last(), Stored.Condition.INTACT, Position.START, Phase.VOTING);
     }
 
     /** Whether it is known to have lost something that the newest log may not make good. A witness says how much. */

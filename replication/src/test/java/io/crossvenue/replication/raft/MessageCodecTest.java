@@ -3,6 +3,8 @@ package io.crossvenue.replication.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.replication.Fuzz;
+import io.crossvenue.replication.HistoryDoubt;
+import io.crossvenue.replication.log.Doubts;
 import io.crossvenue.replication.log.Entry;
 import io.crossvenue.replication.log.Position;
 import java.util.List;
@@ -22,6 +24,7 @@ class MessageCodecTest {
                 new Message.Vote(true, 6, false),
                 new Message.TakeOver(5, position),
                 new Message.Offer(position),
+                new Message.Doubted(Doubts.of(new HistoryDoubt(HistoryDoubt.Kind.LOSS, 5, "lost"))),
                 new Message.Reclaim());
     }
 
