@@ -2,10 +2,12 @@ package io.crossvenue.api.http;
 
 import io.crossvenue.api.json.DeskJson;
 import io.crossvenue.api.json.Fields;
+import io.crossvenue.api.json.Words;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.VenueTerms;
+import io.crossvenue.core.money.FeeSchedule;
 import io.crossvenue.core.order.Listing;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.platform.Loop;
@@ -46,15 +48,11 @@ final class ListingCalls {
     CompletableFuture<Answer> setVenueTerms(Call call) {
         VenueTerms old = named(call, editor.desk());
         Fields body = call.body("finality", "tick", "messagesPerSec", "queriesPerSec");
-        VenueTerms terms = new VenueTerms(
-                old.name(),
+        VenueTerms terms = old.with(
                 body.choice("finality", old.finality()),
                 body.has("tick") ? body.price("tick") : old.tick(),
                 body.has("messagesPerSec") ? body.count("messagesPerSec") : old.messagesPerSec(),
-                body.has("queriesPerSec") ? body.count("queriesPerSec") : old.queriesPerSec(),
-                old.fee(),
-                old.nextFee(),
-                old.nextFeeFromMicros());
+                body.has("queriesPerSec") ? body.count("queriesPerSec") : old.queriesPerSec());
         return editor.amend(call, editor.desk(), new DeskChange.PutVenues(List.of(terms)))
                 .thenApply(desk -> venue(call, desk));
     }
@@ -62,7 +60,15 @@ final class ListingCalls {
     CompletableFuture<Answer> setFee(Call call) {
         Fields body = call.body("taker", "maker", "roundTo", "rounding", "from");
         long fromMicros = body.has("from") ? body.time("from") : 0;
-        return editor.change(call, new DeskChange.SetFee(call.path("venue"), DeskJson.feeSchedule(body), fromMicros))
+        VenueTerms venue = named(call, editor.desk());
+        FeeSchedule fee = DeskJson.changedFee(body, venue.feeAt(Math.max(fromMicros, loop.wallMicros())));
+        return editor.amend(call, editor.desk(), new DeskChange.AnnounceFee(venue.name(), fee, fromMicros))
+                .thenApply(desk -> venue(call, desk));
+    }
+
+    CompletableFuture<Answer> withdrawFee(Call call) {
+        long fromMicros = Words.micros("from", call.path("from"));
+        return editor.change(call, new DeskChange.WithdrawFee(call.path("venue"), fromMicros))
                 .thenApply(desk -> venue(call, desk));
     }
 

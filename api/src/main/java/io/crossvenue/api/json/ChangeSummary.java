@@ -5,6 +5,7 @@ import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Revision;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.money.Dollars;
+import io.crossvenue.core.money.FeeSchedule;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Function;
@@ -39,9 +40,11 @@ public final class ChangeSummary {
             return "set the limits of " + (set.trader().isEmpty() ? "the desk" : set.trader()) + " to "
                     + plain(set.limits(), DeskJson::limits);
         } else if (change instanceof DeskChange.SetFee set) {
-            return "set the fee of " + set.venue()
-                    + (set.fromMicros() == 0 ? "" : " from " + Words.time(set.fromMicros())) + " to "
-                    + plain(set.fee(), DeskJson::fee);
+            return fee(set.venue(), set.fee(), set.fromMicros());
+        } else if (change instanceof DeskChange.AnnounceFee set) {
+            return fee(set.venue(), set.fee(), set.fromMicros());
+        } else if (change instanceof DeskChange.WithdrawFee withdraw) {
+            return "withdrew the fee of " + withdraw.venue() + " announced for " + Words.time(withdraw.fromMicros());
         } else if (change instanceof DeskChange.SetKill set) {
             return "turned " + (set.on() ? "on" : "off") + " the kill switch of "
                     + set.kill().describe();
@@ -51,6 +54,11 @@ public final class ChangeSummary {
                         .filter(part -> !(part instanceof DeskChange.IfStillAt))
                         .map(ChangeSummary::of)
                         .collect(Collectors.joining("; "));
+    }
+
+    private static String fee(String venue, FeeSchedule fee, long fromMicros) {
+        return "set the fee of " + venue + (fromMicros == 0 ? "" : " from " + Words.time(fromMicros)) + " to "
+                + plain(fee, DeskJson::fee);
     }
 
     private static String venue(VenueTerms venue) {

@@ -1,5 +1,6 @@
 package io.crossvenue.api.json;
 
+import io.crossvenue.core.desk.AnnouncedFee;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.Kill;
@@ -8,7 +9,6 @@ import io.crossvenue.core.desk.Trader;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.money.FeeRates;
 import io.crossvenue.core.money.FeeSchedule;
-import io.crossvenue.core.money.Rounding;
 import java.io.IOException;
 import java.util.List;
 
@@ -47,18 +47,16 @@ public final class DeskJson {
                 body.has("children") ? body.count("children") : old.children());
     }
 
-    public static FeeSchedule feeSchedule(Fields body) {
+    /** What the body leaves out stays as it was. The taker's formula is one value, and so is the maker's. */
+    public static FeeSchedule changedFee(Fields body, FeeSchedule old) {
         return new FeeSchedule(
-                feeRates(body, "taker"),
-                feeRates(body, "maker"),
-                body.micros("roundTo"),
-                body.choice("rounding", Rounding.class));
+                body.has("taker") ? feeRates(body, "taker") : old.taker(),
+                body.has("maker") ? feeRates(body, "maker") : old.maker(),
+                body.has("roundTo") ? body.micros("roundTo") : old.roundToMicros(),
+                body.choice("rounding", old.rounding()));
     }
 
     private static FeeRates feeRates(Fields body, String name) {
-        if (!body.has(name)) {
-            return FeeRates.FREE;
-        }
         Fields rates = body.object(name, RATE_FIELDS);
         return new FeeRates(
                 rates.has("quadratic") ? rates.micros("quadratic") : 0,
@@ -121,9 +119,15 @@ public final class DeskJson {
                     .number("messagesPerSec", venue.messagesPerSec())
                     .number("queriesPerSec", venue.queriesPerSec())
                     .object("fee", venue.feeAt(wallMicros), DeskJson::fee);
-            FeeSchedule next = venue.nextFee();
-            if (next != null && venue.nextFeeFromMicros() > wallMicros) {
-                out.object("nextFee", next, DeskJson::fee).time("nextFeeFrom", venue.nextFeeFromMicros());
+            List<AnnouncedFee> announced = venue.announcedAfter(wallMicros);
+            if (!announced.isEmpty()) {
+                AnnouncedFee next = announced.get(0);
+                out.object("nextFee", next.fee(), DeskJson::fee)
+                        .time("nextFeeFrom", next.fromMicros())
+                        .list(
+                                "announcedFees",
+                                announced,
+                                (one, each) -> fee(one.time("from", each.fromMicros()), each.fee()));
             }
         };
     }

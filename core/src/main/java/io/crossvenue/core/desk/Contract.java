@@ -22,7 +22,7 @@ public record Contract(String name, String title, List<Listing> listings) {
                 title.length() <= TITLE_LENGTH_MAX, "title may have at most " + TITLE_LENGTH_MAX + " characters");
         Set<String> venues = new HashSet<>();
         for (Listing listing : listings) {
-            Names.check("symbol", listing.symbol());
+            Names.checkSymbol(listing.symbol());
             Refusal.require(venues.add(listing.venue()), name + " is listed twice on " + listing.venue());
         }
     }

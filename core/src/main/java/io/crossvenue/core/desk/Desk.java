@@ -145,8 +145,11 @@ public final class Desk {
         } else if (change instanceof DeskChange.SetLimits set) {
             setLimits(set.trader(), set.limits());
         } else if (change instanceof DeskChange.SetFee set) {
-            VenueTerms venue = known("venue", venues, set.venue()).withFee(set.fee(), set.fromMicros(), atMicros);
-            venues = with(venues, List.of(venue), VenueTerms::name);
+            changeVenue(set.venue(), venue -> venue.withOnlyFee(set.fee(), set.fromMicros(), atMicros));
+        } else if (change instanceof DeskChange.AnnounceFee set) {
+            changeVenue(set.venue(), venue -> venue.withFee(set.fee(), set.fromMicros(), atMicros));
+        } else if (change instanceof DeskChange.WithdrawFee withdraw) {
+            changeVenue(withdraw.venue(), venue -> venue.withoutFee(withdraw.fromMicros(), atMicros));
         } else if (change instanceof DeskChange.SetKill set) {
             setKill(set.kill(), set.on());
         } else if (change instanceof DeskChange.IfStillAt guard) {
@@ -156,6 +159,10 @@ public final class Desk {
         } else {
             ((DeskChange.Together) change).changes().forEach(part -> apply(part, atMicros));
         }
+    }
+
+    private void changeVenue(String name, UnaryOperator<VenueTerms> change) {
+        venues = with(venues, List.of(change.apply(known("venue", venues, name))), VenueTerms::name);
     }
 
     /** Two contracts on one symbol would each count the other's size as free, and could trade with each other. */

@@ -23,8 +23,17 @@ public sealed interface DeskChange {
     /** Sets a trader's limits, or the desk's if the name is empty. */
     record SetLimits(String trader, Limits limits) implements DeskChange {}
 
-    /** Announces a venue's schedule. Resting children that it could push past their limits are pulled at once. */
+    /** Like {@link AnnounceFee}, but drops every other announced schedule. Only logs of the first release hold it. */
     record SetFee(String venue, FeeSchedule fee, long fromMicros) implements DeskChange {}
+
+    /**
+     * Sets a venue's schedule from a time, or corrects the one in force if that time has passed. Schedules announced for
+     * other times stay. Resting children that it could push past their limits are pulled at once.
+     */
+    record AnnounceFee(String venue, FeeSchedule fee, long fromMicros) implements DeskChange {}
+
+    /** Drops the schedule announced for this time, which must not have come. */
+    record WithdrawFee(String venue, long fromMicros) implements DeskChange {}
 
     /** Turning a venue's switch off also lifts a halt that the venue brought on itself. */
     record SetKill(Kill kill, boolean on) implements DeskChange {}

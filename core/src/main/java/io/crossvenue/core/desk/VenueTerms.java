@@ -3,7 +3,13 @@ package io.crossvenue.core.desk;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.money.FeeSchedule;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,7 +17,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param tick in ten-thousandths of a dollar
  * @param queriesPerSec a tighter limit on queries alone, or 0
- * @param nextFee a schedule announced for {@code nextFeeFromMicros}
+ * @param fee the oldest schedule that is kept; {@link #feeAt} gives the one in force
+ * @param nextFee the first schedule announced after it, for {@code nextFeeFromMicros}
+ * @param laterFees the other announced schedules, earliest first
  */
 public record VenueTerms(
         String name,
@@ -21,25 +29,46 @@ public record VenueTerms(
         int queriesPerSec,
         FeeSchedule fee,
         @Nullable FeeSchedule nextFee,
-        long nextFeeFromMicros) {
+        long nextFeeFromMicros,
+        List<AnnouncedFee> laterFees) {
 
     /** The old schedule stays in the checks for this long after a change, in case our clock runs ahead. */
     private static final long CHANGEOVER_MICROS = 60_000_000;
+
+    /** A replaced schedule is forgotten only after a day, so that a wrong clock cannot drop the one in force. */
+    private static final long KEEP_REPLACED_MICROS = 86_400_000_000L;
+
+    private static final int ANNOUNCED_MAX = 32;
 
     public VenueTerms {
         Names.check("venue", name);
         Refusal.require(tick >= 1 && tick <= Dollars.ONE / 2, "tick must be from 0.0001 to 0.5");
         Refusal.require(messagesPerSec >= 1, "messagesPerSec must be at least 1");
         Refusal.require(queriesPerSec >= 0, "queriesPerSec must not be negative");
+        laterFees = Objects.requireNonNullElse(laterFees, List.of());
     }
 
     public VenueTerms(
             String name, Finality finality, int tick, int messagesPerSec, int queriesPerSec, FeeSchedule fee) {
-        this(name, finality, tick, messagesPerSec, queriesPerSec, fee, null, 0);
+        this(name, finality, tick, messagesPerSec, queriesPerSec, fee, null, 0, List.of());
     }
 
     public FeeSchedule feeAt(long wallMicros) {
+        for (int i = laterFees.size() - 1; i >= 0; i--) {
+            if (wallMicros >= laterFees.get(i).fromMicros()) {
+                return laterFees.get(i).fee();
+            }
+        }
         return nextFee != null && wallMicros >= nextFeeFromMicros ? nextFee : fee;
+    }
+
+    /** The schedules that start after this time, earliest first. */
+    public List<AnnouncedFee> announcedAfter(long wallMicros) {
+        return nextFee == null
+                ? List.of()
+                : Stream.concat(Stream.of(new AnnouncedFee(nextFee, nextFeeFromMicros)), laterFees.stream())
+                        .filter(announced -> announced.fromMicros() > wallMicros)
+                        .toList();
     }
 
     /** Every schedule under which a child that is open now could fill. */
@@ -47,14 +76,68 @@ public record VenueTerms(
         if (nextFee == null) {
             return List.of(fee);
         }
-        return wallMicros >= nextFeeFromMicros + CHANGEOVER_MICROS ? List.of(nextFee) : List.of(fee, nextFee);
+        long earliest = wallMicros - CHANGEOVER_MICROS;
+        List<FeeSchedule> fees = new ArrayList<>();
+        fees.add(feeAt(earliest));
+        announcedAfter(earliest).forEach(announced -> fees.add(announced.fee()));
+        return fees;
     }
 
-    /** With a new schedule from the time given, or at once if that has passed. */
-    VenueTerms withFee(FeeSchedule next, long fromMicros, long wallMicros) {
+    /** These terms with the same fees. */
+    public VenueTerms with(Finality finality, int tick, int messagesPerSec, int queriesPerSec) {
+        return new VenueTerms(
+                name, finality, tick, messagesPerSec, queriesPerSec, fee, nextFee, nextFeeFromMicros, laterFees);
+    }
+
+    /** See {@link DeskChange.SetFee}. */
+    VenueTerms withOnlyFee(FeeSchedule next, long fromMicros, long wallMicros) {
         return fromMicros <= wallMicros
-                ? new VenueTerms(name, finality, tick, messagesPerSec, queriesPerSec, next)
+                ? withFees(next, List.of())
+                : withFees(feeAt(wallMicros), List.of(new AnnouncedFee(next, fromMicros)));
+    }
+
+    /** See {@link DeskChange.AnnounceFee}. */
+    VenueTerms withFee(FeeSchedule schedule, long fromMicros, long wallMicros) {
+        long oldest = wallMicros - KEEP_REPLACED_MICROS;
+        NavigableMap<Long, FeeSchedule> byStart = new TreeMap<>(Map.of(oldest, feeAt(oldest)));
+        announcedAfter(oldest).forEach(announced -> byStart.put(announced.fromMicros(), announced.fee()));
+        boolean ownStart = fromMicros > wallMicros - CHANGEOVER_MICROS || byStart.containsKey(fromMicros);
+        byStart.put(ownStart ? fromMicros : byStart.floorKey(wallMicros), schedule);
+        FeeSchedule first = byStart.pollFirstEntry().getValue();
+        Refusal.require(
+                byStart.size() <= ANNOUNCED_MAX,
+                name + " may have " + ANNOUNCED_MAX + " announced schedules, counting those of the last day");
+        return withFees(
+                first,
+                byStart.entrySet().stream()
+                        .map(each -> new AnnouncedFee(each.getValue(), each.getKey()))
+                        .toList());
+    }
+
+    /** See {@link DeskChange.WithdrawFee}. */
+    VenueTerms withoutFee(long fromMicros, long wallMicros) {
+        if (announcedAfter(wallMicros).stream().noneMatch(announced -> announced.fromMicros() == fromMicros)) {
+            throw new Refusal(Refusal.Kind.NOT_FOUND, name + " has no schedule that is yet to start at that time");
+        }
+        return withFees(
+                fee,
+                announcedAfter(Long.MIN_VALUE).stream()
+                        .filter(announced -> announced.fromMicros() != fromMicros)
+                        .toList());
+    }
+
+    private VenueTerms withFees(FeeSchedule first, List<AnnouncedFee> announced) {
+        return announced.isEmpty()
+                ? new VenueTerms(name, finality, tick, messagesPerSec, queriesPerSec, first)
                 : new VenueTerms(
-                        name, finality, tick, messagesPerSec, queriesPerSec, feeAt(wallMicros), next, fromMicros);
+                        name,
+                        finality,
+                        tick,
+                        messagesPerSec,
+                        queriesPerSec,
+                        first,
+                        announced.get(0).fee(),
+                        announced.get(0).fromMicros(),
+                        List.copyOf(announced.subList(1, announced.size())));
     }
 }

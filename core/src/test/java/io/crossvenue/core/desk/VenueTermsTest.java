@@ -1,0 +1,62 @@
+package io.crossvenue.core.desk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.crossvenue.core.money.FeeRates;
+import io.crossvenue.core.money.FeeSchedule;
+import io.crossvenue.core.money.Rounding;
+import org.junit.jupiter.api.Test;
+
+class VenueTermsTest {
+    private static final long SECOND = 1_000_000;
+    private static final long DAY = 86_400 * SECOND;
+    private static final long NOW = 20_000 * DAY;
+
+    private final VenueTerms venue = new VenueTerms("A", Finality.ORDERED, 100, 100, 0, flat(1))
+            .withFee(flat(3), NOW + 7 * DAY, NOW)
+            .withFee(flat(2), NOW + DAY, NOW);
+
+    @Test
+    void correctingTodaysScheduleKeepsEveryAnnouncedOne() {
+        VenueTerms corrected = venue.withFee(flat(9), 0, NOW);
+
+        assertThat(corrected.feeAt(NOW)).isEqualTo(flat(9));
+        assertThat(corrected.announcedAfter(NOW))
+                .containsExactly(new AnnouncedFee(flat(2), NOW + DAY), new AnnouncedFee(flat(3), NOW + 7 * DAY));
+    }
+
+    @Test
+    void aCorrectionAppliesToTheScheduleInForceOrToTheOneOfItsTime() {
+        long later = NOW + DAY + 3_600 * SECOND;
+
+        assertThat(venue.withFee(flat(9), 0, later).possibleFees(later)).containsExactly(flat(9), flat(3));
+        assertThat(venue.withFee(flat(9), NOW + DAY, NOW).possibleFees(NOW)).containsExactly(flat(1), flat(9), flat(3));
+    }
+
+    @Test
+    void eachScheduleStaysInTheChecksForAMinuteAfterItIsReplaced() {
+        long changeover = NOW + DAY;
+        VenueTerms edited = venue.withFee(flat(4), NOW + 9 * DAY, changeover + SECOND);
+
+        assertThat(edited.possibleFees(changeover + 59 * SECOND)).containsExactly(flat(1), flat(2), flat(3), flat(4));
+        assertThat(edited.possibleFees(changeover + 60 * SECOND)).containsExactly(flat(2), flat(3), flat(4));
+        assertThat(edited.possibleFees(NOW + 10 * DAY)).containsExactly(flat(4));
+    }
+
+    @Test
+    void onlyAScheduleThatIsYetToStartCanBeWithdrawn() {
+        assertThat(venue.withoutFee(NOW + DAY, NOW).possibleFees(NOW)).containsExactly(flat(1), flat(3));
+        assertThatThrownBy(() -> venue.withoutFee(NOW + DAY, NOW + DAY)).hasMessageContaining("yet to start");
+        assertThatThrownBy(() -> venue.withoutFee(NOW + 2 * DAY, NOW)).hasMessageContaining("yet to start");
+    }
+
+    @Test
+    void aChangeInALogOfTheFirstReleaseStillReplacesWhatWasAnnounced() {
+        assertThat(venue.withOnlyFee(flat(9), 0, NOW).possibleFees(NOW)).containsExactly(flat(9));
+    }
+
+    private static FeeSchedule flat(long micros) {
+        return new FeeSchedule(new FeeRates(0, 0, micros), FeeRates.FREE, 1, Rounding.UP);
+    }
+}
