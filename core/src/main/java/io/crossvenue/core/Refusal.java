@@ -26,7 +26,7 @@ public final class Refusal extends RuntimeException {
         return String.valueOf(getMessage());
     }
 
-    /** All but {@code OUTCOME_UNKNOWN} mean that the request saved nothing. */
+    /** All but {@code OUTCOME_UNKNOWN} mean that this attempt saved nothing. */
     public enum Kind {
         INVALID,
         NOT_FOUND,
@@ -39,6 +39,10 @@ public final class Refusal extends RuntimeException {
         /** No leader, no venue contact, or no capacity. */
         UNAVAILABLE,
         /** It may have been saved. Repeating it is safe. */
-        OUTCOME_UNKNOWN
+        OUTCOME_UNKNOWN,
+        /** A submit's {@code enterBy} has passed. No copy of it has become an order, and none ever will. */
+        NEVER_ENTERED,
+        /** A submit's {@code enterBy} passed so long ago that its order, if it made one, may no longer be kept. */
+        FORGOTTEN
     }
 }

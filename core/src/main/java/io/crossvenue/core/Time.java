@@ -6,7 +6,7 @@ public interface Time {
 
     long nowNs();
 
-    /** May be wrong, so no promise rests on it. */
+    /** A time since the epoch that a majority of the shard's clocks have reached. It goes back if they do. */
     long wallMicros();
 
     Alarm after(long delayNs, Runnable task);

@@ -17,7 +17,7 @@ record Calls(Tasks tasks, Stories stories, Reporter reporter) {
     static boolean passing(Refusal refusal) {
         return switch (refusal.kind()) {
             case TOO_FAST, UNAVAILABLE, OUTCOME_UNKNOWN -> true;
-            case INVALID, NOT_FOUND, CONFLICT, NOT_ALLOWED -> false;
+            case INVALID, NOT_FOUND, CONFLICT, NOT_ALLOWED, NEVER_ENTERED, FORGOTTEN -> false;
         };
     }
 

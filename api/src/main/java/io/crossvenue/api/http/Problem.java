@@ -36,10 +36,11 @@ final class Problem extends RuntimeException {
             case INVALID -> 400;
             case NOT_FOUND -> 404;
             case CONFLICT -> 409;
+            case NEVER_ENTERED -> 410;
             case NOT_ALLOWED -> 422;
             case TOO_FAST -> 429;
             case UNAVAILABLE -> 503;
-            case OUTCOME_UNKNOWN -> 504;
+            case OUTCOME_UNKNOWN, FORGOTTEN -> 504;
         };
     }
 

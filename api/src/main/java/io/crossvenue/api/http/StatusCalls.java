@@ -30,6 +30,7 @@ final class StatusCalls {
                         (out, shards) -> out.number("id", local.id())
                                 .flag("ready", whyNotReady(shards).isEmpty())
                                 .flag("serving", lane.front().ready())
+                                .time("time", lane.front().clockMicros())
                                 .list("shards", shards, HealthJson::replica)
                                 .list(
                                         "routers",

@@ -29,6 +29,7 @@ public final class OrderJson {
             "limit",
             "timeInForce",
             "expireAt",
+            "enterBy",
             "workForMs",
             "venues",
             "postOnly");
@@ -51,6 +52,9 @@ public final class OrderJson {
         if (body.has("workForMs")) {
             options = options.withWorkForMillis((int) body.whole("workForMs", 0, OrderOptions.WORK_FOR_MILLIS_MAX));
         }
+        if (body.has("enterBy")) {
+            options = options.withEnterByMicros(body.time("enterBy"));
+        }
         if (body.has("venues")) {
             options = options.withVenues(body.texts("venues"));
         }
@@ -64,6 +68,7 @@ public final class OrderJson {
         asked(out, order.key().contract(), order.terms());
         out.word("timeInForce", order.terms().timeInForce())
                 .time("expireAt", order.terms().expireAtMicros())
+                .time("enterBy", order.terms().options().enterByMicros())
                 .word("status", order.status());
         Stop stop = order.stop();
         if (stop != null && order.status() != Status.FILLED) {

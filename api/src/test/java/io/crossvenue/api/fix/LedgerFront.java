@@ -285,6 +285,11 @@ final class LedgerFront implements Front {
     }
 
     @Override
+    public long clockMicros() {
+        return System.currentTimeMillis() * 1_000;
+    }
+
+    @Override
     public boolean anyLeaderInReach() {
         return !cutOff;
     }

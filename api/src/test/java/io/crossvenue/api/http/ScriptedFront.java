@@ -189,6 +189,11 @@ final class ScriptedFront implements Front {
     }
 
     @Override
+    public long clockMicros() {
+        return System.currentTimeMillis() * 1_000;
+    }
+
+    @Override
     public boolean anyLeaderInReach() {
         return ready;
     }

@@ -52,6 +52,9 @@ public sealed interface Command {
     /** Forgets finished orders through this version, which a majority of the replicas have stored. */
     record Evict(long through) implements Command {}
 
+    /** Moves the log's clock on to a time that a majority of the replicas' clocks have reached. */
+    record AdvanceClock(long toMicros) implements Command {}
+
     /** Orders' numbers and versions go on from above this one. */
     record SkipTo(long count) implements Command {}
 

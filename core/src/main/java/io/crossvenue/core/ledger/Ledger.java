@@ -37,6 +37,7 @@ public final class Ledger {
     private long lastNumber;
     private long version;
     private long evictedThrough;
+    private long clockMicros;
 
     /** Hears what commands do. */
     public interface Listener {
@@ -52,7 +53,7 @@ public final class Ledger {
     }
 
     public Ledger(OrderIds ids, Listener listener) {
-        this(ids, new LedgerState(0, 0, 0, List.of(), List.of(), List.of(), List.of()), listener);
+        this(ids, new LedgerState(0, 0, 0, List.of(), List.of(), List.of(), List.of(), 0), listener);
     }
 
     public Ledger(OrderIds ids, LedgerState state, Listener listener) {
@@ -69,6 +70,7 @@ public final class Ledger {
         lastNumber = state.lastNumber();
         version = state.version();
         evictedThrough = state.evictedThrough();
+        clockMicros = state.clockMicros();
     }
 
     /** Quick, because orders are immutable and shared. */
@@ -80,7 +82,8 @@ public final class Ledger {
                 List.copyOf(orders.all()),
                 desk.history(),
                 List.copyOf(halts.values()),
-                alerts);
+                alerts,
+                clockMicros);
     }
 
     public Ledger copy(Listener other) {
@@ -105,6 +108,19 @@ public final class Ledger {
 
     public long evictedThrough() {
         return evictedThrough;
+    }
+
+    /** The log's clock. It never goes back, and moves only when a refusal is to rest on it. */
+    public long clockMicros() {
+        return clockMicros;
+    }
+
+    /** Refuses a submit whose {@code enterBy} the log's clock has passed. */
+    public void requireInTime(Terms terms) {
+        long enterBy = terms.options().enterByMicros();
+        if (enterBy != 0 && enterBy < clockMicros) {
+            throw new Refusal(Kind.NEVER_ENTERED, "enterBy has passed: the order was never entered, and never will be");
+        }
     }
 
     /** Newest last. */
@@ -148,6 +164,8 @@ public final class Ledger {
             return save(draft);
         } else if (command instanceof Command.Revise revise) {
             return revise(revise.revision(), atMicros);
+        } else if (command instanceof Command.AdvanceClock advance) {
+            return advanceClock(advance.toMicros());
         } else if (command instanceof Command.SkipTo skip) {
             return skipTo(skip.count());
         } else if (command instanceof Command.Contradicted word) {
@@ -167,6 +185,12 @@ public final class Ledger {
         return merge.contradiction();
     }
 
+    private boolean advanceClock(long toMicros) {
+        boolean moves = toMicros > clockMicros;
+        clockMicros = Math.max(clockMicros, toMicros);
+        return moves;
+    }
+
     private boolean skipTo(long count) {
         boolean moves = count > lastNumber;
         lastNumber = Math.max(lastNumber, count);
@@ -181,6 +205,7 @@ public final class Ledger {
             return false;
         }
         requireFresh(submit.checked());
+        requireInTime(terms);
         RiskCheck.order(this, key, terms, submit.checked().holding(), 0);
         Refusal.require(!terms.expiredAt(atMicros), "expireAt is in the past");
         long number = ++lastNumber;

@@ -9,6 +9,7 @@ import java.util.List;
  * All of a ledger, as a snapshot stores it.
  *
  * @param halts why routing has stopped, with the venue as each note's author
+ * @param clockMicros see {@link Ledger#clockMicros}
  */
 public record LedgerState(
         long lastNumber,
@@ -17,4 +18,5 @@ public record LedgerState(
         List<Order> orders,
         List<Revision> desk,
         List<Note> halts,
-        List<Note> alerts) {}
+        List<Note> alerts,
+        long clockMicros) {}

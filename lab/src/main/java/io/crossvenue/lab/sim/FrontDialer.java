@@ -91,9 +91,10 @@ final class FrontDialer implements Dialer {
                 refusal -> {
                     first.run();
                     switch (refusal.kind()) {
-                        case OUTCOME_UNKNOWN -> answer.unknown(refusal.detail());
+                        case OUTCOME_UNKNOWN, FORGOTTEN -> answer.unknown(refusal.detail());
                         case UNAVAILABLE -> answer.unavailable(refusal.detail());
-                        case INVALID, NOT_FOUND, CONFLICT, NOT_ALLOWED, TOO_FAST -> answer.refused(refusal.detail());
+                        case INVALID, NOT_FOUND, CONFLICT, NOT_ALLOWED, TOO_FAST, NEVER_ENTERED ->
+                            answer.refused(refusal.detail());
                     }
                 });
     }

@@ -5,7 +5,6 @@ import static io.crossvenue.lab.history.Routers.buy;
 import static io.crossvenue.lab.history.Routers.key;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crossvenue.core.Refusal;
 import io.crossvenue.core.Refusal.Kind;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Kill;
@@ -87,23 +86,23 @@ class CommittedAnswersTest {
         CompletableFuture<Order> known = leader.send(front -> front.order(ANN, ref("known")));
         CompletableFuture<Order> unknown = leader.send(front -> front.order(ANN, ref("unknown")));
 
-        assertThat(refusal(known)).isEqualTo(Kind.UNAVAILABLE);
-        assertThat(refusal(unknown)).isEqualTo(Kind.UNAVAILABLE);
+        assertThat(routers.refusal(known)).isEqualTo(Kind.UNAVAILABLE);
+        assertThat(routers.refusal(unknown)).isEqualTo(Kind.UNAVAILABLE);
     }
 
     @Test
     void aSubmitThatMayHaveBeenSavedIsNeverRefused() {
         routers.others(leader).forEach(follower -> routers.world.cut(follower.machine, leader.machine));
 
-        assertThat(refusal(leader.send(front -> front.submit(key("sent"), buy(100)))))
+        assertThat(routers.refusal(leader.send(front -> front.submit(key("sent"), buy(100)))))
                 .isEqualTo(Kind.OUTCOME_UNKNOWN);
-        assertThat(refusal(leader.send(front -> front.submit(key("unsent"), buy(100)))))
+        assertThat(routers.refusal(leader.send(front -> front.submit(key("unsent"), buy(100)))))
                 .isEqualTo(Kind.UNAVAILABLE);
 
         routers.world.healAll();
         routers.awaitReady();
         assertThat(routers.order("sent").filled()).isEqualTo(100);
-        assertThat(refusal(leader.send(front -> front.order(ANN, ref("unsent")))))
+        assertThat(routers.refusal(leader.send(front -> front.order(ANN, ref("unsent")))))
                 .isEqualTo(Kind.NOT_FOUND);
     }
 
@@ -127,7 +126,7 @@ class CommittedAnswersTest {
                             .order()
                             .id())
                     .isEqualTo(id);
-            assertThat(refusal(leader.send(front -> front.submit(key("new"), terms))))
+            assertThat(routers.refusal(leader.send(front -> front.submit(key("new"), terms))))
                     .isIn(Kind.INVALID, Kind.NOT_ALLOWED);
         }
         assertThat(routers.count(RouterEvent.REPEAT_FOUND_IN_MEMORY)).isOne();
@@ -136,12 +135,6 @@ class CommittedAnswersTest {
 
     private void slowDisks(long syncMillis) {
         routers.nodes.forEach(node -> node.machine.disk().setSyncDelay(Routers.exactly(syncMillis)));
-    }
-
-    private Kind refusal(CompletableFuture<?> answer) {
-        Throwable failure = routers.result(answer.handle((value, thrown) -> thrown));
-        assertThat(failure).hasCauseInstanceOf(Refusal.class);
-        return ((Refusal) failure.getCause()).kind();
     }
 
     private static OrderRef ref(String clientOrderId) {

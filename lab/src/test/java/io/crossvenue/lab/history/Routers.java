@@ -2,6 +2,7 @@ package io.crossvenue.lab.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Finality;
@@ -88,13 +89,21 @@ final class Routers {
     }
 
     static Routers trading(long seed, Finality finality) {
+        return trading(seed, finality, ArchiveOptions.DEFAULT);
+    }
+
+    static Routers keepingOrdersFor(long seed, long retentionMillis) {
+        return trading(seed, Finality.ORDERED, ArchiveOptions.DEFAULT.withRetentionMillis(retentionMillis));
+    }
+
+    private static Routers trading(long seed, Finality finality, ArchiveOptions archive) {
         Routers routers = new Routers(
                 seed,
-                id -> forgetful(id, finality),
+                id -> forgetful(id, finality, archive),
                 host -> folder -> new OrderStore(new DiskTables(host.disk(), folder)));
         routers.startVenue();
         for (Node node : routers.nodes) {
-            RouterSettings own = forgetful(node.id, finality);
+            RouterSettings own = forgetful(node.id, finality, archive);
             Replication.create(node.machine.start().disk(), own.dataDir(), "K7Q2M9XA", own.membership());
             node.start();
         }
@@ -186,6 +195,12 @@ final class Routers {
         return answer.join();
     }
 
+    Refusal.Kind refusal(CompletableFuture<?> answer) {
+        Throwable failure = result(answer.handle((value, thrown) -> thrown));
+        assertThat(failure).hasCauseInstanceOf(Refusal.class);
+        return ((Refusal) failure.getCause()).kind();
+    }
+
     Order order(String clientOrderId) {
         return ask(front -> front.order(ANN, new OrderRef.ByKey(key(clientOrderId))));
     }
@@ -217,7 +232,7 @@ final class Routers {
         return nodes.stream().filter(node -> node.host != null && node.host.alive());
     }
 
-    private static RouterSettings forgetful(int id, Finality finality) {
+    private static RouterSettings forgetful(int id, Finality finality, ArchiveOptions archive) {
         FeeSchedule free = new FeeSchedule(FeeRates.FREE, FeeRates.FREE, 1, Rounding.UP);
         VenueTerms alder = new VenueTerms("alder", finality, 100, 100_000, 0, free);
         DeskChange desk = new DeskChange.Together(List.of(
@@ -238,7 +253,7 @@ final class Routers {
                 List.of(new RouterSettings.VenueEndpoint(alder, ORDERS, FEED, null)),
                 () -> desk,
                 0,
-                ArchiveOptions.DEFAULT);
+                archive);
     }
 
     /** A router's machine, and the process on it. */

@@ -28,6 +28,9 @@ public interface Archive {
     /** Runs the task once this replica has stored and synced all orders through the position. */
     void whenSynced(long through, Runnable task);
 
+    /** Whether any order has been removed for its age, here or in an archive that this one was copied from. */
+    boolean hasRemovedOrders();
+
     /** False only if no stored order has this key. It never touches the disk. */
     boolean mayHold(OrderKey key);
 

@@ -121,6 +121,11 @@ public final class ShardArchive implements Archive {
     }
 
     @Override
+    public boolean hasRemovedOrders() {
+        return store.marks().wholeAfter() > 0;
+    }
+
+    @Override
     public long safeThrough() {
         return fellows.safeThrough();
     }

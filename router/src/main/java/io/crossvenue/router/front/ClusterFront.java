@@ -23,6 +23,7 @@ import io.crossvenue.replication.Membership;
 import io.crossvenue.replication.peer.Peers;
 import io.crossvenue.router.call.Call;
 import io.crossvenue.router.call.Notice;
+import io.crossvenue.router.clock.MajorityClock;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -38,15 +39,17 @@ public final class ClusterFront implements Front {
 
     private final Loop loop;
     private final Membership membership;
+    private final MajorityClock clock;
     private final List<ShardClient> shards = new ArrayList<>();
     private final List<Runnable> deskListeners = new ArrayList<>();
     private final RandomGenerator random;
     private String cluster = "";
     private Desk desk = Desk.EMPTY;
 
-    public ClusterFront(Host host, Loop loop, Membership membership) {
+    public ClusterFront(Host host, Loop loop, Membership membership, MajorityClock clock) {
         this.loop = loop;
         this.membership = membership;
+        this.clock = clock;
         random = host.newRandom();
         for (int shard = 0; shard < membership.shards(); shard++) {
             shards.add(new ShardClient(host, loop, shard));
@@ -77,6 +80,11 @@ public final class ClusterFront implements Front {
     @Override
     public void onDeskChange(Runnable task) {
         deskListeners.add(task);
+    }
+
+    @Override
+    public long clockMicros() {
+        return clock.micros();
     }
 
     @Override

@@ -32,6 +32,9 @@ public interface Front {
     /** Runs the task after each change of {@link #desk}, so that sessions with revoked keys can be ended. */
     void onDeskChange(Runnable task);
 
+    /** Microseconds since the epoch, by a majority of the clocks of the routers in reach, so one wrong clock is outvoted. */
+    long clockMicros();
+
     int shardOf(String contract);
 
     CompletableFuture<Accepted> submit(OrderKey key, Terms terms);
@@ -52,7 +55,7 @@ public interface Front {
     /** Everyone's finished orders: up to {@code limit} from each shard, in the order in which they finished there. */
     CompletableFuture<Page> allFinishedOrders(Cursor from, int limit);
 
-    /** Where {@link #allFinishedOrders} passes this time, by the clocks of the shards' leaders. */
+    /** Where {@link #allFinishedOrders} passes this time, by the shards' clocks. */
     CompletableFuture<Cursor> finishedSince(long micros);
 
     /**

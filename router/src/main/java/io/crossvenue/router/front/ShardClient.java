@@ -228,9 +228,10 @@ final class ShardClient {
         }
     }
 
-    /** Safety rule 8: once any attempt may have been appended, the answer is never a refusal. */
+    /** Safety rule 8: once any attempt may have been appended, the only refusals are those that speak for all attempts. */
     private void fail(Pending call, Refusal refusal) {
-        if (call.unanswered > 0 && call.ask.call().writes()) {
+        boolean forAllAttempts = refusal.kind() == Kind.NEVER_ENTERED || refusal.kind() == Kind.FORGOTTEN;
+        if (call.unanswered > 0 && call.ask.call().writes() && !forAllAttempts) {
             host.count(RouterEvent.OUTCOME_UNKNOWN);
             call.answer.completeExceptionally(
                     new Refusal(Kind.OUTCOME_UNKNOWN, "it may have been saved, so repeat it: " + refusal.detail()));

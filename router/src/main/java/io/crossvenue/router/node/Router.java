@@ -16,6 +16,7 @@ import io.crossvenue.router.archive.Archive;
 import io.crossvenue.router.archive.OrderStore;
 import io.crossvenue.router.archive.ShardArchive;
 import io.crossvenue.router.call.DeskNews;
+import io.crossvenue.router.clock.ClusterClock;
 import io.crossvenue.router.front.ClusterFront;
 import io.crossvenue.router.front.Front;
 import io.crossvenue.router.shard.Shard;
@@ -58,7 +59,6 @@ public final class Router {
     /** Call it from outside any loop. */
     public Router(Host host, RouterSettings settings, Policy policy, OrderStore.Factory stores) {
         Membership membership = settings.membership();
-        site = new Site(host, settings, policy, this::revise);
         replication = new Replication(
                 host,
                 host.network(settings.peerTls()),
@@ -67,6 +67,8 @@ public final class Router {
                 settings.witnessDir(),
                 settings.replication());
         control = host.newLoop("desk");
+        site = new Site(host, settings, policy, new ClusterClock(control, membership), this::revise);
+        whenIdentified(control, cluster -> site.clock().link(replication.peers()));
         for (int number = 0; number < membership.shards(); number++) {
             if (membership.holds(number)) {
                 Held each = new Held(number, host.newLoop("shard-" + number));
@@ -85,7 +87,8 @@ public final class Router {
 
     /** Call it once for each loop, from any thread. */
     public Front front(Loop loop) {
-        ClusterFront front = new ClusterFront(site.host(), loop, site.settings().membership());
+        ClusterFront front = new ClusterFront(
+                site.host(), loop, site.settings().membership(), site.clock().ofRoutersInReach());
         whenIdentified(loop, cluster -> front.link(cluster, replication.peers()));
         followDesk(loop, front::deskHeard);
         return front;

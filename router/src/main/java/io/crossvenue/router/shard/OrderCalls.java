@@ -27,15 +27,17 @@ final class OrderCalls {
     private final Term term;
     private final Ledger committed;
     private final Lookup lookup;
+    private final EntryDeadline deadline;
 
     /** What the archive has under an id, and the trader's holding. */
     private record Stored(@Nullable Order order, Holding holding) {}
 
-    OrderCalls(Host host, Term term, Ledger committed, Lookup lookup) {
+    OrderCalls(Host host, Term term, Ledger committed, Lookup lookup, EntryDeadline deadline) {
         this.host = host;
         this.term = term;
         this.committed = committed;
         this.lookup = lookup;
+        this.deadline = deadline;
     }
 
     /** A repeat is recognised before any check that could refuse it. */
@@ -46,6 +48,7 @@ final class OrderCalls {
                 host.count(RouterEvent.OVERLOADED);
                 caller.refuse(new Refusal(Kind.UNAVAILABLE, "the shard's log is behind; try again shortly"));
             } else if (earlier == null) {
+                deadline.check(call.terms());
                 answer(caller, term.leader.submit(key, call.terms(), checked), true);
             } else if (earlier.key().equals(key) && earlier.submitted().equals(call.terms())) {
                 boolean inMemory = ahead().orders().byKey(key) != null;

@@ -36,7 +36,12 @@ final class Service {
         this.committed = committed;
         this.market = market;
         lookup = new Lookup(site.host(), term, archive);
-        orders = new OrderCalls(site.host(), term, committed, lookup);
+        orders = new OrderCalls(
+                site.host(),
+                term,
+                committed,
+                lookup,
+                new EntryDeadline(term, archive, site.settings().archive().retentionMillis()));
         lists = new Lists(site.host(), term, committed, lookup);
         upkeep = new Upkeep(site.settings(), term, committed, archive);
         new Distrust(site, term, committed, lookup).start();

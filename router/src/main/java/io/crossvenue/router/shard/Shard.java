@@ -3,6 +3,7 @@ package io.crossvenue.router.shard;
 import io.crossvenue.core.Invariant;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.RoutingEvent;
+import io.crossvenue.core.Time;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.ledger.Entry;
@@ -39,6 +40,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class Shard implements StateMachine {
     private static final Logger LOG = LoggerFactory.getLogger(Shard.class);
+    private static final long CLOCK_POLL_NS = 2 * Time.MILLIS;
 
     private final Site site;
     private final Loop loop;
@@ -54,6 +56,7 @@ public final class Shard implements StateMachine {
     private Ledger ledger;
     private Desk newestDesk = Desk.EMPTY;
     private @Nullable Service service;
+    private Loop.Timer awaitingClock = () -> {};
 
     /** Call it on the loop. */
     @SuppressWarnings("NullAway") // The replica is joined last, and calls back only later.
@@ -142,6 +145,11 @@ public final class Shard implements StateMachine {
 
     @Override
     public void startLeading(long number) {
+        if (!site.clock().ofShard(ids.shard()).known()) {
+            // The replicas that elected this one are in reach, so their clocks are a moment away.
+            awaitingClock = loop.schedule(CLOCK_POLL_NS, () -> startLeading(number));
+            return;
+        }
         LOG.info(
                 "Shard {}: leading in term {}, with {} open orders",
                 ids.shard(),
@@ -165,6 +173,7 @@ public final class Shard implements StateMachine {
 
     @Override
     public void stopLeading() {
+        awaitingClock.cancel();
         if (service != null) {
             LOG.info("Shard {}: no longer leading", ids.shard());
             service.term.end();

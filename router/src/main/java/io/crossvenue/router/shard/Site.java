@@ -5,6 +5,7 @@ import io.crossvenue.platform.Host;
 import io.crossvenue.platform.Network;
 import io.crossvenue.router.Policy;
 import io.crossvenue.router.RouterSettings;
+import io.crossvenue.router.clock.ClusterClock;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
@@ -19,13 +20,20 @@ public record Site(
         Host host,
         RouterSettings settings,
         Policy policy,
+        ClusterClock clock,
         BiConsumer<String, DeskChange> reviser,
         Map<String, Network> venueNetworks) {
-    public Site(Host host, RouterSettings settings, Policy policy, BiConsumer<String, DeskChange> reviser) {
+    public Site(
+            Host host,
+            RouterSettings settings,
+            Policy policy,
+            ClusterClock clock,
+            BiConsumer<String, DeskChange> reviser) {
         this(
                 host,
                 settings,
                 policy,
+                clock,
                 reviser,
                 settings.venues().stream()
                         .collect(Collectors.toMap(venue -> venue.terms().name(), venue -> host.network(venue.tls()))));

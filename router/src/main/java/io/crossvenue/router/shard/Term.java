@@ -13,6 +13,7 @@ import io.crossvenue.platform.Loop;
 import io.crossvenue.replication.Replica;
 import io.crossvenue.router.Codec;
 import io.crossvenue.router.RouterSettings;
+import io.crossvenue.router.clock.MajorityClock;
 import io.crossvenue.router.venues.VenueSession;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -42,6 +43,7 @@ final class Term implements Leader.Listener, Time {
     private final Loop loop;
     private final Replica replica;
     private final int shard;
+    private final MajorityClock clock;
     private final Map<String, VenueSession> sessions = new LinkedHashMap<>();
 
     /** For each entry that has not committed, the tasks that wait for it. */
@@ -65,6 +67,7 @@ final class Term implements Leader.Listener, Time {
         this.replica = replica;
         this.number = number;
         shard = committed.ids().shard();
+        clock = site.clock().ofShard(shard);
         leader = new Leader(
                 committed,
                 market,
@@ -160,7 +163,7 @@ final class Term implements Leader.Listener, Time {
 
     @Override
     public long wallMicros() {
-        return loop.wallMicros();
+        return clock.micros();
     }
 
     @Override

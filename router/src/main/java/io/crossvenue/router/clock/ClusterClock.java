@@ -1,0 +1,146 @@
+package io.crossvenue.router.clock;
+
+import io.crossvenue.core.Time;
+import io.crossvenue.platform.Loop;
+import io.crossvenue.replication.Membership;
+import io.crossvenue.replication.peer.Link;
+import io.crossvenue.replication.peer.Peers;
+import io.crossvenue.router.Codec;
+import io.crossvenue.router.call.Inbox;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/**
+ * Tells the other routers what this one's wall clock reads, and hears theirs. A clock is kept as its offset from this
+ * process's monotonic clock. A reading is old when it arrives, so an offset can be too small and never too large.
+ */
+public final class ClusterClock {
+    private static final String SERVICE = "clock";
+    private static final long READ_EVERY_NS = 200 * Time.MILLIS;
+
+    /** Of this many readings, the one with the largest offset is used, because it was delayed least. */
+    private static final int READINGS_KEPT = 3;
+
+    private final Loop loop;
+    private final Membership membership;
+    private final Set<Link> readers = new LinkedHashSet<>();
+    private final Map<Integer, Deque<Long>> offsetsMicros = new HashMap<>();
+    private final List<MajorityClock> shards;
+    private final MajorityClock inReach;
+
+    /** A router's wall clock at the moment of sending. */
+    record Reading(long wallMicros) {}
+
+    public ClusterClock(Loop loop, Membership membership) {
+        this.loop = loop;
+        this.membership = membership;
+        shards = IntStream.range(0, membership.shards())
+                .mapToObj(shard -> new MajorityClock(loop))
+                .toList();
+        inReach = new MajorityClock(loop);
+        update();
+    }
+
+    /** Call it on the loop, once the cluster's identity is known. */
+    public void link(Peers peers) {
+        peers.serve(SERVICE, loop, Reader::new);
+        membership.others().forEach(router -> peers.keepLinked(router, SERVICE, loop, new Source()));
+        tick();
+    }
+
+    /** The time that a majority of a shard's replicas have reached. */
+    public MajorityClock ofShard(int shard) {
+        return shards.get(shard);
+    }
+
+    /** The time that a majority of the routers in reach have reached. It is always known, since this one is in reach. */
+    public MajorityClock ofRoutersInReach() {
+        return inReach;
+    }
+
+    private void tick() {
+        List.copyOf(readers).forEach(this::tell);
+        update();
+        loop.schedule(READ_EVERY_NS, this::tick);
+    }
+
+    private void tell(Link link) {
+        link.send(Codec.encode(new Reading(loop.wallMicros())));
+    }
+
+    private void update() {
+        Map<Integer, Long> best = new HashMap<>();
+        offsetsMicros.forEach((router, offsets) -> best.put(router, Collections.max(offsets)));
+        best.put(membership.self(), offsetOf(loop.wallMicros()));
+        inReach.agree(new ArrayList<>(best.values()), best.size());
+        for (int shard = 0; shard < shards.size(); shard++) {
+            List<Integer> replicas = membership.replicasOf(shard);
+            shards.get(shard)
+                    .agree(
+                            replicas.stream()
+                                    .filter(best::containsKey)
+                                    .map(best::get)
+                                    .toList(),
+                            replicas.size());
+        }
+    }
+
+    private long offsetOf(long wallMicros) {
+        return wallMicros - loop.nowNs() / 1_000;
+    }
+
+    /** This router's link to another, on which it hears that one's clock. */
+    private final class Source extends Inbox<Reading> {
+        Source() {
+            super(Reading.class);
+        }
+
+        @Override
+        protected void linked(Link link) {}
+
+        @Override
+        protected void received(Link link, Reading reading) {
+            Deque<Long> offsets = offsetsMicros.computeIfAbsent(link.router(), router -> new ArrayDeque<>());
+            offsets.addLast(offsetOf(reading.wallMicros()));
+            if (offsets.size() > READINGS_KEPT) {
+                offsets.removeFirst();
+            } else if (offsets.size() == 1) {
+                update(); // A new leader may be waiting for this first reading.
+            }
+        }
+
+        @Override
+        protected void unlinked(Link link) {
+            offsetsMicros.remove(link.router());
+        }
+    }
+
+    /** Another router's link to this one. */
+    private final class Reader extends Inbox<Reading> {
+        Reader() {
+            super(Reading.class);
+        }
+
+        @Override
+        protected void linked(Link link) {
+            readers.add(link);
+            tell(link);
+        }
+
+        @Override
+        protected void received(Link link, Reading unasked) {}
+
+        @Override
+        protected void unlinked(Link link) {
+            readers.remove(link);
+        }
+    }
+}

@@ -1,0 +1,46 @@
+package io.crossvenue.router.shard;
+
+import io.crossvenue.core.Refusal;
+import io.crossvenue.core.Refusal.Kind;
+import io.crossvenue.core.ledger.Command;
+import io.crossvenue.core.ledger.Ledger;
+import io.crossvenue.core.order.Terms;
+import io.crossvenue.router.archive.Archive;
+
+/**
+ * Refuses a submit whose {@code enterBy} has passed. The refusal is final because the log's clock passes that time
+ * first, which binds every later leader whatever its clocks say. The log's clock moves no further than that, so even a
+ * majority of fast clocks refuses nothing once they have been set right.
+ */
+final class EntryDeadline {
+    private final Term term;
+    private final Archive archive;
+    private final long retentionMicros;
+
+    EntryDeadline(Term term, Archive archive, long retentionMillis) {
+        this.term = term;
+        this.archive = archive;
+        retentionMicros = retentionMillis * 1_000;
+    }
+
+    /** For a submit that is in neither the ledger nor the archive. The refusal must wait for the next commit. */
+    void check(Terms terms) {
+        long enterBy = terms.options().enterByMicros();
+        if (enterBy == 0) {
+            return;
+        }
+        Ledger ahead = term.leader.ahead();
+        long now = Math.max(term.wallMicros(), ahead.clockMicros());
+        if (now <= enterBy) {
+            return;
+        }
+        term.leader.propose(new Command.AdvanceClock(enterBy + 1));
+        // An order can end long before its enterBy, so half of the retention is set aside for that.
+        if (archive.hasRemovedOrders() && now - enterBy > retentionMicros / 2) {
+            throw new Refusal(
+                    Kind.FORGOTTEN,
+                    "enterBy is so long ago that an order made by this submit may no longer be kept; none can be made now");
+        }
+        ahead.requireInTime(terms);
+    }
+}
