@@ -31,7 +31,7 @@ class EventsTest {
 
         rig.run(1000);
         assertThat(desk.closed).isNull();
-        assertThat(desk.news()).containsExactly("A-1 WORKING 0", "A-1 CANCELLED 0");
+        assertThat(desk.news()).containsExactly("A-1 WORKING 0", "A-1 CANCELLED 0 REQUESTED");
     }
 
     @Test

@@ -127,7 +127,7 @@ class FinalityTest {
         assertThat(second.bid("B-1", 50, 1).bid("C-1", 50, 1).cancel("B-1").news())
                 .containsExactly("B-1 WORKING 0", "C-1 REJECTED 0 RATE_LIMIT", "B-1 not cancelled: RATE_LIMIT");
         rig.run(334);
-        assertThat(second.cancel("B-1").news()).containsExactly("B-1 CANCELLED 0");
+        assertThat(second.cancel("B-1").news()).containsExactly("B-1 CANCELLED 0 REQUESTED");
         assertThat(rig.recorded("cancel", "reason")).containsExactly("rate-limit", "");
         assertThat(rig.recorded("query", "reason")).containsExactly("", "rate-limit");
         assertThat(rig.recorded("done", "status", "reason")).contains("rejected rate-limit");

@@ -65,7 +65,7 @@ class MatchingTest {
         assertThat(desk.take("A-1", 60, 10).query("A-1").news())
                 .containsExactly("A-1 REJECTED 0 DUPLICATE", "A-1 is WORKING 0");
         assertThat(desk.cancel("A-1").take("A-1", 60, 10).news())
-                .containsExactly("A-1 CANCELLED 0", "A-1 WORKING 0", "A-1 FILLED 10 10@60");
+                .containsExactly("A-1 CANCELLED 0 REQUESTED", "A-1 WORKING 0", "A-1 FILLED 10 10@60");
     }
 
     @Test

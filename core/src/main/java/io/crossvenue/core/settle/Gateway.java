@@ -27,6 +27,7 @@ public final class Gateway {
     private final int shards;
     private final Chaser chaser;
     private final VenueTiming timing;
+    private final MassStatus massStatus;
     private VenueTerms venue;
 
     /** Hears what a gateway learns. */
@@ -51,6 +52,7 @@ public final class Gateway {
         this.listener = listener;
         chaser = new Chaser(venue, shards, term, time, asking, pace, listener);
         timing = chaser.timing;
+        massStatus = new MassStatus(time, chaser);
     }
 
     public VenueTerms terms() {
@@ -59,6 +61,10 @@ public final class Gateway {
 
     public VenueTiming timing() {
         return timing;
+    }
+
+    public MassStatus massStatus() {
+        return massStatus;
     }
 
     public Availability availability() {
@@ -147,6 +153,20 @@ public final class Gateway {
         }
     }
 
+    /** Sends one cancel for a child that the ledger does not have. A later list shows whether it worked. */
+    public void cancelListed(ListedChild child) {
+        VenueLine line = chaser.line();
+        if (line != null) {
+            chaser.outbox.cancelStray(
+                    child.childId(), () -> line.cancel(child.childId(), child.symbol(), child.side()));
+        }
+    }
+
+    /** How many such cancels wait for the message limit. */
+    public int cancelsWaiting() {
+        return chaser.outbox.strayCancelsWaiting();
+    }
+
     /** Someone else proposed the child. It may have been sent or may yet be, so we only ask. */
     public void inherit(Order order, Child child) {
         if (child.state() == ChildState.PENDING) {
@@ -174,6 +194,7 @@ public final class Gateway {
     public void connected(VenueLine connection, long venueMicros) {
         clock(venueMicros);
         chaser.connected(connection);
+        massStatus.connected(venueMicros);
     }
 
     public void disconnected() {
@@ -182,6 +203,16 @@ public final class Gateway {
 
     public void clock(long venueMicros) {
         timing.stamped(venueMicros, time.nowNs());
+    }
+
+    public void received(StatusPage page) {
+        clock(page.atMicros());
+        massStatus.received(page);
+    }
+
+    /** The page is asked for again in any case. */
+    public void pageRefused(Trouble trouble) {
+        trouble(trouble, true);
     }
 
     public void received(VenueReport report) {

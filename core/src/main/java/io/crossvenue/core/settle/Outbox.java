@@ -2,14 +2,19 @@ package io.crossvenue.core.settle;
 
 import io.crossvenue.core.Time;
 import io.crossvenue.core.desk.VenueTerms;
+import java.util.Collection;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps one shard's messages to a venue within its share of the venue's limits. Cancels go first, then urgent queries,
- * then new children, then sweeps. A child waits in each queue at most once, which bounds them.
+ * then new children, then sweeps. A page of a mass status is a query of either kind. A child waits in each queue at most
+ * once, which bounds them.
  */
 final class Outbox {
     /** The venue's bucket and ours see a message at different times, so we stay a little inside it. */
@@ -30,6 +35,12 @@ final class Outbox {
     private final Set<Watch> cancels = new LinkedHashSet<>();
     private final Set<Watch> urgent = new LinkedHashSet<>();
     private final Set<Watch> sweeps = new LinkedHashSet<>();
+
+    /** By id, for children that have no watch. */
+    private final Map<String, Runnable> strayCancels = new LinkedHashMap<>();
+
+    private @Nullable Runnable page;
+    private double keptFromPage;
     private TokenBucket messages;
     private TokenBucket queries;
     private boolean retrying;
@@ -66,6 +77,25 @@ final class Outbox {
         pump();
     }
 
+    void cancelStray(String childId, Runnable send) {
+        strayCancels.put(childId, send);
+        pump();
+    }
+
+    int strayCancelsWaiting() {
+        return strayCancels.size();
+    }
+
+    void page(boolean urgently, Runnable send) {
+        page = send;
+        keptFromPage = urgently ? 0 : KEPT_FROM_SWEEPS;
+        pump();
+    }
+
+    void forgetPage() {
+        page = null;
+    }
+
     void ask(Watch watch) {
         sweeps.remove(watch);
         urgent.add(watch);
@@ -87,6 +117,8 @@ final class Outbox {
         cancels.clear();
         urgent.clear();
         sweeps.clear();
+        strayCancels.clear();
+        forgetPage();
     }
 
     void overLimit(boolean query) {
@@ -99,9 +131,20 @@ final class Outbox {
             messages.take();
             sendCancel.accept(first(cancels));
         }
+        while (!strayCancels.isEmpty() && messages.has(0, now)) {
+            messages.take();
+            first(strayCancels.values()).run();
+        }
+        Runnable sendPage = page;
+        if (sendPage != null && takeQuery(keptFromPage, now)) {
+            forgetPage();
+            sendPage.run();
+        }
         drain(urgent, 0, now);
         drain(sweeps, KEPT_FROM_SWEEPS, now);
-        if (!retrying && !(cancels.isEmpty() && urgent.isEmpty() && sweeps.isEmpty())) {
+        boolean idle =
+                cancels.isEmpty() && strayCancels.isEmpty() && page == null && urgent.isEmpty() && sweeps.isEmpty();
+        if (!retrying && !idle) {
             retrying = true;
             time.after(RETRY_NS, () -> {
                 retrying = false;
@@ -111,11 +154,18 @@ final class Outbox {
     }
 
     private void drain(Set<Watch> waiting, double kept, long now) {
-        while (!waiting.isEmpty() && messages.has(kept, now) && queries.has(kept, now)) {
-            messages.take();
-            queries.take();
+        while (!waiting.isEmpty() && takeQuery(kept, now)) {
             sendQuery.accept(first(waiting));
         }
+    }
+
+    private boolean takeQuery(double kept, long now) {
+        boolean room = messages.has(kept, now) && queries.has(kept, now);
+        if (room) {
+            messages.take();
+            queries.take();
+        }
+        return room;
     }
 
     private TokenBucket bucket(int perSec, int shards) {
@@ -126,9 +176,9 @@ final class Outbox {
         return venue.queriesPerSec() == 0 ? venue.messagesPerSec() : venue.queriesPerSec();
     }
 
-    private static Watch first(Set<Watch> waiting) {
-        Iterator<Watch> all = waiting.iterator();
-        Watch first = all.next();
+    private static <T> T first(Collection<T> waiting) {
+        Iterator<T> all = waiting.iterator();
+        T first = all.next();
         all.remove();
         return first;
     }

@@ -1,5 +1,7 @@
 package io.crossvenue.core.settle;
 
+import io.crossvenue.core.order.Side;
+
 /**
  * One connection to a venue, whose logon has been answered. It writes each message at most once, in the order given, and
  * on no other connection.
@@ -7,7 +9,14 @@ package io.crossvenue.core.settle;
 public interface VenueLine {
     void place(Ticket child);
 
-    void cancel(Ticket child);
+    default void cancel(Ticket child) {
+        cancel(child.childId(), child.symbol(), child.side());
+    }
+
+    void cancel(String childId, String symbol, Side side);
 
     void query(Ticket child, long queryId);
+
+    /** Asks for a page of the session's children: the open ones, and those that ended since that time on its clock. */
+    void list(String requestId, long sinceMicros, long cursor);
 }

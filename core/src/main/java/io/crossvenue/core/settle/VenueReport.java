@@ -26,7 +26,14 @@ public sealed interface VenueReport {
             List<Execution> executions,
             Trouble trouble,
             String reason)
-            implements VenueReport {}
+            implements VenueReport {
+        /** The reason of a child that was cancelled because the desk asked. */
+        public static final String REQUESTED = "requested";
+
+        public boolean cancelledOnRequest() {
+            return state == ChildState.CANCELLED && reason.equals(REQUESTED);
+        }
+    }
 
     /** An answer that the venue did not have the child. */
     record NotFound(String childId, long atMicros, long queryId, long asOfMicros) implements VenueReport {}

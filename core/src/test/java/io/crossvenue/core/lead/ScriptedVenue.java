@@ -2,6 +2,7 @@ package io.crossvenue.core.lead;
 
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Execution;
+import io.crossvenue.core.order.Side;
 import io.crossvenue.core.settle.Ticket;
 import io.crossvenue.core.settle.VenueLine;
 import io.crossvenue.core.settle.VenueReport;
@@ -16,6 +17,8 @@ final class ScriptedVenue {
     final List<Ticket> orders = new ArrayList<>();
     final List<Ticket> cancels = new ArrayList<>();
     final List<Long> queries = new ArrayList<>();
+    final List<String> listedCancels = new ArrayList<>();
+    final List<String> pageRequests = new ArrayList<>();
     private final TestShard shard;
 
     ScriptedVenue(String name, TestShard shard) {
@@ -40,6 +43,16 @@ final class ScriptedVenue {
                             @Override
                             public void cancel(Ticket child) {
                                 cancels.add(child);
+                            }
+
+                            @Override
+                            public void cancel(String childId, String symbol, Side side) {
+                                listedCancels.add(childId);
+                            }
+
+                            @Override
+                            public void list(String requestId, long sinceMicros, long cursor) {
+                                pageRequests.add(requestId + " " + cursor);
                             }
 
                             @Override

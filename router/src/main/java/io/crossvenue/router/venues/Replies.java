@@ -3,7 +3,10 @@ package io.crossvenue.router.venues;
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Execution;
+import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.settle.ListedChild;
+import io.crossvenue.core.settle.StatusPage;
 import io.crossvenue.core.settle.VenueReport;
 import io.crossvenue.core.settle.VenueReport.About;
 import io.crossvenue.core.settle.VenueReport.Trouble;
@@ -27,9 +30,7 @@ final class Replies {
                     || !sound(report.filled(), trades)) {
                 return new VenueReport.Unclear(id, at, About.ORDER, trouble(report.reason()));
             }
-            String reason = report.reason() == Reply.Reason.NONE
-                    ? ""
-                    : report.reason().name().toLowerCase(Locale.ROOT).replace('_', '-');
+            String reason = words(report.reason());
             return new VenueReport.Found(
                     id, at, 0, at, state, report.filled(), executions(trades), trouble(report.reason()), reason);
         } else if (reply instanceof Reply.Status answer) {
@@ -48,17 +49,36 @@ final class Replies {
                             answer.filled(),
                             executions(answer.trades()),
                             Trouble.NONE,
-                            "");
+                            words(answer.reason()));
         } else if (reply instanceof Reply.CancelRefused refused) {
             return new VenueReport.Unclear(id, at, About.CANCEL, trouble(refused.reason()));
         }
         return new VenueReport.Unclear(id, at, About.QUERY, trouble(((Reply.QueryRefused) reply).reason()));
     }
 
+    static StatusPage page(Reply.MassStatus page) {
+        List<ListedChild> children = page.orders().stream()
+                .map(order -> new ListedChild(
+                        order.id(),
+                        order.symbol(),
+                        order.buy() ? Side.BUY : Side.SELL,
+                        order.state() == Reply.State.WORKING,
+                        order.state() == Reply.State.CANCELLED && order.reason() == Reply.Reason.REQUESTED,
+                        order.filled()))
+                .toList();
+        return new StatusPage(page.id(), page.atMicros(), page.asOfMicros(), children, page.nextCursor());
+    }
+
+    private static String words(Reply.Reason reason) {
+        return reason == Reply.Reason.NONE
+                ? ""
+                : reason.name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+
     private static boolean rejectsForGood(Reply.Reason reason) {
         return switch (reason) {
             case REFUSED, RATE_LIMIT, HALTED, CLOSED, TOO_LATE, INVALID, SELF_TRADE -> true;
-            case NONE, UNKNOWN_ORDER, DUPLICATE, UNAVAILABLE, UNRECOGNISED -> false;
+            case NONE, UNKNOWN_ORDER, DUPLICATE, UNAVAILABLE, REQUESTED, UNRECOGNISED -> false;
         };
     }
 
@@ -84,7 +104,7 @@ final class Replies {
         };
     }
 
-    private static Trouble trouble(Reply.Reason reason) {
+    static Trouble trouble(Reply.Reason reason) {
         return reason == Reply.Reason.RATE_LIMIT
                 ? Trouble.RATE_LIMIT
                 : reason == Reply.Reason.HALTED ? Trouble.HALTED : Trouble.NONE;

@@ -53,6 +53,11 @@ public final class VenueSession {
         current.session.close();
     }
 
+    public void logOut(String why) {
+        closed = true;
+        current.session.logOut(why);
+    }
+
     private final class Line implements VenueLine, OrderSession.Listener {
         private final OrderSession session = dial.apply(this);
 
@@ -69,8 +74,13 @@ public final class VenueSession {
         }
 
         @Override
-        public void cancel(Ticket child) {
-            session.send(new Request.Cancel(child.childId(), child.symbol(), child.side() == Side.BUY));
+        public void cancel(String childId, String symbol, Side side) {
+            session.send(new Request.Cancel(childId, symbol, side == Side.BUY));
+        }
+
+        @Override
+        public void list(String requestId, long sinceMicros, long cursor) {
+            session.send(new Request.MassStatus(requestId, sinceMicros, cursor));
         }
 
         @Override
@@ -94,7 +104,14 @@ public final class VenueSession {
 
         @Override
         public void received(Reply reply) {
-            if (!closed) {
+            if (closed) {
+                return;
+            }
+            if (reply instanceof Reply.MassStatus page) {
+                gateway.received(Replies.page(page));
+            } else if (reply instanceof Reply.MassStatusRefused refused) {
+                gateway.pageRefused(Replies.trouble(refused.reason()));
+            } else {
                 gateway.received(Replies.read(reply));
             }
         }

@@ -3,9 +3,10 @@ package io.crossvenue.venue.child;
 import io.crossvenue.platform.Disk;
 import io.crossvenue.wire.orders.Reply;
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,25 +15,19 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FinishedChildren {
     private static final int BUCKETS_MAX = 1 << 21;
-    private static final int TAIL_BYTES = 16_384;
+
     /** The place of the chain's next entry, the id's hash, and the length of what follows. */
     private static final int HEADER_BYTES = Long.BYTES + 2 * Integer.BYTES;
 
     private static final long NONE = -1;
 
-    private final Disk disk;
-    private final Path path;
-    private final Disk.File file;
+    private final ScratchFile file;
+    private final Map<String, Endings> bySession = new HashMap<>();
     private long[] newest = {NONE};
     private long count;
-    private long fileBytes;
-    private ByteBuffer tail = ByteBuffer.allocate(TAIL_BYTES);
 
     public FinishedChildren(Disk disk, Path path) {
-        this.disk = disk;
-        this.path = path;
-        file = disk.open(path);
-        file.truncate(0);
+        file = new ScratchFile(disk, path);
     }
 
     /** A rejection never hides an earlier child of the same id. */
@@ -47,27 +42,29 @@ public final class FinishedChildren {
             newest = Arrays.copyOf(newest, 2 * half);
             System.arraycopy(newest, 0, newest, half, half);
         }
-        byte[] id = child.id().getBytes(StandardCharsets.UTF_8);
-        int length = Short.BYTES + id.length + history.packedBytes();
-        makeRoom(HEADER_BYTES + length);
+        int length = ScratchFile.bytesOf(child.id()) + history.packedBytes();
         int bucket = bucket(child.id());
-        long place = fileBytes + tail.position();
-        tail.putLong(newest[bucket]).putInt(child.id().hashCode()).putInt(length);
-        history.pack(tail.putShort((short) id.length).put(id));
-        newest[bucket] = place;
+        newest[bucket] = file.append(HEADER_BYTES + length, out -> {
+            ScratchFile.put(
+                    out.putLong(newest[bucket]).putInt(child.id().hashCode()).putInt(length), child.id());
+            history.pack(out);
+        });
+        endings(child.session()).add(child);
+    }
+
+    public Endings endings(String session) {
+        return bySession.computeIfAbsent(session, unused -> new Endings(file));
     }
 
     /** The latest child to finish with this id. */
     public @Nullable History find(String id) {
         long place = newest[bucket(id)];
         while (place != NONE) {
-            ByteBuffer header = read(place, HEADER_BYTES);
+            ByteBuffer header = file.read(place, HEADER_BYTES);
             long next = header.getLong();
             if (header.getInt() == id.hashCode()) {
-                ByteBuffer entry = read(place + HEADER_BYTES, header.getInt());
-                byte[] name = new byte[entry.getShort()];
-                entry.get(name);
-                if (id.equals(new String(name, StandardCharsets.UTF_8))) {
+                ByteBuffer entry = file.read(place + HEADER_BYTES, header.getInt());
+                if (id.equals(ScratchFile.text(entry))) {
                     return History.unpack(entry);
                 }
             }
@@ -78,28 +75,9 @@ public final class FinishedChildren {
 
     public void close() {
         file.close();
-        disk.delete(path);
     }
 
     private int bucket(String id) {
         return (int) ((id.hashCode() * 0x9E3779B97F4A7C15L) >>> 32) & (newest.length - 1);
-    }
-
-    private void makeRoom(int bytes) {
-        if (tail.remaining() < bytes) {
-            int written = tail.position();
-            file.write(tail.flip(), fileBytes);
-            fileBytes += written;
-            tail = tail.capacity() < bytes ? ByteBuffer.allocate(bytes) : tail.clear();
-        }
-    }
-
-    private ByteBuffer read(long place, int length) {
-        if (place >= fileBytes) {
-            return tail.slice((int) (place - fileBytes), length);
-        }
-        ByteBuffer bytes = ByteBuffer.allocate(length);
-        file.read(bytes, place);
-        return bytes.flip();
     }
 }

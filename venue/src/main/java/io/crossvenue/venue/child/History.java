@@ -1,5 +1,6 @@
 package io.crossvenue.venue.child;
 
+import io.crossvenue.wire.orders.Reply.Reason;
 import io.crossvenue.wire.orders.Reply.State;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -16,6 +17,7 @@ public final class History {
     private long endedMicros;
     private long filled;
     private State state = State.WORKING;
+    private boolean cancelledOnRequest;
 
     History(long size) {
         this.size = size;
@@ -30,7 +32,8 @@ public final class History {
         filled += fill.size();
     }
 
-    public void end(State last, long atMicros) {
+    public void end(State last, Reason reason, long atMicros) {
+        cancelledOnRequest = reason == Reason.REQUESTED;
         state = last;
         endedMicros = atMicros;
     }
@@ -58,16 +61,26 @@ public final class History {
         return micros < endedMicros ? State.WORKING : state;
     }
 
+    /** A status tells only whether the desk's own request ended the child. */
+    public Reason reasonAsOf(long micros) {
+        return cancelledOnRequest && micros >= endedMicros ? Reason.REQUESTED : Reason.NONE;
+    }
+
     public List<Fill> fillsAsOf(long micros) {
         return fills.stream().filter(fill -> fill.atMicros() <= micros).toList();
     }
 
+    long endedMicros() {
+        return endedMicros;
+    }
+
     int packedBytes() {
-        return 3 * Long.BYTES + 1 + fills.size() * FILL_BYTES;
+        return 3 * Long.BYTES + 2 + fills.size() * FILL_BYTES;
     }
 
     void pack(ByteBuffer out) {
         out.putLong(size).putLong(enteredMicros).putLong(endedMicros).put((byte) STATES.indexOf(state));
+        out.put((byte) (cancelledOnRequest ? 1 : 0));
         for (Fill fill : fills) {
             out.putLong(fill.number()).putLong(fill.atMicros()).putShort((short) fill.price());
             out.putLong(fill.size()).putLong(fill.feeMicros()).put((byte) (fill.maker() ? 1 : 0));
@@ -78,7 +91,7 @@ public final class History {
         History history = new History(in.getLong());
         history.enter(in.getLong());
         long endedMicros = in.getLong();
-        history.end(STATES.get(in.get()), endedMicros);
+        history.end(STATES.get(in.get()), in.get() == 1 ? Reason.REQUESTED : Reason.NONE, endedMicros);
         while (in.hasRemaining()) {
             history.add(new Fill(in.getLong(), in.getLong(), in.getShort(), in.getLong(), in.getLong(), in.get() == 1));
         }

@@ -4,6 +4,7 @@ import io.crossvenue.venue.book.BookSide;
 import io.crossvenue.venue.book.Books;
 import io.crossvenue.venue.book.Matcher;
 import io.crossvenue.venue.child.Child;
+import io.crossvenue.venue.child.Endings;
 import io.crossvenue.venue.child.Fill;
 import io.crossvenue.venue.child.FinishedChildren;
 import io.crossvenue.venue.child.History;
@@ -19,9 +20,12 @@ import io.crossvenue.wire.orders.Reply.State;
 import io.crossvenue.wire.orders.ReplyWriter.Terms;
 import io.crossvenue.wire.orders.Request;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +39,7 @@ public final class Engine {
     private final FinishedChildren finished;
     private final BiConsumer<Child, Report> unasked;
     private final Map<String, Child> open = new LinkedHashMap<>();
+    private final Map<String, NavigableMap<Long, Child>> openBySession = new HashMap<>();
     private List<Report> arrivalReports = new ArrayList<>();
     private long lastArrival;
     private long lastFill;
@@ -127,7 +132,7 @@ public final class Engine {
             return refuse(cancel, context.inForce().halted() ? Reason.HALTED : Reason.UNKNOWN_ORDER);
         }
         recorder.cancel(cancel.id(), Reason.NONE, false);
-        return withdraw(child, Reason.NONE);
+        return withdraw(child, Reason.REQUESTED);
     }
 
     public Report refuse(Request.Cancel cancel, Reason reason) {
@@ -152,6 +157,15 @@ public final class Engine {
     History history(String id) {
         Child child = open.get(id);
         return child == null ? finished.find(id) : child.history();
+    }
+
+    /** By arrival. */
+    NavigableMap<Long, Child> openOf(String session) {
+        return openBySession.computeIfAbsent(session, unused -> new TreeMap<>());
+    }
+
+    Endings endingsOf(String session) {
+        return finished.endings(session);
     }
 
     private Reason objection(Child child) {
@@ -194,6 +208,7 @@ public final class Engine {
 
     private void rest(Child child) {
         open.put(child.id(), child);
+        openOf(child.session()).put(child.arrival(), child);
         sideOf(child).add(child.order().price(), child, child.history().left());
     }
 
@@ -212,9 +227,10 @@ public final class Engine {
     }
 
     private void finish(Child child, State state, Reason reason, long atMicros) {
-        child.history().end(state, atMicros);
+        child.history().end(state, reason, atMicros);
         recorder.done(child, reason);
         open.remove(child.id(), child);
+        openOf(child.session()).remove(child.arrival());
         finished.add(child);
     }
 

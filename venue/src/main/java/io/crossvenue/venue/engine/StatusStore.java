@@ -1,5 +1,7 @@
 package io.crossvenue.venue.engine;
 
+import io.crossvenue.venue.child.Child;
+import io.crossvenue.venue.child.Endings;
 import io.crossvenue.venue.child.Fill;
 import io.crossvenue.venue.child.History;
 import io.crossvenue.venue.record.Recorder;
@@ -13,9 +15,12 @@ import io.crossvenue.wire.orders.ReplyWriter.Terms;
 import io.crossvenue.wire.orders.Request;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 
 /** Answers status queries. Unless the venue is ordered, it knows only what had happened {@code statusLagMs} ago. */
 public final class StatusStore {
+    private static final Terms NO_TERMS = new Terms("", false, 0);
+
     private final Context context;
     private final Engine engine;
     private final Recorder recorder;
@@ -30,22 +35,22 @@ public final class StatusStore {
     public List<Report> answer(Request.Query query) {
         recorder.query(query.id(), Reason.NONE);
         long now = context.clock().seal();
-        long asOf =
-                context.ordered() ? now : now - Math.round(context.settings().statusLagMs() * 1000);
+        long asOf = asOf(now);
         History history = engine.history(query.id());
         State state = history == null ? State.NOT_FOUND : history.stateAsOf(asOf);
         List<Fill> fills = history == null ? List.of() : history.fillsAsOf(asOf);
-        long filled = fills.stream().mapToLong(Fill::size).sum();
+        long filled = sizeOf(fills);
         Terms terms = new Terms(query.symbol(), query.buy(), history == null ? 0 : history.size());
 
+        Reason reason = history == null ? Reason.NONE : history.reasonAsOf(asOf);
         List<Report> pages = new ArrayList<>();
         for (int from = 0; from == 0 || from < fills.size(); from += Dialect.FILLS_PER_ANSWER) {
             List<Reply.Trade> trades =
                     fills.subList(from, Math.min(fills.size(), from + Dialect.FILLS_PER_ANSWER)).stream()
                             .map(fill -> fill.asTrade(context.config().name()))
                             .toList();
-            pages.add(
-                    new Report(new Reply.Status(query.id(), now, query.queryId(), asOf, state, filled, trades), terms));
+            pages.add(new Report(
+                    new Reply.Status(query.id(), now, query.queryId(), asOf, state, filled, trades, reason), terms));
         }
         if (pages.size() > 1) {
             context.host().count(VenueBranch.ANSWER_PAGED);
@@ -57,5 +62,62 @@ public final class StatusStore {
         recorder.query(query.id(), reason);
         Reply refusal = new Reply.QueryRefused(query.id(), context.clock().now(), query.queryId(), reason);
         return new Report(refusal, new Terms(query.symbol(), query.buy(), 0));
+    }
+
+    /**
+     * One page of a session's children: the open ones by arrival, and then the finished ones as they ended, so that one
+     * which ends between two pages is not missed. A positive cursor is the last arrival listed. A negative one is the
+     * complement of the next finished child's number.
+     */
+    public Report list(String session, Request.MassStatus request) {
+        recorder.massStatus(request, Reason.NONE);
+        long now = context.clock().seal();
+        long asOf = asOf(now);
+        List<Reply.Listed> page = new ArrayList<>();
+        Endings endings = engine.endingsOf(session);
+        long cursor = request.cursor();
+        int room = Dialect.ORDERS_PER_PAGE;
+        if (cursor >= 0) {
+            for (Child child : engine.openOf(session).tailMap(cursor, false).values().stream()
+                    .limit(room)
+                    .toList()) {
+                add(page, child.id(), child.order().symbol(), child.order().buy(), asOf);
+                cursor = child.arrival();
+                room--;
+            }
+            // A child that ended after the as-of time was open then, however late a time the request gives.
+            cursor = room == 0 ? cursor : ~endings.firstSince(Math.min(request.sinceMicros(), asOf));
+        }
+        if (cursor < 0) {
+            List<Endings.Ending> ended = endings.from(~cursor, room);
+            ended.forEach(child -> add(page, child.id(), child.symbol(), child.buy(), asOf));
+            long next = ~cursor + ended.size();
+            cursor = next < endings.count() ? ~next : 0;
+        }
+        return new Report(new Reply.MassStatus(request.id(), now, asOf, page, cursor), NO_TERMS);
+    }
+
+    public Report refuse(Request.MassStatus request, Reason reason) {
+        recorder.massStatus(request, reason);
+        return new Report(
+                new Reply.MassStatusRefused(request.id(), context.clock().now(), reason), NO_TERMS);
+    }
+
+    private void add(List<Reply.Listed> page, String id, String symbol, boolean buy, long asOf) {
+        History history = Objects.requireNonNull(engine.history(id));
+        State state = history.stateAsOf(asOf);
+        if (state != State.NOT_FOUND) {
+            long filled = sizeOf(history.fillsAsOf(asOf));
+            long left = state == State.WORKING ? history.size() - filled : 0;
+            page.add(new Reply.Listed(id, symbol, buy, state, filled, left, history.reasonAsOf(asOf)));
+        }
+    }
+
+    private long asOf(long now) {
+        return context.ordered() ? now : now - Math.round(context.settings().statusLagMs() * 1000);
+    }
+
+    private static long sizeOf(List<Fill> fills) {
+        return fills.stream().mapToLong(Fill::size).sum();
     }
 }

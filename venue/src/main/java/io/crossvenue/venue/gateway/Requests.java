@@ -41,6 +41,14 @@ final class Requests {
                     session,
                     limits.admit(false) ? engine.cancel(cancel) : engine.refuse(cancel, Reason.RATE_LIMIT));
         }
+        if (request instanceof Request.MassStatus list) {
+            return () -> replies.toQuery(
+                    link,
+                    List.of(
+                            limits.admit(true)
+                                    ? statuses.list(session, list)
+                                    : statuses.refuse(list, Reason.RATE_LIMIT)));
+        }
         Request.Query query = (Request.Query) request;
         return () -> replies.toQuery(
                 link, limits.admit(true) ? statuses.answer(query) : List.of(statuses.refuse(query, Reason.RATE_LIMIT)));

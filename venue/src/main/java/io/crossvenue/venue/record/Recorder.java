@@ -120,6 +120,15 @@ public final class Recorder {
         });
     }
 
+    /** A page of a mass status answer is a query, under the request's own id. */
+    public void massStatus(Request.MassStatus request, Reason reason) {
+        line("query", () -> {
+            json.writeStringField("id", request.id());
+            json.writeBooleanField("massStatus", true);
+            reason(reason);
+        });
+    }
+
     public void contractClosed(String symbol) {
         line("close", () -> json.writeStringField("contract", symbol));
     }

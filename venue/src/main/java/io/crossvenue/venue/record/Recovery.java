@@ -8,6 +8,7 @@ import io.crossvenue.venue.child.Fill;
 import io.crossvenue.venue.child.FinishedChildren;
 import io.crossvenue.venue.runtime.Context;
 import io.crossvenue.wire.orders.Reply;
+import io.crossvenue.wire.orders.Reply.Reason;
 import io.crossvenue.wire.orders.Request;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -105,7 +106,8 @@ public final class Recovery {
             case "order" -> order(line, atMicros);
             case "rest" -> resting.put(child(line).arrival(), child(line));
             case "fill" -> fill(line, atMicros);
-            case "done" -> done(child(line), text(line, "status"), atMicros);
+            case "done" ->
+                done(child(line), text(line, "status"), line.path("reason").asText(), atMicros);
             case "close" -> closed.add(text(line, "contract"));
             default -> {}
         }
@@ -136,11 +138,12 @@ public final class Recovery {
         child(line).history().add(new Fill(lastFill, atMicros, price(line), size, feeMicros, maker));
     }
 
-    private void done(Child child, String status, long atMicros) {
+    private void done(Child child, String status, String reason, long atMicros) {
         unfinished.remove(child.arrival());
         resting.remove(child.arrival());
         if (!status.equals("lost")) {
-            child.history().end(Reply.State.valueOf(status.toUpperCase(Locale.ROOT)), atMicros);
+            Reason why = reason.equals(Words.of(Reason.REQUESTED)) ? Reason.REQUESTED : Reason.NONE;
+            child.history().end(Reply.State.valueOf(status.toUpperCase(Locale.ROOT)), why, atMicros);
             finished.add(child);
         }
     }

@@ -87,5 +87,11 @@ public final class Tag {
     /** User-defined: the standard group of fills has no fee. */
     public static final int FILL_FEE = 20001;
 
+    /** User-defined: a mass status request also wants the orders that ended at this time or later. */
+    public static final int ENDED_SINCE = 20002;
+
+    /** User-defined: where a page of a mass status answer starts. */
+    public static final int PAGE_CURSOR = 20003;
+
     private Tag() {}
 }

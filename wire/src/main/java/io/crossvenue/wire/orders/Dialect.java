@@ -12,6 +12,9 @@ public final class Dialect {
     /** Philadelphia reads a repeating group as flat fields, so a status answer holds only this many fills. */
     public static final int FILLS_PER_ANSWER = 8;
 
+    /** The most orders on a page of a mass status answer. */
+    public static final int ORDERS_PER_PAGE = 200;
+
     static final int PRICE_DECIMALS = 4;
     static final int MONEY_DECIMALS = 6;
     private static final int HEARTBEAT_SEC = 1;

@@ -17,6 +17,7 @@ public final class OrderClient implements OrderSession {
     private final String targetCompId;
     private final Listener listener;
     private final FixConnection fix;
+    private final MassStatusCodec massStatus = new MassStatusCodec();
     private boolean loggedOn;
 
     private OrderClient(Loop loop, String senderCompId, String targetCompId, Listener listener) {
@@ -49,6 +50,15 @@ public final class OrderClient implements OrderSession {
     }
 
     @Override
+    public void logOut(String why) {
+        if (loggedOn) {
+            fix.logout(why);
+        } else {
+            close();
+        }
+    }
+
+    @Override
     public void close() {
         fix.close("closed by this end");
     }
@@ -68,7 +78,11 @@ public final class OrderClient implements OrderSession {
 
         @Override
         public void message(FixFields message) {
-            listener.received(ReplyReader.read(message));
+            if (MassStatusCodec.isReply(message)) {
+                massStatus.read(message, listener::received);
+            } else {
+                listener.received(ReplyReader.read(message));
+            }
         }
 
         @Override

@@ -11,6 +11,11 @@ public interface OrderSession {
     /** Also abandons a connection or logon that is still under way. */
     void close();
 
+    /** Closes, and first tells the venue why. */
+    default void logOut(String why) {
+        close();
+    }
+
     /** What the desk hears, on its loop. */
     interface Listener {
         /** The venue has answered the logon, at this time on its clock. */

@@ -44,6 +44,7 @@ final class ReasonCodes {
             case UNKNOWN_ORDER -> order ? 5 : cancel ? 1 : 107;
             case DUPLICATE -> order || cancel ? 6 : 108;
             case UNAVAILABLE -> 109;
+            case REQUESTED -> 110;
         };
     }
 }

@@ -12,7 +12,7 @@ import java.util.List;
 /** Reads a venue's FIX messages as replies. Anything else throws {@link MalformedException}. */
 final class ReplyReader {
     /** Far above any order, and low enough that size times price cannot overflow. */
-    private static final long SIZE_MAX = 1_000_000_000_000L;
+    static final long SIZE_MAX = 1_000_000_000_000L;
 
     private ReplyReader() {}
 
@@ -73,7 +73,8 @@ final class ReplyReader {
                 in.micros(Tag.LAST_UPDATE_TIME),
                 reason == Reason.UNKNOWN_ORDER ? State.NOT_FOUND : state,
                 in.number(Tag.CUM_QTY, 0, SIZE_MAX),
-                trades);
+                trades,
+                ReasonCodes.read(in, Tag.EXEC_RESTATEMENT_REASON));
     }
 
     private static Trade trade(FixFields in, int idTag, int priceTag, int sizeTag, int feeTag, int liquidityTag) {
@@ -85,7 +86,7 @@ final class ReplyReader {
                 Dialect.either(in, liquidityTag, '1', '2'));
     }
 
-    private static State state(FixFields in) {
+    static State state(FixFields in) {
         return switch (in.character(Tag.ORD_STATUS)) {
             case '0', '1' -> State.WORKING;
             case '2' -> State.FILLED;

@@ -16,6 +16,10 @@ public final class ReplyWriter {
 
     /** A status must hold no more than {@link Dialect#FILLS_PER_ANSWER} trades. */
     public static void send(FixConnection fix, Reply reply, Terms terms) {
+        if (reply instanceof Reply.MassStatus page) {
+            MassStatusCodec.send(fix, page);
+            return;
+        }
         FixWriter out;
         if (reply instanceof Reply.Execution execution) {
             out = execution(fix, execution, terms);
@@ -27,6 +31,8 @@ public final class ReplyWriter {
                     .character(Tag.ORD_STATUS, '8')
                     .character(Tag.CXL_REJ_RESPONSE_TO, '1');
             ReasonCodes.write(out, Tag.CXL_REJ_REASON, refused.reason());
+        } else if (reply instanceof Reply.MassStatusRefused refused) {
+            out = MassStatusCodec.refusal(fix, refused);
         } else {
             Reply.QueryRefused refused = (Reply.QueryRefused) reply;
             out = fix.begin('j')
@@ -64,6 +70,7 @@ public final class ReplyWriter {
                 .micros(Tag.LAST_UPDATE_TIME, status.asOfMicros());
         ReasonCodes.write(
                 out, Tag.ORD_REJ_REASON, status.state() == State.NOT_FOUND ? Reason.UNKNOWN_ORDER : Reason.NONE);
+        ReasonCodes.write(out, Tag.EXEC_RESTATEMENT_REASON, status.reason());
         if (!status.trades().isEmpty()) {
             out.number(Tag.NO_FILLS, status.trades().size());
         }
@@ -91,7 +98,7 @@ public final class ReplyWriter {
                 .micros(Tag.TRANSACT_TIME, reply.atMicros());
     }
 
-    private static char ordStatus(State state, long filled) {
+    static char ordStatus(State state, long filled) {
         return switch (state) {
             case WORKING -> filled == 0 ? '0' : '1';
             case FILLED -> '2';

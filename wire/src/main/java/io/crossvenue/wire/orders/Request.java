@@ -5,7 +5,7 @@ package io.crossvenue.wire.orders;
  * on the venue's clock.
  */
 public sealed interface Request {
-    /** The child's client order id. */
+    /** The child's client order id, or a mass status request's own id. */
     String id();
 
     /**
@@ -22,4 +22,11 @@ public sealed interface Request {
 
     /** Asks for an order's state. The answer echoes {@code queryId}. */
     record Query(String id, String symbol, boolean buy, long queryId) implements Request {}
+
+    /**
+     * Asks for one page of the session's open orders, and of those that ended at or after {@code sinceMicros}.
+     *
+     * @param cursor 0 for the first page, and then what the page before gave
+     */
+    record MassStatus(String id, long sinceMicros, long cursor) implements Request {}
 }

@@ -36,11 +36,16 @@ public final class RequestCodec {
             FixWriter out =
                     fix.begin('H').text(Tag.CL_ORD_ID, query.id()).number(Tag.ORD_STATUS_REQ_ID, query.queryId());
             Dialect.instrument(out, query.symbol(), query.buy()).send();
+        } else if (request instanceof Request.MassStatus list) {
+            MassStatusCodec.send(fix, list);
         }
     }
 
     /** Throws {@link MalformedException} for anything else. */
     public static Request read(FixFields in) {
+        if (MassStatusCodec.isRequest(in)) {
+            return MassStatusCodec.request(in);
+        }
         return switch (in.type()) {
             case 'D' -> order(in);
             case 'F' -> new Request.Cancel(in.text(Tag.ORIG_CL_ORD_ID), in.text(Tag.SYMBOL), buy(in));

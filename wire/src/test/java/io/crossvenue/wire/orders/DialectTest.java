@@ -19,11 +19,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 class DialectTest {
     private static final long AT = 1_893_456_061_000_007L;
     private static final Trade REBATED = new Trade("alder-9", 1, 40, -1, true);
+    private static final Reply.Listed CANCELLED =
+            new Reply.Listed("A-1", "C0", false, State.CANCELLED, 40, 0, Reason.REQUESTED);
     private static final List<Request> REQUESTS = List.of(
             new Request.NewOrder("A-1", "C0", true, 5000, 60, true, AT),
             new Request.NewOrder("A-2", "Zürich=rain", false, 9999, 1_000_000_000, false, 0),
             new Request.Cancel("A-1", "C0", false),
-            new Request.Query("A-1", "C0", true, Long.MAX_VALUE));
+            new Request.Query("A-1", "C0", true, Long.MAX_VALUE),
+            new Request.MassStatus("list1", AT, -7));
 
     @ParameterizedTest
     @ValueSource(ints = {1, 7, 100_000})
@@ -47,6 +50,18 @@ class DialectTest {
                 .contains("|35=D|", "|11=A-1|55=C0|54=1|", "|38=60|40=2|44=0.5000|59=3|62=20300101-00:01:01.000007|");
         assertThat(Line.text(line.venue.drain()))
                 .contains("|35=8|", "|150=I|", "|39=8|", "|103=5|", "|17=0|", "|790=5|");
+    }
+
+    @Test
+    void aPageThatLacksAnOrderClosesTheConnection() {
+        Line line = Line.loggedOn();
+        line.desk.deliver(
+                Line.frame(
+                        "35=8|34=2|584=list1|911=2|150=I|11=A-1|55=C0|54=1|39=0|14=0|151=5|912=Y|60=20300101-00:00:00|779=20300101-00:00:00|20003=0|"),
+                1000);
+
+        assertThat(line.replies).isEmpty();
+        assertThat(line.desk.closed).isTrue();
     }
 
     @Test
@@ -86,7 +101,7 @@ class DialectTest {
             source.session.send(request);
             bodies.add(body(source.desk.drain()));
         });
-        replies().stream().limit(8).forEach(reply -> {
+        replies().stream().limit(9).forEach(reply -> {
             source.reply(reply);
             bodies.add(body(source.venue.drain()));
         });
@@ -129,7 +144,8 @@ class DialectTest {
                         State.WORKING,
                         320,
                         Collections.nCopies(Dialect.FILLS_PER_ANSWER, REBATED)),
-                new Reply.Status("A-1", AT, 4, AT, State.NOT_FOUND, 0, List.of())));
+                new Reply.Status("A-1", AT, 4, AT, State.NOT_FOUND, 0, List.of()),
+                new Reply.MassStatus("list1", AT, AT - 1, List.of(CANCELLED), 0)));
         for (Reason reason : Reason.values()) {
             replies.add(new Reply.Execution("A-1", AT, State.REJECTED, 0, null, reason));
             replies.add(new Reply.Execution("A-1", AT, State.CANCELLED, 40, null, reason));
@@ -137,6 +153,15 @@ class DialectTest {
             replies.add(new Reply.QueryRefused("A-1", AT, 6, reason));
         }
         replies.add(new Reply.Status("A-1", AT, 5, AT, State.REJECTED, 0, List.of()));
+        replies.add(new Reply.Status("A-1", AT, 5, AT, State.CANCELLED, 0, List.of(), Reason.REQUESTED));
+        replies.add(new Reply.MassStatus("list2", AT, AT, List.of(), 0));
+        replies.add(new Reply.MassStatus(
+                "list3",
+                AT,
+                AT,
+                List.of(new Reply.Listed("A-2", "C1", true, State.WORKING, 3, 7, Reason.NONE), CANCELLED),
+                -9));
+        replies.add(new Reply.MassStatusRefused("list4", AT, Reason.RATE_LIMIT));
         return replies;
     }
 }
