@@ -1,5 +1,6 @@
 package io.crossvenue.cli.trade;
 
+import java.time.Instant;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.crossvenue.api.json.Words;
 import io.crossvenue.cli.client.ApiClient;
@@ -20,6 +21,10 @@ import picocli.CommandLine.Parameters;
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class OrderCommands {
     private static final Duration WAIT = Duration.ofSeconds(10);
+
+    /** Shorter than the time for which the client repeats a call, so that its last attempts get a final answer. */
+    private static final Duration ENTER_WITHIN = Duration.ofSeconds(10);
+
     private static final long POLL_MILLIS = 50;
 
     private OrderCommands() {}
@@ -85,11 +90,22 @@ public final class OrderCommands {
                 names = "--id",
                 description =
                         "Your own id for it. Repeating a command with the same id never trades twice. Default: random.")
-        String id = freshId();
+        @Nullable
+        String givenId;
+
+        @Option(
+                names = "--enter-by",
+                paramLabel = "TIME",
+                description = "RFC 3339. After it the order is not entered. Default: in 10 s, or never with --id.")
+        @Nullable
+        String givenEnterBy;
 
         @Override
         protected void run(ApiClient api) throws IOException, InterruptedException {
             String lifetime = Objects.requireNonNullElse(timeInForce, expireAt == null ? "ioc" : "gtd");
+            String id = Objects.requireNonNullElseGet(givenId, OrderCommands::freshId);
+            // A command that is run again with its --id must send the same terms, so it gets no deadline of its own.
+            String enterBy = givenEnterBy != null || givenId != null ? givenEnterBy : defaultEnterBy(api);
             JsonNode order;
             try {
                 order = api.call(
@@ -98,11 +114,16 @@ public final class OrderCommands {
                         ticket.body(name())
                                 .put("clientOrderId", id)
                                 .put("timeInForce", lifetime)
-                                .put("expireAt", expireAt));
+                                .put("expireAt", expireAt).put("enterBy", enterBy));
             } catch (IOException e) {
-                throw new IOException(e.getMessage() + ". To repeat it safely, add --id " + id, e);
+                throw new IOException(e.getMessage() + ". To repeat it safely, add --id " + id + (enterBy == null ? "" : " --enter-by " + enterBy), e);
             }
             follow(api, order, state -> isFinal(state) || !lifetime.equals("ioc"));
+        }
+
+        /** By the routers' clock, since this machine's may be wrong. */
+        private static String defaultEnterBy(ApiClient api) throws IOException, InterruptedException {
+            return Instant.parse(api.get("/v1/status").path("time").asText()).plus(ENTER_WITHIN).toString();
         }
     }
 
