@@ -68,6 +68,11 @@ final class ClusterCalls {
         return Answer.empty(204).now();
     }
 
+    CompletableFuture<Answer> isolateFromVenues(Call call) {
+        hooks().isolateFromVenues(call.body("on").flag("on"));
+        return Answer.empty(204).now();
+    }
+
     CompletableFuture<Answer> skewClock(Call call) {
         hooks().skewClock(call.body("skewMs").whole("skewMs", -SKEW_MILLIS_MAX, SKEW_MILLIS_MAX));
         return Answer.empty(204).now();

@@ -34,6 +34,8 @@ public interface LocalRouter {
     interface FaultHooks {
         void isolate(boolean on);
 
+        void isolateFromVenues(boolean on);
+
         void skewClock(long millis);
     }
 }

@@ -10,7 +10,6 @@ import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TimeInForce;
-import io.crossvenue.platform.Loop;
 import io.crossvenue.router.front.Front;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,11 +22,9 @@ final class MarketCalls {
     private static final int WORDS_MAX = 16;
 
     private final Front front;
-    private final Loop loop;
 
     MarketCalls(Lane lane) {
         this.front = lane.front();
-        this.loop = lane.loop();
     }
 
     CompletableFuture<Answer> book(Call call) {
@@ -50,7 +47,7 @@ final class MarketCalls {
     CompletableFuture<Answer> venues(Call call) {
         return Answer.ok(
                         front.desk().venues(),
-                        (out, venues) -> out.list("venues", venues, DeskJson.venue(loop.wallMicros())))
+                        (out, venues) -> out.list("venues", venues, DeskJson.venue(front.clockMicros())))
                 .now();
     }
 

@@ -115,6 +115,11 @@ final class OwnRouter implements LocalRouter, LocalRouter.FaultHooks {
     }
 
     @Override
+    public void isolateFromVenues(boolean on) {
+        router.isolateFromVenues(on);
+    }
+
+    @Override
     public void skewClock(long millis) {
         host.skewClock(millis);
     }

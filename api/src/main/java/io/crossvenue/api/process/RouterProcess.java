@@ -70,12 +70,13 @@ public final class RouterProcess implements AutoCloseable {
         RouterEntry entry = config.routers().get(id);
         Tls httpTls = config.httpTls(id);
         Tls fixTls = config.fixTls(id);
-        long startedMicros = host.wallMicros();
+        long startedNs = System.nanoTime();
         Router router = new Router(host, config.settings(id), Policy.STANDARD, this::openStore);
         stops.addLast(router::close);
         whenTrading = router::whenTrading;
         router.onFinished(order -> {
-            if (order.updatedAtMicros() >= startedMicros) {
+            // An order that ended before this process started is only being replayed.
+            if (router.clockMicros() - order.updatedAtMicros() <= (System.nanoTime() - startedNs) / 1_000) {
                 metrics.finished(order);
             }
         });

@@ -1,6 +1,5 @@
 package io.crossvenue.cli.trade;
 
-import java.time.Instant;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.crossvenue.api.json.Words;
 import io.crossvenue.cli.client.ApiClient;
@@ -8,6 +7,7 @@ import io.crossvenue.cli.client.ApiCommand;
 import io.crossvenue.core.order.Status;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Predicate;
@@ -114,16 +114,22 @@ public final class OrderCommands {
                         ticket.body(name())
                                 .put("clientOrderId", id)
                                 .put("timeInForce", lifetime)
-                                .put("expireAt", expireAt).put("enterBy", enterBy));
+                                .put("expireAt", expireAt)
+                                .put("enterBy", enterBy));
             } catch (IOException e) {
-                throw new IOException(e.getMessage() + ". To repeat it safely, add --id " + id + (enterBy == null ? "" : " --enter-by " + enterBy), e);
+                throw new IOException(
+                        e.getMessage() + ". To repeat it safely, add --id " + id
+                                + (enterBy == null ? "" : " --enter-by " + enterBy),
+                        e);
             }
             follow(api, order, state -> isFinal(state) || !lifetime.equals("ioc"));
         }
 
         /** By the routers' clock, since this machine's may be wrong. */
         private static String defaultEnterBy(ApiClient api) throws IOException, InterruptedException {
-            return Instant.parse(api.get("/v1/status").path("time").asText()).plus(ENTER_WITHIN).toString();
+            return Instant.parse(api.get("/v1/status").path("time").asText())
+                    .plus(ENTER_WITHIN)
+                    .toString();
         }
     }
 

@@ -51,13 +51,17 @@ final class ClusterStage extends VenueStage {
     public Runnable strike(Event.AtRouters fault) {
         List<InForce> struck = new ArrayList<>();
         guarded(() -> {
-            targets(fault.target()).forEach(router -> struck.add(new InForce(router, fault)));
+            fault.routers(cluster.scenario().cluster().routers(), this::holderOf)
+                    .forEach(router -> struck.add(new InForce(router, fault)));
             inForce.addAll(struck);
             if (fault.fault() == Event.Fault.KILL) {
                 struck.forEach(one -> cluster.router(one.router).sendKill());
             }
             struck.forEach(one -> apply(one.router, fault.fault()));
             struck.forEach(one -> swapDisk(one.router, fault.disk()));
+            if (fault.reboot()) {
+                struck.forEach(one -> loseWitness(one.router));
+            }
         });
         return () -> guarded(() -> {
             struck.forEach(inForce::remove);
@@ -69,14 +73,6 @@ final class ClusterStage extends VenueStage {
     public void timeOver() {
         guarded(usage::end);
         super.timeOver();
-    }
-
-    private List<Integer> targets(String target) {
-        return switch (target) {
-            case Event.ALL -> allRouters();
-            case Event.AtRouters.LEADER, Event.AtRouters.FOLLOWER -> holderOf(target);
-            default -> List.of(Integer.parseInt(target));
-        };
     }
 
     /** Waiting holds up the timetable, which alone can bring a majority back. So without one, it does not wait. */
@@ -113,6 +109,10 @@ final class ClusterStage extends VenueStage {
                 hook(router, "isolate", Map.of("on", on));
                 yield on ? "cut off from the other routers" : "reconnected";
             }
+            case VENUE_ISOLATE -> {
+                hook(router, "venue-isolate", Map.of("on", on));
+                yield on ? "cut off from the venues" : "reaches the venues again";
+            }
             case CLOCK_SKEW -> {
                 long ms = on ? Math.round(faults.get(faults.size() - 1).ms()) : 0;
                 hook(router, "clock", Map.of("skewMs", ms));
@@ -135,6 +135,11 @@ final class ClusterStage extends VenueStage {
             Folders.copy(oldDisk(router), cluster.folder().dataDir(router));
             say.accept("router " + router + " has its disk from the end of the warm-up");
         }
+    }
+
+    private void loseWitness(int router) {
+        cluster.deleteWitnessesOf(router);
+        say.accept("router " + router + " has lost its witness, as in a reboot");
     }
 
     private void hook(int router, String name, Map<String, ?> body) {

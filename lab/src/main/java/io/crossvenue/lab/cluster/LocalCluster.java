@@ -199,6 +199,14 @@ public final class LocalCluster implements AutoCloseable {
         return blueprint().created().operatorKey();
     }
 
+    /** Leaves a router that is down as a restart of its machine would. */
+    public void deleteWitnessesOf(int router) {
+        try (RealHost host = new RealHost()) {
+            Replication.deleteWitnesses(
+                    host.memory(), witnessDir(), blueprint().created().identity(), router);
+        }
+    }
+
     Path witnessDir() {
         return blueprint().routers().witnessDir();
     }

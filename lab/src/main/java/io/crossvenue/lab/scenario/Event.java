@@ -1,10 +1,13 @@
 package io.crossvenue.lab.scenario;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.crossvenue.venue.config.VenueEvent;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Something that a scenario makes happen. */
@@ -58,31 +61,55 @@ public sealed interface Event {
     /**
      * A fault of routers.
      *
-     * @param target {@code leader} or {@code follower} of the shard that holds C0, a router's number, or {@link #ALL}
+     * @param target {@code leader} or {@code follower} of the shard that holds C0, a router's number, or {@link #ALL};
+     *     or else several routers' numbers
      * @param forSec absent to last until the time is over
      * @param disk what a killed router finds when it restarts
+     * @param reboot whether a killed router also loses its witness, as when its machine restarts
      * @param ms how far a skewed clock is moved
      */
     record AtRouters(
             double atSec,
             @JsonProperty("do") Fault fault,
-            String target,
+
+            @JsonFormat(with = JsonFormat.Feature.ACCEPT_SINGLE_VALUE_AS_ARRAY)
+            List<String> target,
+
             @Nullable Double forSec,
             Disk disk,
-            double ms) implements Event {
+            boolean reboot,
+            double ms)
+            implements Event {
         public static final String LEADER = "leader";
         public static final String FOLLOWER = "follower";
 
         public AtRouters {
             Bounds.present("target", target);
             Bounds.require(
-                    target.matches("leader|follower|all|[0-9]{1,4}"),
-                    "target must be leader, follower, all or a router's number, not " + target);
+                    target.stream()
+                                    .allMatch(each -> each != null
+                                            && each.matches(
+                                                    target.size() == 1
+                                                            ? "leader|follower|all|[0-9]{1,4}"
+                                                            : "[0-9]{1,4}"))
+                            && !target.isEmpty(),
+                    "target must be leader, follower, all, a router's number or a list of numbers, not "
+                            + (target.size() == 1 ? target.get(0) : target));
             Bounds.within("forSec", forSec, 0, 1e7);
             Bounds.require(disk == null || disk == Disk.KEPT || fault == Fault.KILL, "disk is only for kill");
+            Bounds.require(!reboot || fault == Fault.KILL, "reboot is only for kill");
             Bounds.require(ms == 0 || fault == Fault.CLOCK_SKEW, "ms is only for clockSkew");
             Bounds.within("ms", ms, -1e11, 1e11);
             disk = Objects.requireNonNullElse(disk, Disk.KEPT);
+        }
+
+        /** The routers that the target means, out of so many. {@code holder} finds the leader or a follower. */
+        public List<Integer> routers(int count, Function<String, List<Integer>> holder) {
+            return switch (target.get(0)) {
+                case ALL -> IntStream.range(0, count).boxed().toList();
+                case LEADER, FOLLOWER -> holder.apply(target.get(0));
+                default -> target.stream().map(Integer::valueOf).distinct().toList();
+            };
         }
     }
 
@@ -112,6 +139,8 @@ public sealed interface Event {
         PAUSE,
         @JsonProperty("isolate")
         ISOLATE,
+        @JsonProperty("venueIsolate")
+        VENUE_ISOLATE,
         @JsonProperty("clockSkew")
         CLOCK_SKEW
     }

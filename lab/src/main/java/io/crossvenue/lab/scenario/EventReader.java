@@ -10,7 +10,7 @@ import java.util.List;
 /** Reads a scenario's {@code events}, and checks that what they name exists. */
 final class EventReader {
     private static final String KINDS = "burst, rate, jump, faults, settings, close, clockSkew, kill, pause, isolate, "
-            + "venueCut, venueStall, venueHalt, resend, feedGap, feedFreeze";
+            + "venueIsolate, venueCut, venueStall, venueHalt, resend, feedGap, feedFreeze";
 
     private final Scenario scenario;
     private final Outline outline;
@@ -42,7 +42,7 @@ final class EventReader {
         return switch (item.path("do").asText()) {
             case "burst" -> binder.bind(item.without("do"), path, Event.Burst.class);
             case "rate" -> binder.bind(item.without("do"), path, Event.Rate.class);
-            case "kill", "pause", "isolate", "clockSkew" -> atRouters(item, path);
+            case "kill", "pause", "isolate", "venueIsolate", "clockSkew" -> atRouters(item, path);
             case "jump", "close" -> {
                 check(!item.has("venue"), path + ".venue", "is not a key of this event, which is at every venue");
                 yield atVenues(atSec, Event.ALL, item, path);
@@ -58,11 +58,11 @@ final class EventReader {
         check(event.fault() != Event.Fault.CLOCK_SKEW || item.has("ms"), path + ".ms", "is missing");
         int routers = scenario.cluster().routers();
         check(
-                !Character.isDigit(event.target().charAt(0)) || Integer.parseInt(event.target()) < routers,
+                event.routers(routers, role -> List.of()).stream().allMatch(router -> router < routers),
                 path + ".target",
                 "must be below " + routers + ", the number of routers");
         check(
-                !event.target().equals(Event.AtRouters.FOLLOWER)
+                !event.target().contains(Event.AtRouters.FOLLOWER)
                         || scenario.cluster().replicasOfEachShard() > 1,
                 path + ".target",
                 "cannot be follower when a shard has one replica");

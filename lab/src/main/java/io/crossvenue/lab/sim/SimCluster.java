@@ -91,7 +91,8 @@ final class SimCluster implements Timetable.Stage {
     /** The promises cover a minority of replicas that have forgotten at the same time, and no more. */
     boolean mayForget(SimRouter router) {
         boolean scenarioTakesDisks = setup.scenario().events().stream()
-                .anyMatch(event -> event instanceof Event.AtRouters fault && fault.disk() != Event.Disk.KEPT);
+                .anyMatch(event ->
+                        event instanceof Event.AtRouters fault && (fault.disk() != Event.Disk.KEPT || fault.reboot()));
         long forgetful = routers.stream()
                 .filter(other -> other == router || other.forgetful())
                 .count();
@@ -118,7 +119,11 @@ final class SimCluster implements Timetable.Stage {
     Runnable isolate(SimRouter router) {
         return each(
                 routers.stream().filter(other -> other != router).toList(),
-                other -> both(cut(router.machine(), other.machine()), cut(other.machine(), router.machine())));
+                other -> partition(router.machine(), other.machine()));
+    }
+
+    private Runnable partition(Machine one, Machine other) {
+        return both(cut(one, other), cut(other, one));
     }
 
     /** Does a fault to each, and returns what undoes them all. */
@@ -139,10 +144,14 @@ final class SimCluster implements Timetable.Stage {
 
     @Override
     public Runnable strike(Event.AtRouters fault) {
-        return each(targets(fault.target()), router -> switch (fault.fault()) {
-            case KILL -> kill(router, fault.disk());
+        List<SimRouter> targets = fault.routers(routers.size(), this::holderOf).stream()
+                .map(routers::get)
+                .toList();
+        return each(targets, router -> switch (fault.fault()) {
+            case KILL -> kill(router, fault);
             case PAUSE -> router.pause();
             case ISOLATE -> isolate(router);
+            case VENUE_ISOLATE -> each(venues.machines(), venue -> partition(router.machine(), venue));
             case CLOCK_SKEW -> router.skew(Math.round(fault.ms()));
         });
     }
@@ -179,9 +188,12 @@ final class SimCluster implements Timetable.Stage {
         return new SimRouter(world, machine, settings, setup.policy(), referee);
     }
 
-    private Runnable kill(SimRouter router, Event.Disk disk) {
+    private Runnable kill(SimRouter router, Event.AtRouters fault) {
         Runnable restart = router.kill();
-        switch (disk) {
+        if (fault.reboot()) {
+            router.machine().memory().erase();
+        }
+        switch (fault.disk()) {
             case KEPT -> {}
             case EMPTY -> router.tamper(Storage::erase);
             case OLD -> router.tamper(storage -> storage.restore(Objects.requireNonNull(disksAfterWarmup.get(router))));
@@ -189,20 +201,15 @@ final class SimCluster implements Timetable.Stage {
         return restart;
     }
 
-    private List<SimRouter> targets(String target) {
+    private List<Integer> holderOf(String role) {
         int shard = OrderIds.shardOfContract(Scenario.contractName(0), membership.shards());
         SimRouter leader = leader(shard);
-        return switch (target) {
-            case Event.ALL -> routers;
-            case Event.AtRouters.LEADER -> List.of(leader);
-            case Event.AtRouters.FOLLOWER ->
-                replicasOf(shard).stream()
-                        .filter(router -> router != leader)
-                        .sorted(Comparator.comparing(router -> router.running() == null))
-                        .limit(1)
-                        .toList();
-            default -> List.of(routers.get(Integer.parseInt(target)));
-        };
+        return replicasOf(shard).stream()
+                .filter(router -> (router == leader) == role.equals(Event.AtRouters.LEADER))
+                .sorted(Comparator.comparing(router -> router.running() == null))
+                .limit(1)
+                .map(routers::indexOf)
+                .toList();
     }
 
     private static DeskChange firstDesk(Scenario scenario) {

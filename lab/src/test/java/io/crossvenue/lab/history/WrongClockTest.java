@@ -104,7 +104,7 @@ class WrongClockTest {
     }
 
     private Desk setFee(FeeSchedule fee, long fromMicros) {
-        return routers.ask(front -> front.change("", new DeskChange.SetFee("alder", fee, fromMicros)));
+        return routers.ask(front -> front.change("", new DeskChange.AnnounceFee("alder", fee, fromMicros)));
     }
 
     private void skew(Routers.Node node, long millis) {

@@ -96,6 +96,10 @@ class ScenarioFileTest {
             events:~- {atSec: 1, do: resend, venue: oak}    | s.yaml:3: events.0.venue must be all or one of alder,
             events:~- {atSec: 1, do: close, contract: C3000} | s.yaml:3: events.0.contract must be from C0 to C2999
             events:~- {atSec: 1, do: kill, target: 3}       | s.yaml:3: events.0.target must be below 3
+            events:~- {atSec: 1, do: kill, target: [0, 3]}  | s.yaml:3: events.0.target must be below 3
+            events:~- {atSec: 1, do: kill, target: []}      | s.yaml:3: events.0.target must be leader, follower, all,
+            events:~- {atSec: 1, do: kill, target: [0, all]} | s.yaml:3: events.0.target must be leader, follower, all,
+            events:~- {atSec: 1, do: pause, target: 0, reboot: true} | s.yaml:3: events.0.reboot is only for kill
             events:~- atSec: 1~  do: pause~  target: all~  x: 1 | s.yaml:6: unknown key events.0.x
             events:~- {atSec: 1, do: feedGap, venue: all, x: 1} | s.yaml:3: unknown key events.0.x
             """)

@@ -57,7 +57,7 @@ class TimetableTest implements Timetable.Stage {
 
     @Override
     public Runnable strike(Event.AtRouters fault) {
-        note(fault.fault() + " " + fault.target());
+        note(fault.fault() + " " + String.join(",", fault.target()));
         return () -> note("undo " + fault.fault());
     }
 

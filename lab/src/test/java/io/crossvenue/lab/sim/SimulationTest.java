@@ -40,6 +40,8 @@ class SimulationTest {
             do: kill, target: all, forSec: 1                   | ReplicationEvent.REJOINED_ON_WITNESS
             do: kill, target: follower, forSec: 1, disk: empty | ReplicationEvent.IDENTITY_LEARNED
             do: kill, target: 0, forSec: 1, disk: old          | ReplicationEvent.DISK_BEHIND_WITNESS
+            do: kill, target: [0, 1], forSec: 1                | ReplicationEvent.REJOINED_ON_WITNESS
+            do: venueIsolate, target: leader, forSec: 2        | RouterEvent.FEED_SILENT
             do: pause, target: leader, forSec: 2               | ReplicationEvent.LEADER_SILENT
             do: isolate, target: leader                        | ReplicationEvent.MAJORITY_LOST
             do: venueCut, venue: all, forSec: 1                | RouterEvent.VENUE_SESSION_LOST
@@ -58,7 +60,17 @@ class SimulationTest {
     }
 
     @Test
-    void aLeaderWhoseClockIsFarAheadRefusesOrdersAsExpired() {
+    void aRebootedRouterComesBackWithoutItsWitness() {
+        Scenario scenario = Runs.campaign("events=[{atSec: 5, do: kill, target: 1, forSec: 1, reboot: true}]");
+
+        Verdict verdict = Runs.run(Setup.plain(scenario, Policy.STANDARD), folder);
+
+        assertThat(verdict.report().violations()).isEmpty();
+        assertThat(verdict.counts().keySet()).map(Host::nameOf).doesNotContain("ReplicationEvent.REJOINED_ON_WITNESS");
+    }
+
+    @Test
+    void routersWhoseClocksAreAllFarAheadRefuseOrdersAsExpired() {
         Scenario scenario = Runs.campaign("events=[{atSec: 2, do: clockSkew, target: all, ms: 60000, forSec: 2}]");
 
         Verdict verdict = Runs.run(Setup.plain(scenario, Policy.STANDARD), folder);

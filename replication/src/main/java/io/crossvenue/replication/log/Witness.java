@@ -30,15 +30,23 @@ public final class Witness implements AutoCloseable {
     }
 
     public Witness(Disk memory, Path folder, String identity, int router, int shard) {
-        String name = prefix(identity) + "router-" + router + "-shard-" + shard;
+        String name = prefix(identity, router) + shard;
         this.memory = memory;
         this.path = folder.resolve(name);
         this.seal = new Seal(MAGIC, name);
     }
 
     public static void deleteAll(Disk memory, Path folder, String identity) {
+        deleteStartingWith(memory, folder, prefix(identity));
+    }
+
+    public static void deleteAll(Disk memory, Path folder, String identity, int router) {
+        deleteStartingWith(memory, folder, prefix(identity, router));
+    }
+
+    private static void deleteStartingWith(Disk memory, Path folder, String prefix) {
         memory.list(folder).stream()
-                .filter(name -> name.startsWith(prefix(identity)))
+                .filter(name -> name.startsWith(prefix))
                 .forEach(name -> memory.delete(folder.resolve(name)));
     }
 
@@ -73,6 +81,10 @@ public final class Witness implements AutoCloseable {
         if (file != null) {
             file.close();
         }
+    }
+
+    private static String prefix(String identity, int router) {
+        return prefix(identity) + "router-" + router + "-shard-";
     }
 
     private static String prefix(String identity) {

@@ -122,6 +122,11 @@ public final class Replication implements AutoCloseable {
         Witness.deleteAll(memory, witnessDir, identity);
     }
 
+    /** For fault tests: what a restart of one router's machine does. */
+    public static void deleteWitnesses(Disk memory, Path witnessDir, String identity, int router) {
+        Witness.deleteAll(memory, witnessDir, identity, router);
+    }
+
     public Peers peers() {
         return port;
     }

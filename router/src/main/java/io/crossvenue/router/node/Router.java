@@ -104,6 +104,16 @@ public final class Router {
         replication.peers().isolate(isolated);
     }
 
+    /** For fault tests: cuts this router off from every venue. */
+    public void isolateFromVenues(boolean isolated) {
+        site.venuesCut().set(isolated);
+    }
+
+    /** See {@link Front#clockMicros}. Any thread may call it. */
+    public long clockMicros() {
+        return site.clock().ofRoutersInReach().micros();
+    }
+
     /** Asks another router to take over each shard that this one leads. */
     public void handOver() {
         eachReplica(Replica::handOver);
