@@ -108,11 +108,6 @@
         <version>0.9</version>
       </dependency>
       <dependency>
-        <groupId>com.paritytrading.philadelphia</groupId>
-        <artifactId>philadelphia-core</artifactId>
-        <version>2.0.0</version>
-      </dependency>
-      <dependency>
         <groupId>org.agrona</groupId>
         <artifactId>agrona</artifactId>
         <version>2.4.1</version>

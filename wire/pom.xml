@@ -15,10 +15,6 @@
       <artifactId>crossvenue-platform</artifactId>
     </dependency>
     <dependency>
-      <groupId>com.paritytrading.philadelphia</groupId>
-      <artifactId>philadelphia-core</artifactId>
-    </dependency>
-    <dependency>
       <groupId>org.agrona</groupId>
       <artifactId>agrona</artifactId>
     </dependency>

@@ -52,6 +52,27 @@ class OrderEntryTest {
                         "150=C 39=C 762=NO 54=2 44=0.45 126=20300101-00:01:00.250 151=0");
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "354=5|355=note||762=NO, NO",
+        "354=11|355=note|762=NO, YES",
+        "348=8|349=a|762=NO|762=YES, YES",
+        "354=6|58=apart|355=|38=7||762=NO, NO"
+    })
+    void aDataFieldEndsWhereItsLengthSays(String fields, Outcome outcome) {
+        alice.send("D", "11=a|" + fields + "|" + BUY_100);
+
+        assertThat(alice.heard(150, 762, 38)).containsExactly("150=0 762=" + outcome + " 38=100");
+    }
+
+    @Test
+    void longTextAndManyPartiesAreTaken() {
+        String parties = "453=40" + "|448=party|447=D|452=3".repeat(40);
+        alice.send("D", "11=a|58=" + "x".repeat(3_000) + "|" + parties + "|" + BUY_100);
+
+        assertThat(alice.heard(11, 150)).containsExactly("11=a 150=0");
+    }
+
     @Test
     void theRestOfAnImmediateOrderIsCancelledWithTheReason() {
         alice.send("D", "11=a|" + BUY_100.replace("59=1", "59=3"));
@@ -106,6 +127,13 @@ class OrderEntryTest {
     @CsvSource({
         "55=RAIN, 1=desk, 371=55 373=1",
         "54=1, 54=Z, 371=54 373=5",
+        "38=100, 2B=3, 373=0",
+        "38=100, 038=100, 373=0",
+        "38=100, 4294967334=100, 373=0",
+        "59=1, 59=1|note|762=NO, 373=0",
+        "59=1, 59=1|762=, 371=762 373=4",
+        "59=1, 59=1|354=3|355=note|762=NO, 371=354 373=6",
+        "59=1, 59=1|354=999|355=note|762=NO, 371=354 373=6",
         "44=0.55, 44=5e-1, 371=44 373=6",
         "44=0.55, 44=0.55|44=0.95, 371=44 373=13",
         "59=1, 59=6|126=20300231-00:00:00, 371=126 373=6"

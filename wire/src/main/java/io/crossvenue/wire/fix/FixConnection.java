@@ -56,10 +56,14 @@ public final class FixConnection extends FixLink {
 
     @Override
     protected void heard(FixFields message) {
+        Defect defect = message.defect();
+        if (defect != null) {
+            throw new MalformedException(defect.text());
+        }
         char type = message.type();
         long sequence = message.number(Tag.MSG_SEQ_NUM, 1, Long.MAX_VALUE / 2);
         if (type == '5') {
-            String why = message.has(Tag.TEXT) ? message.text(Tag.TEXT) : "no reason given";
+            String why = message.has(Tag.TEXT) ? message.excerpt(Tag.TEXT) : "no reason given";
             if (heardLogon()) {
                 begin('5').send();
             }

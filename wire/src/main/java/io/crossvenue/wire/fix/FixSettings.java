@@ -1,13 +1,12 @@
 package io.crossvenue.wire.fix;
 
-import com.paritytrading.philadelphia.FIXConfig;
-
 /**
- * What one end of a FIX connection speaks, and its limits. A connection holds about 2 × fieldsMax × fieldBytesMax bytes.
+ * One end's version of FIX and its limits.
  *
  * @param beginString such as {@code FIX.4.4} or {@code FIXT.1.1}
  * @param timeDecimals of timestamps that this end writes: 3, or from FIX 5.0 SP2 also 6
- * @param fieldBytesMax 32 at least
+ * @param fieldsMax in a message that arrives
+ * @param fieldBytesMax of text that this end reads or writes. A field that it ignores may be longer.
  * @param backlogBytesMax the connection closes once more than this is waiting for the socket
  * @param logonTimeoutMs how long the other end has for its Logon, once connected
  * @param patienceBeats for how many heartbeat intervals a test request may go unanswered
@@ -19,11 +18,4 @@ public record FixSettings(
         int fieldBytesMax,
         long backlogBytesMax,
         int logonTimeoutMs,
-        int patienceBeats) {
-    FIXConfig config() {
-        return FIXConfig.newBuilder()
-                .setMaxFieldCount(fieldsMax)
-                .setFieldCapacity(fieldBytesMax + 1)
-                .build();
-    }
-}
+        int patienceBeats) {}

@@ -1,65 +1,109 @@
 package io.crossvenue.wire.fix;
 
-import com.paritytrading.philadelphia.FIXMessageParser;
 import io.crossvenue.wire.FramedHandler;
 import io.crossvenue.wire.MalformedException;
-import java.io.IOException;
 import java.nio.ByteBuffer;
-import org.jspecify.annotations.Nullable;
 
-/**
- * Turns a byte stream into FIX messages. Philadelphia's parser is given one checked frame at a time: left to itself it
- * skips garbled bytes in silence, and a negative BodyLength moves it backward.
- */
+/** Turns a byte stream into FIX messages, each with the right BeginString, BodyLength and CheckSum. */
 abstract class FixStream extends FramedHandler {
     private static final int FRAME_BYTES_MAX = 16_384;
     private static final int TRAILER_BYTES = 7;
     private static final int LENGTH_DIGITS_MAX = 8;
+    private static final String ANY_VERSION = "8=FIX";
 
     private final String prefix;
-    private final FIXMessageParser parser;
-    private @Nullable FixFields parsed;
+    private final int versionEnd;
+    private final FixParser parser;
+    /** Of the frame that is being cut: how far its body is from its start, or 0 if it is only bytes to be skipped. */
+    private int bodyOffset;
 
     FixStream(FixSettings settings) {
         super(FRAME_BYTES_MAX);
         prefix = "8=" + settings.beginString() + "\u00019=";
-        parser = new FIXMessageParser(settings.config(), message -> parsed = new FixFields(message, 0));
+        versionEnd = prefix.indexOf(FixParser.SOH);
+        parser = new FixParser(settings);
     }
 
     abstract void message(FixFields message);
 
+    /** Hears of bytes that are not a message. If it returns, they are skipped. */
+    protected void garbled(String why) {
+        throw new MalformedException(why);
+    }
+
     @Override
     protected final int frameBytes(ByteBuffer unread) {
+        bodyOffset = 0;
         int bodyBytes = 0;
         for (int i = 0; i < unread.remaining(); i++) {
             byte b = unread.get(unread.position() + i);
             int digits = i - prefix.length();
             if (digits < 0) {
                 if (b != prefix.charAt(i)) {
-                    throw new MalformedException("a message must begin with " + prefix.replace('\u0001', '|'));
+                    return skip(unread, i);
                 }
-            } else if (b == 1 && digits > 0) {
-                return i + 1 + bodyBytes + TRAILER_BYTES;
+            } else if (b == FixParser.SOH && digits > 0) {
+                bodyOffset = i + 1;
+                return bodyOffset + bodyBytes + TRAILER_BYTES;
             } else if (b >= '0' && b <= '9' && digits < LENGTH_DIGITS_MAX) {
                 bodyBytes = bodyBytes * 10 + b - '0';
             } else {
-                throw new MalformedException("BodyLength (9) is not a length");
+                garbled("BodyLength (9) is not a length");
+                return i;
             }
         }
         return 0;
     }
 
+    /** Returns how many bytes come before the next that could begin a message. */
+    private int skip(ByteBuffer unread, int matched) {
+        String why = "a message must begin with " + prefix.replace('\u0001', '|');
+        if (matched >= ANY_VERSION.length() && matched <= versionEnd) {
+            throw new MalformedException("Incorrect BeginString: " + why);
+        }
+        garbled(why);
+        int skipped = 1;
+        while (skipped < unread.remaining() && unread.get(unread.position() + skipped) != prefix.charAt(0)) {
+            skipped++;
+        }
+        return skipped;
+    }
+
     @Override
     protected final void frame(ByteBuffer frame) {
-        parsed = null;
-        try {
-            parser.parse(frame);
-        } catch (IOException e) {
-            throw new MalformedException(e.toString());
+        if (bodyOffset == 0) {
+            return;
         }
-        if (parsed == null) {
-            throw new MalformedException("a wrong CheckSum (10) or BodyLength (9), or a field without a tag");
+        byte[] bytes = frame.array();
+        int start = frame.arrayOffset() + frame.position();
+        int end = start + frame.remaining();
+        int body = start + bodyOffset;
+        int trailer = end - TRAILER_BYTES;
+        if (!holds(bytes, trailer - 1, "\u000110=")
+                || bytes[end - 1] != FixParser.SOH
+                || FixParser.whole(bytes, trailer + 3, trailer + 6) != checkSum(bytes, start, trailer)) {
+            garbled("a wrong CheckSum (10) or BodyLength (9)");
+        } else if (!holds(bytes, body, "35=")) {
+            garbled("MsgType (35) must be the third field");
+        } else {
+            message(parser.parse(bytes, body, trailer));
         }
-        message(parsed);
+    }
+
+    static int checkSum(byte[] bytes, int start, int end) {
+        int sum = 0;
+        for (int i = start; i < end; i++) {
+            sum += bytes[i];
+        }
+        return sum & 0xFF;
+    }
+
+    private static boolean holds(byte[] bytes, int at, String text) {
+        for (int i = 0; i < text.length(); i++) {
+            if (bytes[at + i] != text.charAt(i)) {
+                return false;
+            }
+        }
+        return true;
     }
 }

@@ -51,6 +51,12 @@ class OrderSessionTest {
         "35=4|34=1|43=Y|123=Y|36=9|, skips",
         "35=0|, tag 34 is missing",
         "35=5|34=2|58=bye|, bye",
+        "35=0|2B=3|34=2|, the field after tag 35 does not begin with a tag",
+        "35=0|34=2|058=x|, the field after tag 34",
+        "35=0|34=2|note|58=x|, the field after tag 34",
+        "35=0|34=2|354=9|355=note|, tag 354 must be the length of tag 355",
+        "35=0|354=6|355=x|34=2|, tag 34 is missing",
+        "35=5|34=2|354=5|355=note||58=after the data|, after the data",
         "35=3|34=2|, not a reply"
     })
     void anythingThatCouldHideAMessageClosesTheConnection(String body, String why) {

@@ -1,5 +1,8 @@
 package io.crossvenue.api.fix.session;
 
+import io.crossvenue.wire.fix.FixWriter;
+import io.crossvenue.wire.fix.Tag;
+
 /** A field that breaks FIX's own rules. Its message earns a session-level Reject, and the session goes on. */
 public final class BadField extends RuntimeException {
     static final int MISSING = 1;
@@ -17,6 +20,13 @@ public final class BadField extends RuntimeException {
         super(text, null, false, false);
         this.tag = tag;
         this.reason = reason;
+    }
+
+    void writeTo(FixWriter reject) {
+        if (tag != 0) {
+            reject.number(Tag.REF_TAG_ID, tag);
+        }
+        reject.number(Tag.SESSION_REJECT_REASON, reason).text(Tag.TEXT, text());
     }
 
     public String text() {

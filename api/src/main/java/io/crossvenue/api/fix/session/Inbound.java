@@ -1,6 +1,7 @@
 package io.crossvenue.api.fix.session;
 
 import io.crossvenue.wire.MalformedException;
+import io.crossvenue.wire.fix.Defect;
 import io.crossvenue.wire.fix.FixFields;
 import io.crossvenue.wire.fix.Tag;
 import java.math.BigDecimal;
@@ -13,6 +14,13 @@ import org.jspecify.annotations.Nullable;
 public record Inbound(FixFields fields) {
     private static final Pattern DECIMAL = Pattern.compile("-?([0-9]+\\.?[0-9]*|\\.[0-9]+)");
     private static final char NOT_UTF_8 = '\uFFFD';
+
+    void requireWellFormed() {
+        Defect defect = fields.defect();
+        if (defect != null) {
+            throw new BadField(defect.tag(), defect.reason(), defect.text());
+        }
+    }
 
     public String type() {
         return text(Tag.MSG_TYPE);

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Session extends FixLink implements Outbox {
     public static final String COMP_ID = "CROSSVENUE";
-    public static final FixSettings SETTINGS = new FixSettings("FIX.4.4", 3, 64, 256, 16 << 20, 5_000, 2);
+    public static final FixSettings SETTINGS = new FixSettings("FIX.4.4", 3, 4_096, 256, 16 << 20, 5_000, 2);
 
     private static final int HEARTBEAT_SEC_MAX = 120;
     private static final int CROWDED_BYTES = 256 << 10;
@@ -150,6 +150,7 @@ public final class Session extends FixLink implements Outbox {
                             ? message.number(Tag.NEXT_EXPECTED_MSG_SEQ_NUM, 1, Numbering.SEQUENCE_MAX)
                             : Numbering.firstAnswering(sequence));
         }
+        message.requireWellFormed();
         Refusal.require(message.type().equals("A"), "the first message must be a Logon");
         Refusal.require(message.text(Tag.TARGET_COMP_ID).equals(COMP_ID), "TargetCompID(56) must be " + COMP_ID);
         Refusal.require(
@@ -224,6 +225,7 @@ public final class Session extends FixLink implements Outbox {
     private void handle(Inbound message) {
         String type = message.type();
         try {
+            message.requireWellFormed();
             switch (type) {
                 case "0", "3" -> {}
                 case "1" -> {
@@ -238,11 +240,7 @@ public final class Session extends FixLink implements Outbox {
             long sequence = message.sequence();
             send(
                     "3",
-                    reject -> reject.number(Tag.REF_SEQ_NUM, sequence)
-                            .number(Tag.REF_TAG_ID, e.tag)
-                            .text(Tag.REF_MSG_TYPE, type)
-                            .number(Tag.SESSION_REJECT_REASON, e.reason)
-                            .text(Tag.TEXT, e.text()));
+                    reject -> e.writeTo(reject.number(Tag.REF_SEQ_NUM, sequence).text(Tag.REF_MSG_TYPE, type)));
         }
     }
 
