@@ -46,8 +46,7 @@ final class MarketTrouble {
             case 7 -> new VenueEvent.Jump(scenario.contracts(), BigDecimal.valueOf(random.nextInt(-4, 5), 2));
             default ->
                 new VenueEvent.SetFaults(
-                        Faults.NONE.with(List.of(Fault.values()).get(random.nextInt(Fault.values().length)), 1),
-                        forSec);
+                        Faults.NONE.with(Fault.OF_MESSAGES.get(random.nextInt(Fault.OF_MESSAGES.size())), 1), forSec);
         };
         List<String> venues = random.nextInt(3) == 0 ? scenario.venueNames() : List.of(anyVenue());
         venues.forEach(venue -> cluster.play(venue, event));

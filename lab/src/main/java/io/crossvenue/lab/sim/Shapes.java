@@ -49,7 +49,7 @@ public final class Shapes {
             sets.add("cluster={routers: " + cluster[0] + ", replicas: " + cluster[1] + ", shards: " + cluster[2] + "}");
         }
         Faults raised = Faults.NONE;
-        for (Fault fault : Fault.values()) {
+        for (Fault fault : Fault.OF_MESSAGES) {
             if (random.nextInt(5) == 0) {
                 raised = raised.with(fault, random.nextInt(RAISED_PERCENT_MAX) / 100.0);
             }

@@ -54,7 +54,7 @@ class RepliesTest {
 
     @Test
     void aFillThatNoOrderCouldHaveLeavesTheChildAtRisk() {
-        Reply.Trade impossible = new Reply.Trade("x", 10_001, 100, 0, false);
+        Reply.Trade impossible = new Reply.Trade("x", 10_001, 100, 0, false, 0, null);
 
         assertThat(Replies.read(new Reply.Execution("c1", 5, State.FILLED, 100, impossible, Reason.NONE)))
                 .isInstanceOf(VenueReport.Unclear.class);

@@ -9,6 +9,6 @@ public record Fill(long number, long atMicros, int price, long size, long feeMic
     }
 
     public Trade asTrade(String venue) {
-        return new Trade(execId(venue), price, size, feeMicros, maker);
+        return new Trade(execId(venue), price, size, feeMicros, maker, atMicros, null);
     }
 }

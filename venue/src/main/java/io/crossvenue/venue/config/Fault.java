@@ -1,6 +1,9 @@
 package io.crossvenue.venue.config;
 
-/** A way in which a venue misbehaves, for a share of messages. */
+import java.util.EnumSet;
+import java.util.List;
+
+/** A way in which a venue misbehaves, for a share of messages or fills. */
 public enum Fault {
     LATE_ACK,
     LOST_ACK,
@@ -13,5 +16,10 @@ public enum Fault {
     REPEATED_REPORT,
     REJECT,
     VAGUE_REJECT,
-    PARTIAL_FILL
+    PARTIAL_FILL,
+    BUST,
+    PRICE_CORRECTION;
+
+    /** Those that strike a message, and not a fill that has been made. */
+    public static final List<Fault> OF_MESSAGES = List.copyOf(EnumSet.range(LATE_ACK, PARTIAL_FILL));
 }

@@ -25,7 +25,9 @@ public record Faults(
         @Nullable Double repeatedReport,
         @Nullable Double reject,
         @Nullable Double vagueReject,
-        @Nullable Double partialFill) {
+        @Nullable Double partialFill,
+        @Nullable Double bust,
+        @Nullable Double priceCorrection) {
     public static final Faults NONE = of(null, fault -> null);
 
     public Faults {
@@ -47,6 +49,8 @@ public record Faults(
         Checks.within("reject", reject, 0, 1);
         Checks.within("vagueReject", vagueReject, 0, 1);
         Checks.within("partialFill", partialFill, 0, 1);
+        Checks.within("bust", bust, 0, 1);
+        Checks.within("priceCorrection", priceCorrection, 0, 1);
     }
 
     /** These faults, with the keys that {@code changes} gives replaced. */
@@ -85,6 +89,8 @@ public record Faults(
             case REJECT -> reject;
             case VAGUE_REJECT -> vagueReject;
             case PARTIAL_FILL -> partialFill;
+            case BUST -> bust;
+            case PRICE_CORRECTION -> priceCorrection;
         };
     }
 
@@ -102,7 +108,9 @@ public record Faults(
                 shares.of(Fault.REPEATED_REPORT),
                 shares.of(Fault.REJECT),
                 shares.of(Fault.VAGUE_REJECT),
-                shares.of(Fault.PARTIAL_FILL));
+                shares.of(Fault.PARTIAL_FILL),
+                shares.of(Fault.BUST),
+                shares.of(Fault.PRICE_CORRECTION));
     }
 
     private interface Shares {

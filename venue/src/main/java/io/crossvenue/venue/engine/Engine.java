@@ -4,6 +4,7 @@ import io.crossvenue.venue.book.BookSide;
 import io.crossvenue.venue.book.Books;
 import io.crossvenue.venue.book.Matcher;
 import io.crossvenue.venue.child.Child;
+import io.crossvenue.venue.child.CorrectionLog;
 import io.crossvenue.venue.child.Endings;
 import io.crossvenue.venue.child.Fill;
 import io.crossvenue.venue.child.FinishedChildren;
@@ -37,6 +38,7 @@ public final class Engine {
     private final Matcher matcher;
     private final Recorder recorder;
     private final FinishedChildren finished;
+    private final Corrector corrector;
     private final BiConsumer<Child, Report> unasked;
     private final Map<String, Child> open = new LinkedHashMap<>();
     private final Map<String, NavigableMap<Long, Child>> openBySession = new HashMap<>();
@@ -58,6 +60,7 @@ public final class Engine {
         this.recorder = recorder;
         this.finished = finished;
         this.unasked = unasked;
+        corrector = new Corrector(context, books, recorder, this::corrected);
     }
 
     public Matcher matcher() {
@@ -72,6 +75,7 @@ public final class Engine {
     public void resume(Recovery earlier) {
         lastArrival = earlier.lastArrival();
         lastFill = earlier.lastFill();
+        corrector.resume(earlier.corrections());
         for (Child child : earlier.resting()) {
             boolean trades = books.trading(child.contract()) == Trading.OPEN;
             if (child.history().left() > 0 && trades && !context.settings().cancelOnDisconnect()) {
@@ -168,6 +172,10 @@ public final class Engine {
         return finished.endings(session);
     }
 
+    CorrectionLog corrections() {
+        return corrector.log();
+    }
+
     private Reason objection(Child child) {
         Request.NewOrder order = child.order();
         if (context.settings().finality() == VenueSettings.Finality.DEADLINE
@@ -194,6 +202,7 @@ public final class Engine {
         Fill fill = new Fill(++lastFill, context.clock().now(), price, size, feeMicros, maker);
         child.history().add(fill);
         recorder.fill(child, fill);
+        corrector.filled(child, fill);
         if (child.history().left() == 0) {
             finish(child, State.FILLED, Reason.NONE, fill.atMicros());
         }
@@ -204,6 +213,12 @@ public final class Engine {
         } else {
             arrivalReports.add(report);
         }
+    }
+
+    private void corrected(Child child, Reply.Trade trade) {
+        unasked.accept(
+                child,
+                report(child, child.history().state(), trade, child.history().reasonAsOf(Long.MAX_VALUE)));
     }
 
     private void rest(Child child) {

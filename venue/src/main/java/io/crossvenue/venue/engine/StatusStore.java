@@ -1,6 +1,7 @@
 package io.crossvenue.venue.engine;
 
 import io.crossvenue.venue.child.Child;
+import io.crossvenue.venue.child.CorrectionLog;
 import io.crossvenue.venue.child.Endings;
 import io.crossvenue.venue.child.Fill;
 import io.crossvenue.venue.child.History;
@@ -44,11 +45,9 @@ public final class StatusStore {
 
         Reason reason = history == null ? Reason.NONE : history.reasonAsOf(asOf);
         List<Report> pages = new ArrayList<>();
-        for (int from = 0; from == 0 || from < fills.size(); from += Dialect.FILLS_PER_ANSWER) {
-            List<Reply.Trade> trades =
-                    fills.subList(from, Math.min(fills.size(), from + Dialect.FILLS_PER_ANSWER)).stream()
-                            .map(fill -> fill.asTrade(context.config().name()))
-                            .toList();
+        List<Reply.Trade> all = trades(fills, asOf);
+        for (int from = 0; from == 0 || from < all.size(); from += Dialect.FILLS_PER_ANSWER) {
+            List<Reply.Trade> trades = all.subList(from, Math.min(all.size(), from + Dialect.FILLS_PER_ANSWER));
             pages.add(new Report(
                     new Reply.Status(query.id(), now, query.queryId(), asOf, state, filled, trades, reason), terms));
         }
@@ -101,6 +100,39 @@ public final class StatusStore {
         recorder.massStatus(request, reason);
         return new Report(
                 new Reply.MassStatusRefused(request.id(), context.clock().now(), reason), NO_TERMS);
+    }
+
+    /** One page of a session's corrections. A cursor counts them, and one beyond their end is from another record. */
+    public Report corrections(String session, Request.Corrections request, Reason refusal) {
+        recorder.correctionsQuery(request, refusal);
+        long now = context.clock().seal();
+        List<CorrectionLog.Entry> all = engine.corrections().ofSession(session);
+        int from = request.cursor() > all.size() ? 0 : (int) request.cursor();
+        List<Reply.Corrected> page = all.subList(from, all.size()).stream()
+                .limit(refusal == Reason.NONE ? Dialect.CORRECTIONS_PER_PAGE : 0)
+                .takeWhile(entry -> entry.atMicros() <= asOf(now))
+                .map(this::corrected)
+                .toList();
+        return new Report(new Reply.Corrections(request.id(), now, page, from + page.size()), NO_TERMS);
+    }
+
+    private Reply.Corrected corrected(CorrectionLog.Entry entry) {
+        History history = Objects.requireNonNull(engine.history(entry.childId()));
+        return new Reply.Corrected(entry.childId(), history.filled(), entry.trade());
+    }
+
+    /** The fills, and then their corrections. */
+    private List<Reply.Trade> trades(List<Fill> fills, long asOf) {
+        List<Reply.Trade> trades = new ArrayList<>();
+        fills.forEach(fill -> trades.add(fill.asTrade(context.config().name())));
+        for (int i = 0; i < fills.size(); i++) {
+            CorrectionLog.Entry entry =
+                    engine.corrections().ofFill(trades.get(i).execId());
+            if (entry != null && entry.atMicros() <= asOf) {
+                trades.add(entry.trade());
+            }
+        }
+        return trades;
     }
 
     private void add(List<Reply.Listed> page, String id, String symbol, boolean buy, long asOf) {

@@ -49,6 +49,11 @@ final class Requests {
                                     ? statuses.list(session, list)
                                     : statuses.refuse(list, Reason.RATE_LIMIT)));
         }
+        if (request instanceof Request.Corrections list) {
+            return () -> replies.toQuery(
+                    link,
+                    List.of(statuses.corrections(session, list, limits.admit(true) ? Reason.NONE : Reason.RATE_LIMIT)));
+        }
         Request.Query query = (Request.Query) request;
         return () -> replies.toQuery(
                 link, limits.admit(true) ? statuses.answer(query) : List.of(statuses.refuse(query, Reason.RATE_LIMIT)));

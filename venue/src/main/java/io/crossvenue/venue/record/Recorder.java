@@ -15,6 +15,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -82,12 +83,17 @@ public final class Recorder {
     }
 
     public void fill(Child child, Fill fill) {
-        line("fill", child, () -> {
-            json.writeStringField("execId", fill.execId(venue));
-            json.writeStringField("price", Words.dollars(fill.price(), 4));
-            json.writeNumberField("size", fill.size());
-            json.writeStringField("fee", Words.dollars(fill.feeMicros(), 6));
-            json.writeStringField("liquidity", fill.maker() ? "maker" : "taker");
+        line("fill", child, () -> trade(fill.asTrade(venue)));
+    }
+
+    /** A bust has the figures that it takes back, and a price correction the new ones. */
+    public void correction(Child child, Reply.Trade trade) {
+        Reply.Correction correction = Objects.requireNonNull(trade.correction());
+        line(correction.bust() ? "bust" : "correct", child, () -> {
+            trade(trade);
+            json.writeStringField("correctionId", correction.id());
+            json.writeNumberField("tradedAt", trade.atMicros());
+            json.writeStringField("session", child.session());
         });
     }
 
@@ -122,11 +128,11 @@ public final class Recorder {
 
     /** A page of a mass status answer is a query, under the request's own id. */
     public void massStatus(Request.MassStatus request, Reason reason) {
-        line("query", () -> {
-            json.writeStringField("id", request.id());
-            json.writeBooleanField("massStatus", true);
-            reason(reason);
-        });
+        listQuery(request, "massStatus", reason);
+    }
+
+    public void correctionsQuery(Request.Corrections request, Reason reason) {
+        listQuery(request, "corrections", reason);
     }
 
     public void contractClosed(String symbol) {
@@ -157,6 +163,22 @@ public final class Recorder {
         flush();
         closed = true;
         file.close();
+    }
+
+    private void listQuery(Request request, String list, Reason reason) {
+        line("query", () -> {
+            json.writeStringField("id", request.id());
+            json.writeBooleanField(list, true);
+            reason(reason);
+        });
+    }
+
+    private void trade(Reply.Trade trade) throws IOException {
+        json.writeStringField("execId", trade.execId());
+        json.writeStringField("price", Words.dollars(trade.price(), 4));
+        json.writeNumberField("size", trade.size());
+        json.writeStringField("fee", Words.dollars(trade.feeMicros(), 6));
+        json.writeStringField("liquidity", trade.maker() ? "maker" : "taker");
     }
 
     private void reason(Reason reason) throws IOException {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.crossvenue.platform.Disk;
 import io.crossvenue.venue.child.Child;
+import io.crossvenue.venue.child.CorrectionLog;
 import io.crossvenue.venue.child.Fill;
 import io.crossvenue.venue.child.FinishedChildren;
 import io.crossvenue.venue.runtime.Context;
@@ -29,6 +30,7 @@ public final class Recovery {
     private final Map<Long, Child> unfinished = new LinkedHashMap<>();
     private final Map<Long, Child> resting = new LinkedHashMap<>();
     private final List<String> closed = new ArrayList<>();
+    private final CorrectionLog corrections = new CorrectionLog();
     private long lastArrival;
     private long lastFill;
 
@@ -55,6 +57,10 @@ public final class Recovery {
 
     public List<String> closedContracts() {
         return closed;
+    }
+
+    public CorrectionLog corrections() {
+        return corrections;
     }
 
     public long lastArrival() {
@@ -106,6 +112,7 @@ public final class Recovery {
             case "order" -> order(line, atMicros);
             case "rest" -> resting.put(child(line).arrival(), child(line));
             case "fill" -> fill(line, atMicros);
+            case "bust", "correct" -> correction(line, atMicros);
             case "done" ->
                 done(child(line), text(line, "status"), line.path("reason").asText(), atMicros);
             case "close" -> closed.add(text(line, "contract"));
@@ -130,12 +137,28 @@ public final class Recovery {
     }
 
     private void fill(JsonNode line, long atMicros) {
+        Fill fill = fillIn(line, atMicros);
+        lastFill = fill.number();
+        child(line).history().add(fill);
+    }
+
+    private void correction(JsonNode line, long atMicros) {
+        Reply.Trade trade = fillIn(line, line.required("tradedAt").asLong())
+                .asTrade(context.config().name())
+                .corrected(new Reply.Correction(
+                        text(line, "correctionId"), text(line, "event").equals("bust"), atMicros));
+        corrections.add(text(line, "session"), new CorrectionLog.Entry(text(line, "id"), trade, atMicros));
+    }
+
+    private static Fill fillIn(JsonNode line, long atMicros) {
         String execId = text(line, "execId");
-        lastFill = Long.parseLong(execId.substring(execId.lastIndexOf('-') + 1));
-        long size = line.required("size").asLong();
-        long feeMicros = Words.scaled(text(line, "fee"), 6);
-        boolean maker = text(line, "liquidity").equals("maker");
-        child(line).history().add(new Fill(lastFill, atMicros, price(line), size, feeMicros, maker));
+        return new Fill(
+                Long.parseLong(execId.substring(execId.lastIndexOf('-') + 1)),
+                atMicros,
+                price(line),
+                line.required("size").asLong(),
+                Words.scaled(text(line, "fee"), 6),
+                text(line, "liquidity").equals("maker"));
     }
 
     private void done(Child child, String status, String reason, long atMicros) {

@@ -10,6 +10,7 @@ public final class Tag {
     public static final int CUM_QTY = 14;
     public static final int END_SEQ_NO = 16;
     public static final int EXEC_ID = 17;
+    public static final int EXEC_REF_ID = 19;
     public static final int LAST_MKT = 30;
     public static final int LAST_PX = 31;
     public static final int LAST_QTY = 32;
@@ -90,8 +91,20 @@ public final class Tag {
     /** User-defined: a mass status request also wants the orders that ended at this time or later. */
     public static final int ENDED_SINCE = 20002;
 
-    /** User-defined: where a page of a mass status answer starts. */
+    /** User-defined: where a page of a mass status answer, or of corrections, starts. */
     public static final int PAGE_CURSOR = 20003;
+
+    /** User-defined: when a fill traded. */
+    public static final int FILL_TIME = 20011;
+
+    /** User-defined: what ExecType would say of an entry in the group of fills. */
+    public static final int FILL_EXEC_TYPE = 20012;
+
+    /** User-defined: the ExecID of a bust or a price correction in the group of fills. */
+    public static final int CORRECTION_ID = 20013;
+
+    /** User-defined: when a fill was busted or corrected. */
+    public static final int CORRECTION_TIME = 20014;
 
     private Tag() {}
 }

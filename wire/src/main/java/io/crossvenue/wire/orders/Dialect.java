@@ -15,6 +15,9 @@ public final class Dialect {
     /** The most orders on a page of a mass status answer. */
     public static final int ORDERS_PER_PAGE = 200;
 
+    /** The most on a page of corrections. */
+    public static final int CORRECTIONS_PER_PAGE = 32;
+
     static final int PRICE_DECIMALS = 4;
     static final int MONEY_DECIMALS = 6;
     private static final int HEARTBEAT_SEC = 1;
@@ -23,7 +26,7 @@ public final class Dialect {
     private Dialect() {}
 
     public static FixSettings settings(int logonTimeoutMs, int patienceBeats) {
-        return new FixSettings("FIXT.1.1", 6, 80, 96, 4 << 20, logonTimeoutMs, patienceBeats);
+        return new FixSettings("FIXT.1.1", 6, 400, 96, 4 << 20, logonTimeoutMs, patienceBeats);
     }
 
     public static void sendLogon(FixConnection fix, String senderCompId, String targetCompId) {

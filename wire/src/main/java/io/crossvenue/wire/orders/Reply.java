@@ -8,13 +8,13 @@ import org.jspecify.annotations.Nullable;
  * microseconds since the epoch on the venue's clock.
  */
 public sealed interface Reply {
-    /** The child's client order id, or that of the mass status request which this answers. */
+    /** The child's client order id, or that of the request for a list which this answers. */
     String id();
 
     /** When the engine made this message. Its feed stamps the book changes of the same event no earlier. */
     long atMicros();
 
-    /** An acknowledgement, a fill, or the end of an order. {@code filled} is cumulative. */
+    /** An acknowledgement, a fill, a correction, or the end of an order. {@code filled} is cumulative. */
     record Execution(
             String id,
             long atMicros,
@@ -66,8 +66,33 @@ public sealed interface Reply {
     /** A query was not answered. It says nothing about the order. */
     record QueryRefused(String id, long atMicros, long queryId, Reason reason) implements Reply {}
 
-    /** One fill. */
-    record Trade(String execId, int price, long size, long feeMicros, boolean maker) {}
+    /** A page of corrections. It is empty once there are no more, and if the request was over the message limit. */
+    record Corrections(String id, long atMicros, List<Corrected> trades, long nextCursor) implements Reply {}
+
+    /** A corrected fill, with its order's id and cumulative size. */
+    record Corrected(String id, long filled, Trade trade) {}
+
+    /**
+     * One fill or, with a correction, the news that it was busted or now has this price and fee. Cumulative sizes count
+     * busted fills too.
+     *
+     * @param atMicros when it traded; 0 if the venue does not say
+     */
+    record Trade(
+            String execId,
+            int price,
+            long size,
+            long feeMicros,
+            boolean maker,
+            long atMicros,
+            @Nullable Correction correction) {
+        public Trade corrected(Correction how) {
+            return new Trade(execId, price, size, feeMicros, maker, atMicros, how);
+        }
+    }
+
+    /** A bust, or else a new price or fee. */
+    record Correction(String id, boolean bust, long atMicros) {}
 
     /** Where an order stands. Only a {@link Status} says {@code NOT_FOUND}. */
     enum State {

@@ -17,6 +17,9 @@ final class ReplyReader {
     private ReplyReader() {}
 
     static Reply read(FixFields in) {
+        if (TradeCodec.isPage(in)) {
+            return TradeCodec.readPage(in);
+        }
         return switch (in.type()) {
             case '8' -> in.character(Tag.EXEC_TYPE) == 'I' ? status(in) : execution(in);
             case '9' ->
@@ -40,9 +43,7 @@ final class ReplyReader {
 
     private static Reply.Execution execution(FixFields in) {
         State state = state(in);
-        Trade trade = in.character(Tag.EXEC_TYPE) == 'F'
-                ? trade(in, Tag.EXEC_ID, Tag.LAST_PX, Tag.LAST_QTY, Tag.COMMISSION, Tag.LAST_LIQUIDITY_IND)
-                : null;
+        Trade trade = TradeCodec.readReport(in);
         return new Reply.Execution(
                 in.text(Tag.CL_ORD_ID),
                 in.micros(Tag.TRANSACT_TIME),
@@ -64,7 +65,7 @@ final class ReplyReader {
         }
         List<Trade> trades = new ArrayList<>();
         for (FixFields fill : in.group(Tag.NO_FILLS, Tag.FILL_EXEC_ID)) {
-            trades.add(trade(fill, Tag.FILL_EXEC_ID, Tag.FILL_PX, Tag.FILL_QTY, Tag.FILL_FEE, Tag.FILL_LIQUIDITY_IND));
+            trades.add(TradeCodec.readEntry(fill));
         }
         return new Reply.Status(
                 id,
@@ -75,15 +76,6 @@ final class ReplyReader {
                 in.number(Tag.CUM_QTY, 0, SIZE_MAX),
                 trades,
                 ReasonCodes.read(in, Tag.EXEC_RESTATEMENT_REASON));
-    }
-
-    private static Trade trade(FixFields in, int idTag, int priceTag, int sizeTag, int feeTag, int liquidityTag) {
-        return new Trade(
-                in.text(idTag),
-                Dialect.price(in, priceTag),
-                in.number(sizeTag, 1, SIZE_MAX),
-                in.decimal(feeTag, Dialect.MONEY_DECIMALS),
-                Dialect.either(in, liquidityTag, '1', '2'));
     }
 
     static State state(FixFields in) {

@@ -31,6 +31,8 @@ public final class ReplyWriter {
                     .character(Tag.ORD_STATUS, '8')
                     .character(Tag.CXL_REJ_RESPONSE_TO, '1');
             ReasonCodes.write(out, Tag.CXL_REJ_REASON, refused.reason());
+        } else if (reply instanceof Reply.Corrections page) {
+            out = TradeCodec.writePage(fix, page);
         } else if (reply instanceof Reply.MassStatusRefused refused) {
             out = MassStatusCodec.refusal(fix, refused);
         } else {
@@ -53,13 +55,7 @@ public final class ReplyWriter {
             char type = ordStatus(execution.state(), 0);
             return out.character(Tag.EXEC_TYPE, type).text(Tag.EXEC_ID, execution.id() + '.' + type);
         }
-        return out.character(Tag.EXEC_TYPE, 'F')
-                .text(Tag.EXEC_ID, trade.execId())
-                .decimal(Tag.LAST_PX, trade.price(), Dialect.PRICE_DECIMALS)
-                .number(Tag.LAST_QTY, trade.size())
-                .decimal(Tag.COMMISSION, trade.feeMicros(), Dialect.MONEY_DECIMALS)
-                .character(Tag.COMM_TYPE, '3')
-                .character(Tag.LAST_LIQUIDITY_IND, trade.maker() ? '1' : '2');
+        return TradeCodec.writeReport(out, trade);
     }
 
     private static FixWriter status(FixConnection fix, Reply.Status status, Terms terms) {
@@ -74,13 +70,7 @@ public final class ReplyWriter {
         if (!status.trades().isEmpty()) {
             out.number(Tag.NO_FILLS, status.trades().size());
         }
-        for (Trade trade : status.trades()) {
-            out.text(Tag.FILL_EXEC_ID, trade.execId())
-                    .decimal(Tag.FILL_PX, trade.price(), Dialect.PRICE_DECIMALS)
-                    .number(Tag.FILL_QTY, trade.size())
-                    .character(Tag.FILL_LIQUIDITY_IND, trade.maker() ? '1' : '2')
-                    .decimal(Tag.FILL_FEE, trade.feeMicros(), Dialect.MONEY_DECIMALS);
-        }
+        status.trades().forEach(trade -> TradeCodec.writeEntry(out, trade));
         return out;
     }
 

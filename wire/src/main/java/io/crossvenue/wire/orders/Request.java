@@ -5,7 +5,7 @@ package io.crossvenue.wire.orders;
  * on the venue's clock.
  */
 public sealed interface Request {
-    /** The child's client order id, or a mass status request's own id. */
+    /** The child's client order id, or the own id of a request for a list. */
     String id();
 
     /**
@@ -29,4 +29,11 @@ public sealed interface Request {
      * @param cursor 0 for the first page, and then what the page before gave
      */
     record MassStatus(String id, long sinceMicros, long cursor) implements Request {}
+
+    /**
+     * Asks for one page of the busts and price corrections of the session's fills, oldest first.
+     *
+     * @param cursor 0 for the first page, and then what the page before gave
+     */
+    record Corrections(String id, long cursor) implements Request {}
 }

@@ -38,6 +38,8 @@ public final class RequestCodec {
             Dialect.instrument(out, query.symbol(), query.buy()).send();
         } else if (request instanceof Request.MassStatus list) {
             MassStatusCodec.send(fix, list);
+        } else if (request instanceof Request.Corrections list) {
+            TradeCodec.send(fix, list);
         }
     }
 
@@ -45,6 +47,9 @@ public final class RequestCodec {
     public static Request read(FixFields in) {
         if (MassStatusCodec.isRequest(in)) {
             return MassStatusCodec.request(in);
+        }
+        if (TradeCodec.isRequest(in)) {
+            return TradeCodec.request(in);
         }
         return switch (in.type()) {
             case 'D' -> order(in);

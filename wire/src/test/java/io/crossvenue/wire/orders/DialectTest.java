@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class DialectTest {
     private static final long AT = 1_893_456_061_000_007L;
-    private static final Trade REBATED = new Trade("alder-9", 1, 40, -1, true);
+    private static final Trade REBATED = new Trade("alder-9", 1, 40, -1, true, AT - 5, null);
     private static final Reply.Listed CANCELLED =
             new Reply.Listed("A-1", "C0", false, State.CANCELLED, 40, 0, Reason.REQUESTED);
     private static final List<Request> REQUESTS = List.of(
@@ -26,7 +26,8 @@ class DialectTest {
             new Request.NewOrder("A-2", "Zürich=rain", false, 9999, 1_000_000_000, false, 0),
             new Request.Cancel("A-1", "C0", false),
             new Request.Query("A-1", "C0", true, Long.MAX_VALUE),
-            new Request.MassStatus("list1", AT, -7));
+            new Request.MassStatus("list1", AT, -7),
+            new Request.Corrections("list2", 7));
 
     @ParameterizedTest
     @ValueSource(ints = {1, 7, 100_000})
@@ -135,7 +136,12 @@ class DialectTest {
         List<Reply> replies = new ArrayList<>(List.of(
                 new Reply.Execution("A-1", AT, State.WORKING, 0, null, Reason.NONE),
                 new Reply.Execution(
-                        "A-1", AT, State.FILLED, 100, new Trade("alder-8", 5000, 60, 1_750_000, false), Reason.NONE),
+                        "A-1",
+                        AT,
+                        State.FILLED,
+                        100,
+                        new Trade("alder-8", 5000, 60, 1_750_000, false, AT, null),
+                        Reason.NONE),
                 new Reply.Status(
                         "A-1",
                         AT,
@@ -162,6 +168,17 @@ class DialectTest {
                 List.of(new Reply.Listed("A-2", "C1", true, State.WORKING, 3, 7, Reason.NONE), CANCELLED),
                 -9));
         replies.add(new Reply.MassStatusRefused("list4", AT, Reason.RATE_LIMIT));
+        Trade bust = REBATED.corrected(new Reply.Correction("alder-c1", true, AT - 2));
+        Trade repriced = REBATED.corrected(new Reply.Correction("alder-c2", false, AT - 1));
+        replies.add(new Reply.Execution("A-1", AT, State.FILLED, 40, bust, Reason.NONE));
+        replies.add(new Reply.Execution("A-1", AT, State.WORKING, 40, repriced, Reason.NONE));
+        replies.add(new Reply.Status("A-1", AT, 5, AT, State.FILLED, 40, List.of(REBATED, repriced, REBATED, bust)));
+        replies.add(new Reply.Corrections("list5", AT, List.of(), 0));
+        replies.add(new Reply.Corrections(
+                "list6",
+                AT,
+                Collections.nCopies(Dialect.CORRECTIONS_PER_PAGE, new Reply.Corrected("A-1", 40, bust)),
+                32));
         return replies;
     }
 }

@@ -1,0 +1,87 @@
+package io.crossvenue.venue.engine;
+
+import io.crossvenue.venue.book.Books;
+import io.crossvenue.venue.child.Child;
+import io.crossvenue.venue.child.CorrectionLog;
+import io.crossvenue.venue.child.Fill;
+import io.crossvenue.venue.config.Fault;
+import io.crossvenue.venue.record.Recorder;
+import io.crossvenue.venue.runtime.Context;
+import io.crossvenue.wire.orders.Reply;
+import java.util.function.BiConsumer;
+import java.util.random.RandomGenerator;
+
+/**
+ * The faults that change a fill some time after it: a bust, and a corrected price. Neither changes the child's cumulative
+ * size or puts size back on the book.
+ */
+final class Corrector {
+    /** Prices are in ten-thousandths of a dollar, and fees in millionths. */
+    private static final long MICROS_PER_PRICE_UNIT = 100;
+
+    private static final int CENT = 100;
+
+    private final Context context;
+    private final Books books;
+    private final Recorder recorder;
+    private final BiConsumer<Child, Reply.Trade> report;
+    private final RandomGenerator draws;
+    private CorrectionLog log = new CorrectionLog();
+
+    Corrector(Context context, Books books, Recorder recorder, BiConsumer<Child, Reply.Trade> report) {
+        this.context = context;
+        this.books = books;
+        this.recorder = recorder;
+        this.report = report;
+        draws = context.random("corrections");
+    }
+
+    CorrectionLog log() {
+        return log;
+    }
+
+    void resume(CorrectionLog earlier) {
+        log = earlier;
+    }
+
+    void filled(Child child, Fill fill) {
+        if (strikes(Fault.BUST)) {
+            later(child, fill, true);
+        } else if (strikes(Fault.PRICE_CORRECTION)) {
+            improve(child, fill);
+        }
+    }
+
+    /** By a cent, and only if the desk gains net of the new fee, so that a correction breaks no limit. */
+    private void improve(Child child, Fill fill) {
+        int price = fill.price() + (child.order().buy() ? -CENT : CENT);
+        if (books.validPrice(price)) {
+            long feeMicros = context.settings().fee().chargeMicros(price, fill.size(), fill.maker());
+            if (feeMicros - fill.feeMicros() <= CENT * MICROS_PER_PRICE_UNIT * fill.size()) {
+                later(
+                        child,
+                        new Fill(fill.number(), fill.atMicros(), price, fill.size(), feeMicros, fill.maker()),
+                        false);
+            }
+        }
+    }
+
+    private boolean strikes(Fault fault) {
+        double share = context.inForce().faults().share(fault);
+        return share > 0 && draws.nextDouble() < share;
+    }
+
+    private void later(Child child, Fill fill, boolean bust) {
+        long holdNs = Context.nanos(context.inForce().faults().lateMsAt(draws.nextDouble()));
+        context.loop().schedule(holdNs, () -> {
+            String venue = context.config().name();
+            long now = context.clock().now();
+            Reply.Trade trade =
+                    fill.asTrade(venue).corrected(new Reply.Correction(venue + "-c" + (log.size() + 1), bust, now));
+            context.host().count(bust ? Fault.BUST : Fault.PRICE_CORRECTION);
+            log.add(child.session(), new CorrectionLog.Entry(child.id(), trade, now));
+            recorder.correction(child, trade);
+            report.accept(child, trade);
+        });
+    }
+}
