@@ -129,6 +129,35 @@ class DeskCommandsTest {
     }
 
     @Test
+    void aCommandChangesOnlyWhatItNames() throws Exception {
+        terminal.ok("admin contract KEEP --title Rain --on alder=WET --opposite-on birch=DRY");
+        terminal.ok("admin contract KEEP --on cedar=a/b");
+        assertThat(terminal.ok("admin contract KEEP --title Hail"))
+                .contains("alder WET yes, birch DRY no, cedar a/b yes");
+        assertThat(terminal.ok("admin contract KEEP --off alder")).contains("Hail   birch DRY no, cedar a/b yes");
+        assertThat(terminal.refused("admin contract KEEP --off birch --off cedar"))
+                .contains("the last symbol of KEEP");
+        assertThat(terminal.json("admin contract KEEP --everywhere").toString())
+                .isEqualTo("{\"name\":\"KEEP\",\"title\":\"Hail\",\"listings\":[]}");
+
+        terminal.ok("admin trader olga --role operator");
+        assertThat(terminal.json("admin trader olga").path("role").asText()).isEqualTo("operator");
+
+        JsonNode today = terminal.json("admin fee birch --maker flat=0.001 --from 2998-01-01T00:00:00Z")
+                .path("fee");
+        terminal.ok("admin fee birch --maker flat=0.002 --from 2999-01-01T00:00:00Z");
+        JsonNode corrected = terminal.json(
+                "admin fee birch --rounding " + today.path("rounding").asText());
+        assertThat(corrected.path("fee")).isEqualTo(today);
+        assertThat(corrected.path("announcedFees").findValues("taker"))
+                .containsExactly(today.path("taker"), today.path("taker"));
+        assertThat(terminal.ok("admin withdraw-fee birch 2998-01-01T00:00:00Z"))
+                .contains("2999-01-01")
+                .doesNotContain("2998");
+        assertThat(terminal.ok("admin withdraw-fee birch 2999-01-01T00:00:00Z")).doesNotContain("Announced");
+    }
+
+    @Test
     void reconciliationAgreesWithTheVenuesAndFindsEachKindOfDifference() throws Exception {
         Instant start = Instant.now();
         terminal.ok("admin contract C4 --opposite-on alder=C4");

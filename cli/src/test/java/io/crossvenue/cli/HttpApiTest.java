@@ -138,6 +138,13 @@ class HttpApiTest {
                 "putContract",
                 "{'title':'Dry','listings':[{'venue':'alder','symbol':'WET','outcome':'no'}]}",
                 "DRY");
+        api.call(200, operator, "withdrawFee", "", "cedar", "2999-01-01T00:00:00Z");
+        api.call(
+                200,
+                operator,
+                "patchContract",
+                "{'listings':[{'venue':'birch','symbol':'DRY/5'}],'removeVenues':['alder']}",
+                "DRY");
         api.call(200, operator, "uploadContracts", "name,title\nSNOW,Snow in May\n");
         api.call(200, operator, "uploadTraders", "name,role\ncarol,trader\n");
         api.call(200, operator, "putTrader", "{'role':'operator'}", "carol");
@@ -147,7 +154,8 @@ class HttpApiTest {
                 "revokeKey",
                 "",
                 "carol",
-                api.call(201, operator, "issueKey", "", "carol").path("keyId").asText());
+                api.call(201, operator, "issueKey", "{}", "carol").path("keyId").asText());
+        api.call(201, operator, "issueKey", "{'keyHash':'%s'}".formatted("a".repeat(64)), "carol");
         api.call(200, operator, "revokeAllKeys", "", "carol");
     }
 

@@ -8,9 +8,8 @@ import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.money.FeeSchedule;
-import io.crossvenue.core.order.Listing;
-import io.crossvenue.core.order.Outcome;
 import io.crossvenue.platform.Loop;
+import io.crossvenue.router.config.ContractEdit;
 import io.crossvenue.router.config.DeskCsv;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -25,24 +24,35 @@ final class ListingCalls {
         this.loop = loop;
     }
 
+    /** If the body has listings, they are all that the contract has. */
     CompletableFuture<Answer> putContract(Call call) {
         Fields body = call.body("title", "listings");
-        List<Listing> listings = body.has("listings")
-                ? body.objects("listings", List.of("venue", "symbol", "outcome")).stream()
-                        .map(listing -> new Listing(
-                                listing.text("venue"), listing.text("symbol"), listing.choice("outcome", Outcome.YES)))
-                        .toList()
-                : List.of();
-        Contract contract = new Contract(call.path("contract"), body.has("title") ? body.text("title") : "", listings);
-        return editor.change(call, new DeskChange.PutContracts(List.of(contract)))
+        return edit(call, DeskJson.contractEdit(call.path("contract"), body, body.has("listings")));
+    }
+
+    /** Listings on venues that the body does not name stay. */
+    CompletableFuture<Answer> patchContract(Call call) {
+        Fields body = call.body("title", "listings", "removeVenues");
+        return edit(call, DeskJson.contractEdit(call.path("contract"), body, false));
+    }
+
+    private CompletableFuture<Answer> edit(Call call, ContractEdit edit) {
+        Desk basis = editor.desk();
+        Contract contract = edit.applyTo(basis.contract(edit.name()), venueNames(basis));
+        return editor.amend(call, basis, new DeskChange.PutContracts(List.of(contract)))
                 .thenApply(desk -> Answer.ok(contract, DeskJson::contract));
     }
 
     CompletableFuture<Answer> upload(Call call) {
-        List<String> venues =
-                editor.desk().venues().stream().map(VenueTerms::name).toList();
+        Desk basis = editor.desk();
         return new Upload<Contract>(editor, call, DeskChange.PutContracts::new)
-                .save(csv -> DeskCsv.contracts(csv, venues), (desk, row) -> row.equals(desk.contract(row.name())));
+                .save(
+                        csv -> DeskCsv.contracts(csv, venueNames(basis), basis),
+                        (desk, row) -> row.equals(desk.contract(row.name())));
+    }
+
+    private static List<String> venueNames(Desk desk) {
+        return desk.venues().stream().map(VenueTerms::name).toList();
     }
 
     CompletableFuture<Answer> setVenueTerms(Call call) {

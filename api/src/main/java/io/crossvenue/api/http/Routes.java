@@ -110,7 +110,9 @@ final class Routes {
         operator(PUT, "/kills", "setKill", risk::setKill);
         operator(PATCH, "/venues/:venue", "setVenueTerms", listings::setVenueTerms);
         operator(PUT, "/venues/:venue/fee", "setFee", listings::setFee);
+        operator(DELETE, "/venues/:venue/fee/:from", "withdrawFee", listings::withdrawFee);
         operator(PUT, "/contracts/:contract", "putContract", listings::putContract);
+        operator(PATCH, "/contracts/:contract", "patchContract", listings::patchContract);
         upload("/v1/admin/contracts", "uploadContracts", listings::upload);
         operator(GET, "/traders", "listTraders", traders::list);
         upload("/v1/admin/traders", "uploadTraders", traders::upload);

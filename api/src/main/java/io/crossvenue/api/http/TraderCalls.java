@@ -1,6 +1,8 @@
 package io.crossvenue.api.http;
 
 import io.crossvenue.api.json.DeskJson;
+import io.crossvenue.api.json.Fields;
+import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Limits;
@@ -38,29 +40,45 @@ final class TraderCalls {
     }
 
     CompletableFuture<Answer> put(Call call) {
-        boolean operator = call.body("role").choice("role", DeskJson.Role.class) == DeskJson.Role.OPERATOR;
+        Fields body = call.body("role");
         Trader old = editor.desk().trader(call.path("trader"));
+        boolean operator = body.has("role")
+                ? body.choice("role", DeskJson.Role.class) == DeskJson.Role.OPERATOR
+                : old != null && old.operator();
         Trader trader = new Trader(call.path("trader"), operator, List.of(), old == null ? Limits.UNSET : old.limits());
         return editor.amend(call, editor.desk(), new DeskChange.PutTraders(List.of(trader)))
                 .thenApply(desk -> answer(call, desk));
     }
 
     CompletableFuture<Answer> upload(Call call) {
+        Desk desk = editor.desk();
         return new Upload<Trader>(editor, call, DeskChange.PutTraders::new)
-                .save(DeskCsv::traders, TraderCalls::unchanged);
+                .save(csv -> DeskCsv.traders(csv, desk), TraderCalls::unchanged);
     }
 
+    /** A caller that makes the key itself, and sends its hash, can repeat the call without making a second key. */
     CompletableFuture<Answer> issueKey(Call call) {
         String trader = call.path("trader");
-        String key = Keys.newKey();
-        String hash = Keys.hash(key);
+        Fields body = call.bytes().length == 0 ? null : call.body("keyHash");
+        String given = (body != null && body.has("keyHash")) ? Keys.checkedHash(body.text("keyHash")) : null;
+        String key = given == null ? Keys.newKey() : "";
+        String hash = given == null ? Keys.hash(key) : given;
+        String keyId = DeskJson.keyId(hash);
         return editor.change(call, new DeskChange.AddKey(trader, hash))
                 .thenApply(desk -> Answer.json(
                         201,
                         key,
-                        (out, issued) -> out.text("trader", trader)
-                                .text("keyId", DeskJson.keyId(hash))
-                                .text("key", issued)));
+                        (out, issued) ->
+                                out.text("trader", trader).text("keyId", keyId).textIfAny("key", issued)))
+                .exceptionally(failure -> {
+                    if (given == null
+                            && failure.getCause() instanceof Refusal refusal
+                            && refusal.kind() == Refusal.Kind.OUTCOME_UNKNOWN) {
+                        throw new Problem(
+                                504, refusal.detail() + "; key " + keyId + " may have been saved, so revoke it");
+                    }
+                    throw Problem.of(failure);
+                });
     }
 
     CompletableFuture<Answer> revokeAllKeys(Call call) {

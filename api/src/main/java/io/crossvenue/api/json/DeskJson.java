@@ -1,5 +1,6 @@
 package io.crossvenue.api.json;
 
+import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.AnnouncedFee;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.Desk;
@@ -9,14 +10,21 @@ import io.crossvenue.core.desk.Trader;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.money.FeeRates;
 import io.crossvenue.core.money.FeeSchedule;
+import io.crossvenue.core.order.Outcome;
+import io.crossvenue.router.config.ContractEdit;
 import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 
 /** Contracts, venues, traders, limits and kill switches, as operators send and see them. */
 public final class DeskJson {
     public static final List<String> LIMIT_FIELDS =
             List.of("orderSize", "orderValue", "distance", "position", "messagesPerSec", "children");
     private static final List<String> RATE_FIELDS = List.of("quadratic", "notional", "flat");
+    private static final List<String> LISTING_FIELDS = List.of("venue", "symbol", "outcome");
     private static final int KEY_ID_LENGTH = 12;
 
     private DeskJson() {}
@@ -45,6 +53,27 @@ public final class DeskJson {
                 body.has("position") ? body.count("position") : old.position(),
                 body.has("messagesPerSec") ? body.count("messagesPerSec") : old.messagesPerSec(),
                 body.has("children") ? body.count("children") : old.children());
+    }
+
+    /** With {@code onlyThese}, the body's listings are all that the contract has. */
+    public static ContractEdit contractEdit(String name, Fields body, boolean onlyThese) {
+        Map<String, String> symbols = new LinkedHashMap<>();
+        Map<String, Outcome> outcomes = new LinkedHashMap<>();
+        List<Fields> listings = body.has("listings") ? body.objects("listings", LISTING_FIELDS) : List.of();
+        for (Fields listing : listings) {
+            String venue = listing.text("venue");
+            Refusal.require(symbols.put(venue, listing.text("symbol")) == null, name + " is listed twice on " + venue);
+            if (listing.has("outcome")) {
+                outcomes.put(venue, listing.choice("outcome", Outcome.class));
+            }
+        }
+        return new ContractEdit(
+                name,
+                body.has("title") ? body.text("title") : null,
+                symbols,
+                outcomes,
+                body.has("removeVenues") ? new LinkedHashSet<>(body.texts("removeVenues")) : Set.of(),
+                onlyThese);
     }
 
     /** What the body leaves out stays as it was. The taker's formula is one value, and so is the maker's. */

@@ -5,9 +5,20 @@ import static io.crossvenue.api.http.TestServer.json;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.desk.Limits;
+import io.crossvenue.core.desk.VenueTerms;
+import io.crossvenue.core.money.FeeRates;
+import io.crossvenue.core.money.FeeSchedule;
+import io.crossvenue.core.money.Rounding;
+import io.crossvenue.core.order.Listing;
+import io.crossvenue.core.order.Outcome;
+import io.crossvenue.router.config.Keys;
 import java.io.IOException;
+import java.net.http.HttpResponse;
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -29,6 +40,45 @@ class DeskEditorTest {
                 .isEqualTo(200);
 
         assertThat(server.front.desk.limits()).isEqualTo(new Limits(5, 0, 0, 70, 0, 0));
+    }
+
+    @Test
+    void aBodyChangesOnlyWhatItMentions() {
+        FeeSchedule fee = new FeeSchedule(new FeeRates(70_000, 0, 0), new FeeRates(0, 0, 5), 10_000, Rounding.UP);
+        server.front
+                .change(
+                        "init",
+                        new DeskChange.PutVenues(List.of(new VenueTerms("alder", Finality.ORDERED, 100, 100, 0, fee))))
+                .join();
+        put("/contracts/C0", "{'listings':[{'venue':'alder','symbol':'DRY','outcome':'no'}]}");
+
+        put("/contracts/C0", "{'listings':[{'venue':'alder','symbol':'DRY'}]}");
+        assertThat(server.front.desk.contract("C0").title()).isEqualTo("Rain tomorrow");
+        put("/contracts/C0", "{'title':''}");
+        put("/traders/operator", "{}");
+        put("/venues/alder/fee", "{'taker':{}}");
+
+        assertThat(server.front.desk.contract("C0"))
+                .isEqualTo(new Contract("C0", "", List.of(new Listing("alder", "DRY", Outcome.NO))));
+        assertThat(server.front.desk.trader("operator").operator()).isTrue();
+        assertThat(server.front.desk.venue("alder").fee())
+                .isEqualTo(new FeeSchedule(FeeRates.FREE, fee.maker(), 10_000, Rounding.UP));
+    }
+
+    @Test
+    void aRepeatWithTheSameHashAddsNoSecondKey() {
+        String body = "{\"keyHash\":\"" + Keys.hash("a-second-key-of-bob") + "\"}";
+
+        server.call("POST", "/v1/admin/traders/bob/keys", OPERATOR, body);
+        server.call("POST", "/v1/admin/traders/bob/keys", OPERATOR, body);
+
+        assertThat(server.front.desk.trader("bob").keyHashes())
+                .containsExactly(Keys.hash(ScriptedFront.BOB), Keys.hash("a-second-key-of-bob"));
+    }
+
+    private void put(String path, String body) {
+        HttpResponse<String> answer = server.call("PUT", "/v1/admin" + path, OPERATOR, body.replace('\'', '"'));
+        assertThat(answer.statusCode()).as(answer.body()).isEqualTo(200);
     }
 
     @Test

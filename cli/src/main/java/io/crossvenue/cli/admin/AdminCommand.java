@@ -19,6 +19,7 @@ import picocli.CommandLine.Command;
             ListingCommands.Venues.class,
             ListingCommands.SetVenue.class,
             ListingCommands.SetFee.class,
+            ListingCommands.WithdrawFee.class,
             ListingCommands.PutContract.class,
             ListingCommands.Upload.class,
             TraderCommands.Traders.class,

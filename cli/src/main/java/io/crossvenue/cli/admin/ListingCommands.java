@@ -68,39 +68,36 @@ final class ListingCommands {
     @Command(
             name = "fee",
             description =
-                    "Announce a venue's whole fee schedule. A contract at price p costs quadratic * p * (1 - p) + notional * p + flat.")
+                    "Correct a venue's fee schedule, or announce one. What you leave out stays as it is. A contract at price p costs quadratic * p * (1 - p) + notional * p + flat.")
     static final class SetFee extends OperatorCommand {
         @Parameters(paramLabel = "VENUE", description = "Its name.")
         String venue;
 
         @Option(
                 names = "--taker",
-                required = true,
                 split = ",",
                 paramLabel = "TERM=RATE",
-                description = "Such as quadratic=0.07,flat=0.001.")
+                description = "The whole formula, such as quadratic=0.07,flat=0.001.")
+        @Nullable
         Map<String, String> taker;
 
         @Option(
                 names = "--maker",
-                required = true,
                 split = ",",
                 paramLabel = "TERM=RATE",
                 description = "The same, for resting children; flat=0 if they are free.")
+        @Nullable
         Map<String, String> maker;
 
         @Option(
                 names = "--round-to",
-                required = true,
                 paramLabel = "DOLLARS",
                 description = "The step to which each fill's fee is rounded.")
+        @Nullable
         String roundTo;
 
-        @Option(
-                names = "--rounding",
-                required = true,
-                paramLabel = "up|down|half-up|half-even",
-                description = "Which way.")
+        @Option(names = "--rounding", paramLabel = "up|down|half-up|half-even", description = "Which way.")
+        @Nullable
         String rounding;
 
         @Option(names = "--from", paramLabel = "TIME", description = "RFC 3339. Default: at once.")
@@ -109,6 +106,9 @@ final class ListingCommands {
 
         @Override
         protected void run(ApiClient api) throws IOException, InterruptedException {
+            Refusal.require(
+                    taker != null || maker != null || roundTo != null || rounding != null,
+                    "give --taker, --maker, --round-to or --rounding; 'admin venues' shows the schedules");
             JsonNode fee = body().putPOJO("taker", taker)
                     .putPOJO("maker", maker)
                     .put("roundTo", roundTo)
@@ -118,18 +118,35 @@ final class ListingCommands {
         }
     }
 
-    @Command(name = "contract", description = "Add a contract, or replace its title and all of its listings.")
+    @Command(name = "withdraw-fee", description = "Drop a fee schedule that was announced and has not started.")
+    static final class WithdrawFee extends OperatorCommand {
+        @Parameters(index = "0", paramLabel = "VENUE", description = "Its name.")
+        String venue;
+
+        @Parameters(index = "1", paramLabel = "TIME", description = "When it would start, as 'admin venues' shows it.")
+        String from;
+
+        @Override
+        protected void run(ApiClient api) throws IOException, InterruptedException {
+            show(
+                    api.call("DELETE", admin("venues", venue, "fee", from), null),
+                    (out, changed) -> print(out, List.of(changed)));
+        }
+    }
+
+    @Command(name = "contract", description = "Add a contract, or change one. What you leave out stays as it is.")
     static final class PutContract extends OperatorCommand {
         @Parameters(paramLabel = "CONTRACT", description = "Its name.")
         String contract;
 
-        @Option(names = "--title", description = "What it pays on.")
-        String title = "";
+        @Option(names = "--title", description = "What it pays on; '' for none.")
+        @Nullable
+        String title;
 
         @Option(
                 names = "--on",
                 paramLabel = "VENUE=SYMBOL",
-                description = "Its symbol on a venue. With none, it trades everywhere under its name.")
+                description = "Its symbol on a venue. Until it has one, it trades everywhere under its name.")
         Map<String, String> same = Map.of();
 
         @Option(
@@ -138,25 +155,38 @@ final class ListingCommands {
                 description = "The symbol on a venue whose YES is this contract's NO.")
         Map<String, String> opposite = Map.of();
 
+        @Option(names = "--off", paramLabel = "VENUE", description = "Remove its symbol on this venue.")
+        List<String> removed = List.of();
+
+        @Option(names = "--everywhere", description = "Remove all of its symbols: it trades everywhere under its name.")
+        boolean everywhere;
+
         @Override
         protected void run(ApiClient api) throws IOException, InterruptedException {
             ObjectNode described = body().put("title", title);
             ArrayNode listings = described.putArray("listings");
-            same.forEach(
-                    (venue, symbol) -> listings.addObject().put("venue", venue).put("symbol", symbol));
-            opposite.forEach((venue, symbol) -> listings.addObject()
-                    .put("venue", venue)
-                    .put("symbol", symbol)
-                    .put("outcome", "no"));
+            same.forEach((venue, symbol) -> listings.add(listing(venue, symbol, "yes")));
+            opposite.forEach((venue, symbol) -> listings.add(listing(venue, symbol, "no")));
+            Refusal.require(
+                    !everywhere || (listings.isEmpty() && removed.isEmpty()),
+                    "--everywhere does not go with --on, --opposite-on or --off");
+            if (!removed.isEmpty()) {
+                described.putPOJO("removeVenues", removed);
+            }
             show(
-                    api.call("PUT", admin("contracts", contract), described),
+                    api.call(everywhere ? "PUT" : "PATCH", admin("contracts", contract), described),
                     (out, saved) -> out.table(List.of(saved), "name title listings"));
+        }
+
+        private static JsonNode listing(String venue, String symbol, String outcome) {
+            return body().put("venue", venue).put("symbol", symbol).put("outcome", outcome);
         }
     }
 
     @Command(
             name = "upload",
-            description = "Add or replace contracts or traders from CSV. One bad row refuses the whole file.")
+            description =
+                    "Add or change contracts or traders from CSV. Columns that it lacks stay as they are. One bad row refuses the whole file.")
     static final class Upload extends OperatorCommand {
         @Parameters(index = "0", paramLabel = "contracts|traders", description = "What the file holds.")
         String what;
@@ -174,12 +204,16 @@ final class ListingCommands {
     }
 
     private static void print(Printer out, List<JsonNode> venues) {
-        String fee = "taker=%1$s/taker maker=%1$s/maker %1$s/roundTo %1$s/rounding";
+        List<JsonNode> announced = venues.stream()
+                .flatMap(venue -> venue.path("announcedFees")
+                        .valueStream()
+                        .map(fee -> fee.<ObjectNode>deepCopy().<JsonNode>set("name", venue.path("name"))))
+                .toList();
         out.table(venues, "name finality tick messagesPerSec queriesPerSec")
-                .section("Fees (quadratic, notional, flat)", venues, "name " + fee.formatted("fee"))
                 .section(
-                        "Announced",
-                        venues.stream().filter(venue -> venue.has("nextFee")).toList(),
-                        "name " + fee.formatted("nextFee") + " from=nextFeeFrom");
+                        "Fees (quadratic, notional, flat)",
+                        venues,
+                        "name taker=fee/taker maker=fee/maker fee/roundTo fee/rounding")
+                .section("Announced", announced, "name taker maker roundTo rounding from");
     }
 }

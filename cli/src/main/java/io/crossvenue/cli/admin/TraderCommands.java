@@ -1,11 +1,14 @@
 package io.crossvenue.cli.admin;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.crossvenue.api.json.DeskJson;
 import io.crossvenue.cli.client.ApiClient;
 import io.crossvenue.cli.client.Printer;
+import io.crossvenue.router.config.Keys;
 import java.io.IOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -34,8 +37,12 @@ final class TraderCommands {
         @Parameters(paramLabel = "TRADER", description = "Their name.")
         String trader;
 
-        @Option(names = "--role", paramLabel = "trader|operator", description = "Default: ${DEFAULT-VALUE}.")
-        String role = "trader";
+        @Option(
+                names = "--role",
+                paramLabel = "trader|operator",
+                description = "Default: as it is, or trader for someone new.")
+        @Nullable
+        String role;
 
         @Override
         protected void run(ApiClient api) throws IOException, InterruptedException {
@@ -50,7 +57,22 @@ final class TraderCommands {
 
         @Override
         protected void run(ApiClient api) throws IOException, InterruptedException {
-            JsonNode issued = api.call("POST", admin("traders", trader, "keys"), null);
+            // The key is made here, so that every repeat of the call adds the same one.
+            String made = Keys.newKey();
+            String hash = Keys.hash(made);
+            ObjectNode issued = body().put("trader", trader)
+                    .put("keyId", DeskJson.keyId(hash))
+                    .put("key", made);
+            try {
+                api.call("POST", admin("traders", trader, "keys"), body().put("keyHash", hash));
+            } catch (ApiClient.OutcomeUnknown e) {
+                err().println("crossvenue: " + e.trouble()
+                        + ". This key may have been saved. It works if 'admin traders' lists " + DeskJson.keyId(hash)
+                        + "; if not, issue another.");
+                show(issued, (out, key) -> out.line(key, "{key}"));
+                failAfterwards();
+                return;
+            }
             err().println("Key " + issued.path("keyId").asText() + " of " + trader
                     + ". Keep it now: the routers have only its hash.");
             show(issued, (out, key) -> out.line(key, "{key}"));

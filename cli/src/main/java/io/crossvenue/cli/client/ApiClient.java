@@ -14,6 +14,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.net.http.HttpTimeoutException;
 import java.net.http.WebSocket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -26,6 +27,10 @@ import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.LongSupplier;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLHandshakeException;
 import javax.net.ssl.TrustManagerFactory;
@@ -43,11 +48,29 @@ public final class ApiClient {
     private static final String CSV = "text/csv";
     private static final Duration PATIENCE = Duration.ofSeconds(15);
     private static final long PAUSE_MILLIS = 200;
+    private static final String DOUBT =
+            ". An attempt may have been saved: check before you do otherwise, or repeat it unchanged";
 
     private final List<String> routers;
     private final String authorization;
     private final HttpClient http;
     private int current;
+
+    /** A change got no final answer, and one of its attempts may have been saved. */
+    public static final class OutcomeUnknown extends IOException {
+        private static final long serialVersionUID = 1;
+
+        private final String trouble;
+
+        OutcomeUnknown(String trouble) {
+            super(trouble + DOUBT);
+            this.trouble = trouble;
+        }
+
+        public String trouble() {
+            return trouble;
+        }
+    }
 
     ApiClient(List<String> routers, String key, @Nullable Path authority) throws IOException {
         this(checked(routers), "Bearer " + key, client(authority));
@@ -83,14 +106,14 @@ public final class ApiClient {
     /** Fields whose value is null are sent so, and the API takes them as left out. */
     public JsonNode call(String method, String path, @Nullable JsonNode body) throws IOException, InterruptedException {
         byte[] bytes = body == null ? new byte[0] : JSON.writeValueAsBytes(body);
-        return JSON.readTree(send(method, path, "application/json", bytes, BodyHandlers.ofString()));
+        return JSON.readTree(send(method, path, "application/json", bytes, BodyHandlers.ofString(), () -> 0));
     }
 
     public JsonNode upload(String path, Path csv) throws IOException, InterruptedException {
-        return JSON.readTree(send("POST", path, CSV, Files.readAllBytes(csv), BodyHandlers.ofString()));
+        return JSON.readTree(send("POST", path, CSV, Files.readAllBytes(csv), BodyHandlers.ofString(), () -> 0));
     }
 
-    /** Fills an existing file. A download that breaks off starts again on the next router. */
+    /** Fills an existing file. A download that breaks off or stalls starts again on the next router. */
     public void download(String path, Path file) throws IOException, InterruptedException {
         send(
                 "GET",
@@ -100,7 +123,8 @@ public final class ApiClient {
                 answer -> HttpResponse.BodySubscribers.mapping(
                         HttpResponse.BodySubscribers.ofFile(
                                 file, StandardOpenOption.WRITE, StandardOpenOption.TRUNCATE_EXISTING),
-                        Path::toString));
+                        Path::toString),
+                file.toFile()::length);
     }
 
     /** Each call tries the next router. */
@@ -113,11 +137,18 @@ public final class ApiClient {
                 .buildAsync(uri, listener);
     }
 
-    private String send(String method, String path, String type, byte[] body, HttpResponse.BodyHandler<String> success)
+    private String send(
+            String method,
+            String path,
+            String type,
+            byte[] body,
+            HttpResponse.BodyHandler<String> success,
+            LongSupplier received)
             throws IOException, InterruptedException {
         long deadlineNs = System.nanoTime() + PATIENCE.toNanos();
-        String doubt = "";
+        boolean doubt = false;
         String reached = "";
+        int attempts = 0;
         for (int unreached = 0; ; current = (current + 1) % routers.size()) {
             String router = routers.get(current);
             HttpRequest request = HttpRequest.newBuilder(URI.create(router + path))
@@ -128,8 +159,9 @@ public final class ApiClient {
             String trouble;
             boolean unknown = false;
             try {
-                HttpResponse<String> answer = http.send(
+                HttpResponse<String> answer = exchange(
                         request,
+                        received,
                         head -> head.statusCode() < 300
                                 ? success.apply(head)
                                 : BodyHandlers.ofString().apply(head));
@@ -137,13 +169,17 @@ public final class ApiClient {
                     return answer.body();
                 }
                 trouble = detail(answer);
-                if (answer.statusCode() == 400) {
-                    throw new IllegalArgumentException(trouble + doubt);
+                if (answer.statusCode() < 500 && doubt) {
+                    throw new OutcomeUnknown(trouble);
+                } else if (answer.statusCode() == 400) {
+                    throw new IllegalArgumentException(trouble);
                 } else if (answer.statusCode() < 500) {
-                    throw new IllegalStateException(trouble + doubt);
+                    throw new IllegalStateException(trouble);
                 }
                 unknown = answer.statusCode() != 503;
                 unreached = 0;
+            } catch (OutcomeUnknown e) {
+                throw e;
             } catch (SSLHandshakeException e) {
                 trouble = "TLS with " + router + " failed; is --ca the cluster's authority? " + e.getMessage();
                 unreached++;
@@ -154,15 +190,37 @@ public final class ApiClient {
                 trouble = router + " did not answer: " + e.getMessage();
                 unknown = true;
             }
-            if (unknown && !method.equals("GET")) {
-                doubt = ". An attempt may have been saved: check before you do otherwise, or repeat it unchanged";
-            }
+            doubt |= unknown && !method.equals("GET");
             // What a live router said tells more than that another is down.
             reached = unreached == 0 || unknown ? trouble : reached;
-            if (unreached >= routers.size() || System.nanoTime() - deadlineNs > 0) {
-                throw new IOException((unreached >= routers.size() || reached.isEmpty() ? trouble : reached) + doubt);
+            // A download that stalled has used up the patience, and each other router still gets its turn.
+            boolean mayGiveUp = ++attempts >= routers.size() || received.getAsLong() == 0;
+            if (unreached >= routers.size() || (mayGiveUp && System.nanoTime() - deadlineNs > 0)) {
+                String why = (unreached >= routers.size() || reached.isEmpty()) ? trouble : reached;
+                throw doubt ? new OutcomeUnknown(why) : new IOException(why);
             }
             Thread.sleep(unreached > 0 ? 0 : PAUSE_MILLIS);
+        }
+    }
+
+    /** A request's own timeout ends with the answer's head, so a body that stops arriving is timed here. */
+    private HttpResponse<String> exchange(
+            HttpRequest request, LongSupplier received, HttpResponse.BodyHandler<String> handler)
+            throws IOException, InterruptedException {
+        CompletableFuture<HttpResponse<String>> answer = http.sendAsync(request, handler);
+        long silenceMillis = request.timeout().orElseThrow().toMillis();
+        while (true) {
+            long before = received.getAsLong();
+            try {
+                return answer.get(silenceMillis, TimeUnit.MILLISECONDS);
+            } catch (ExecutionException e) {
+                throw e.getCause() instanceof IOException cause ? cause : new IOException(e.getCause());
+            } catch (TimeoutException e) {
+                if (received.getAsLong() == before) {
+                    answer.cancel(true);
+                    throw new HttpTimeoutException("nothing came for " + silenceMillis / 1_000 + " s");
+                }
+            }
         }
     }
 

@@ -101,7 +101,7 @@ public record VenueTerms(
         long oldest = wallMicros - KEEP_REPLACED_MICROS;
         NavigableMap<Long, FeeSchedule> byStart = new TreeMap<>(Map.of(oldest, feeAt(oldest)));
         announcedAfter(oldest).forEach(announced -> byStart.put(announced.fromMicros(), announced.fee()));
-        boolean ownStart = fromMicros > wallMicros - CHANGEOVER_MICROS || byStart.containsKey(fromMicros);
+        boolean ownStart = fromMicros > Math.max(0, wallMicros - CHANGEOVER_MICROS) || byStart.containsKey(fromMicros);
         byStart.put(ownStart ? fromMicros : byStart.floorKey(wallMicros), schedule);
         FeeSchedule first = byStart.pollFirstEntry().getValue();
         Refusal.require(

@@ -1,14 +1,13 @@
 package io.crossvenue.router.config;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
-import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.Contract;
-import io.crossvenue.core.order.Listing;
 import io.crossvenue.core.order.Outcome;
-import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 
 /**
  * A contract in the file, or just its name.
@@ -35,13 +34,8 @@ public record ContractEntry(String name, String title, Map<String, String> symbo
     }
 
     private static Contract contract(String name, String title, Map<String, String> symbols, List<String> opposite) {
-        for (String venue : opposite) {
-            Refusal.require(
-                    symbols.containsKey(venue), "opposite names " + venue + ", where " + name + " has no symbol");
-        }
-        List<Listing> listings = new ArrayList<>();
-        symbols.forEach((venue, symbol) ->
-                listings.add(new Listing(venue, symbol, opposite.contains(venue) ? Outcome.NO : Outcome.YES)));
-        return new Contract(name, title, List.copyOf(listings));
+        Map<String, Outcome> outcomes = new LinkedHashMap<>();
+        opposite.forEach(venue -> outcomes.put(venue, Outcome.NO));
+        return new ContractEdit(name, title, symbols, outcomes, Set.of(), true).applyTo(null, List.of());
     }
 }

@@ -2,18 +2,25 @@ package io.crossvenue.router.config;
 
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.Contract;
+import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.desk.Trader;
+import io.crossvenue.core.order.Outcome;
 import java.math.BigDecimal;
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Contracts and traders from CSV. A mistake is a {@link Refusal} that names its line, and then nothing is returned. */
+/**
+ * Contracts and traders from CSV. A column that is left out keeps what the desk has, and an empty cell clears it. A
+ * mistake is a {@link Refusal} that names its line, and then nothing is returned.
+ */
 public final class DeskCsv {
     private static final List<String> TRADER_COLUMNS = List.of(
             "name",
@@ -29,49 +36,95 @@ public final class DeskCsv {
 
     private DeskCsv() {}
 
-    /** The columns are name, title, one named for each venue with the symbol there, and opposite, which lists venues. */
+    /** For a new cluster. */
     public static List<Contract> contracts(byte[] csv, Collection<String> venues) {
-        Sheet sheet = new Sheet(
-                csv,
-                Stream.concat(Stream.of("name", "title", "opposite"), venues.stream())
-                        .toList());
-        List<String> listed = venues.stream().filter(sheet::has).toList();
-        return sheet.map(row -> {
-            Map<String, String> symbols = new LinkedHashMap<>();
-            for (String venue : listed) {
-                String symbol = identifier(row, venue);
-                if (symbol != null) {
-                    symbols.put(venue, symbol);
-                }
-            }
-            List<String> opposite = Stream.of(text(row, "opposite").split("[\\s,;|/]+"))
-                    .filter(word -> !word.isEmpty())
-                    .map(word -> venues.stream()
-                            .filter(word::equalsIgnoreCase)
-                            .findFirst()
-                            .orElse(word))
-                    .toList();
-            return new ContractEntry(name(row), text(row, "title"), symbols, opposite).contract();
-        });
+        return contracts(csv, venues, Desk.EMPTY);
     }
 
-    /** The columns are name, role, key or keyHash, and one for each limit. A trader given no key has none. */
+    /** The columns are name, title, one named for each venue with the symbol there, and opposite, which lists venues. */
+    public static List<Contract> contracts(byte[] csv, Collection<String> venues, Desk desk) {
+        List<String> columns = Stream.concat(Stream.of("name", "title", "opposite"), venues.stream())
+                .toList();
+        return new Sheet(csv, columns).map(row -> contract(row, venues, desk.contract(name(row))));
+    }
+
+    /** For a new cluster. */
     public static List<Trader> traders(byte[] csv) {
-        return new Sheet(csv, TRADER_COLUMNS).map(row -> {
-            String key = row.text("key");
-            Refusal.require(key == null || row.text("keyHash") == null, "give a key or a keyHash, not both");
-            Long messagesPerSec = whole(row, "messagesPerSec", Integer.MAX_VALUE);
-            Long children = whole(row, "children", Limits.CHILDREN_MAX);
-            LimitsEntry limits = new LimitsEntry(
-                    whole(row, "orderSize", Long.MAX_VALUE),
-                    row.number("orderValue"),
-                    row.number("distance"),
-                    whole(row, "position", Long.MAX_VALUE),
-                    messagesPerSec == null ? null : messagesPerSec.intValue(),
-                    children == null ? null : children.intValue());
-            String keyHash = key == null ? row.text("keyHash") : Keys.hashOfChosen(key);
-            return new TraderEntry(name(row), row.text("role"), keyHash, limits).trader();
-        });
+        return traders(csv, Desk.EMPTY);
+    }
+
+    /** The columns are name, role, key or keyHash, and one for each limit. A trader has keys only if they change. */
+    public static List<Trader> traders(byte[] csv, Desk desk) {
+        return new Sheet(csv, TRADER_COLUMNS).map(row -> trader(row, desk.trader(name(row))));
+    }
+
+    private static Contract contract(Sheet.Row row, Collection<String> venues, @Nullable Contract old) {
+        List<String> mentioned = venues.stream().filter(row::has).toList();
+        Map<String, String> symbols = new LinkedHashMap<>();
+        Set<String> removed = new LinkedHashSet<>();
+        for (String venue : mentioned) {
+            String symbol = identifier(row, venue);
+            if (symbol != null) {
+                symbols.put(venue, symbol);
+            } else {
+                removed.add(venue);
+            }
+        }
+        boolean whole = old == null || old.listings().isEmpty() || mentioned.size() == venues.size();
+        return new ContractEdit(
+                        name(row),
+                        row.has("title") ? text(row, "title") : null,
+                        symbols,
+                        row.has("opposite")
+                                ? outcomes(row, mentioned.isEmpty() ? venues : mentioned, venues)
+                                : Map.of(),
+                        whole ? Set.of() : removed,
+                        whole)
+                .applyTo(old, venues);
+    }
+
+    /** A sheet about some venues says nothing of the side on the others, unless it names them as opposite. */
+    private static Map<String, Outcome> outcomes(Sheet.Row row, Collection<String> covered, Collection<String> venues) {
+        Map<String, Outcome> outcomes = new LinkedHashMap<>();
+        covered.forEach(venue -> outcomes.put(venue, Outcome.YES));
+        Stream.of(text(row, "opposite").split("[\\s,;|/]+"))
+                .filter(word -> !word.isEmpty())
+                .map(word -> venues.stream()
+                        .filter(word::equalsIgnoreCase)
+                        .findFirst()
+                        .orElse(word))
+                .forEach(venue -> outcomes.put(venue, Outcome.NO));
+        return outcomes;
+    }
+
+    private static Trader trader(Sheet.Row row, @Nullable Trader old) {
+        String key = row.text("key");
+        Refusal.require(key == null || row.text("keyHash") == null, "give a key or a keyHash, not both");
+        String keyHash = key == null ? row.text("keyHash") : Keys.hashOfChosen(key);
+        Trader given = new TraderEntry(name(row), row.text("role"), keyHash, null).trader();
+        Limits limits = limits(row).over(old == null ? Limits.UNSET : old.limits());
+        return new Trader(
+                given.name(),
+                (old == null || row.text("role") != null) ? given.operator() : old.operator(),
+                (old != null && old.keyHashes().containsAll(given.keyHashes())) ? List.of() : given.keyHashes(),
+                limits);
+    }
+
+    private static LimitsEntry limits(Sheet.Row row) {
+        Long messagesPerSec = whole(row, "messagesPerSec", Integer.MAX_VALUE);
+        Long children = whole(row, "children", Limits.CHILDREN_MAX);
+        return new LimitsEntry(
+                whole(row, "orderSize", Long.MAX_VALUE),
+                limit(row, "orderValue"),
+                limit(row, "distance"),
+                whole(row, "position", Long.MAX_VALUE),
+                messagesPerSec == null ? null : messagesPerSec.intValue(),
+                children == null ? null : children.intValue());
+    }
+
+    /** An empty cell is 0, which stands for the desk's limit. */
+    private static @Nullable BigDecimal limit(Sheet.Row row, String column) {
+        return row.has(column) ? Objects.requireNonNullElse(row.number(column), BigDecimal.ZERO) : null;
     }
 
     private static String name(Sheet.Row row) {
@@ -93,7 +146,7 @@ public final class DeskCsv {
     }
 
     private static @Nullable Long whole(Sheet.Row row, String column, long max) {
-        BigDecimal number = row.number(column);
+        BigDecimal number = limit(row, column);
         if (number == null) {
             return null;
         }

@@ -41,7 +41,7 @@ public final class Keys {
         return hash(key);
     }
 
-    static String checkedHash(String hash) {
+    public static String checkedHash(String hash) {
         Refusal.require(hash.matches("[0-9a-fA-F]{64}"), "keyHash must be a key's SHA-256, as 64 hex digits");
         return hash.toLowerCase(Locale.ROOT);
     }

@@ -52,7 +52,7 @@ final class Sheet {
         }
     }
 
-    boolean has(String column) {
+    private boolean has(String column) {
         return headings.contains(column);
     }
 
@@ -163,10 +163,16 @@ final class Sheet {
             this.cells = cells;
         }
 
+        /** Whether it has a cell in this column, if only an empty one. */
+        boolean has(String column) {
+            int index = headings.indexOf(column);
+            return index >= 0 && index < cells.size();
+        }
+
         @Nullable
         String text(String column) {
-            int index = headings.indexOf(column);
-            return index < 0 || index >= cells.size() || cells.get(index).isEmpty() ? null : cells.get(index);
+            String cell = has(column) ? cells.get(headings.indexOf(column)) : "";
+            return cell.isEmpty() ? null : cell;
         }
 
         @Nullable
