@@ -6,7 +6,16 @@ public final class Invariant {
 
     public static void check(boolean holds, String otherwise) {
         if (!holds) {
-            throw new IllegalStateException(otherwise);
+            throw new Broken(otherwise);
+        }
+    }
+
+    /** Unlike any other failure in a request, this one is not survived. */
+    public static final class Broken extends IllegalStateException {
+        private static final long serialVersionUID = 1;
+
+        private Broken(String promise) {
+            super(promise);
         }
     }
 }

@@ -2,6 +2,7 @@ package io.crossvenue.api.json;
 
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.DeskChanges;
 import io.crossvenue.core.desk.Revision;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.money.Dollars;
@@ -13,7 +14,6 @@ import java.util.stream.Collectors;
 
 /** A change to the desk in one line, for the history and the log. It never holds a key or its whole hash. */
 public final class ChangeSummary {
-    private static final int NAMED_MAX = 5;
 
     private ChangeSummary() {}
 
@@ -48,6 +48,10 @@ public final class ChangeSummary {
         } else if (change instanceof DeskChange.SetKill set) {
             return "turned " + (set.on() ? "on" : "off") + " the kill switch of "
                     + set.kill().describe();
+        } else if (change instanceof DeskChange.Abridged rows) {
+            return counted(rows.what(), rows.rows());
+        } else if (change instanceof DeskChange.Repaired repair) {
+            return repair.note();
         }
         return ((DeskChange.Together) change)
                 .changes().stream()
@@ -80,9 +84,13 @@ public final class ChangeSummary {
     }
 
     private static <T> String some(String what, List<T> all, Function<T, String> describe) {
-        return all.size() > NAMED_MAX
-                ? "set " + all.size() + " " + what
+        return all.size() > DeskChanges.NAMED_ROWS_MAX
+                ? counted(what, all.size())
                 : all.stream().map(describe).collect(Collectors.joining(", ", "set " + what + ": ", ""));
+    }
+
+    private static String counted(String what, int rows) {
+        return "set " + rows + " " + what;
     }
 
     private static <T> String plain(T value, JsonOut.Shape<T> shape) {

@@ -204,6 +204,11 @@ final class LedgerFront implements Front {
     }
 
     @Override
+    public CompletableFuture<Desk> confirmDesk() {
+        return CompletableFuture.completedFuture(desk());
+    }
+
+    @Override
     public void onDeskChange(Runnable task) {
         deskListeners.add(task);
     }

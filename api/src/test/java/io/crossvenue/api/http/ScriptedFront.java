@@ -65,6 +65,8 @@ final class ScriptedFront implements Front {
                             trader("bob", false, BOB),
                             trader("operator", true, OPERATOR)))))));
 
+    volatile Supplier<CompletableFuture<Desk>> onConfirm = () -> CompletableFuture.completedFuture(desk);
+
     /** A change from elsewhere that gets in just before the next one. */
     volatile DeskChange savedFirst;
 
@@ -115,6 +117,11 @@ final class ScriptedFront implements Front {
     @Override
     public Desk desk() {
         return desk;
+    }
+
+    @Override
+    public CompletableFuture<Desk> confirmDesk() {
+        return onConfirm.get();
     }
 
     @Override

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 public final class Desk {
     public static final Desk EMPTY = new Desk();
 
-    private List<Revision> history = List.of();
+    private DeskHistory history = DeskHistory.EMPTY;
     private Map<String, VenueTerms> venues = Map.of();
     private Map<String, Contract> contracts = Map.of();
     private Map<String, Trader> traders = Map.of();
@@ -29,19 +29,66 @@ public final class Desk {
 
     private Desk() {}
 
+    /** From all of its revisions, as the first release stored it. They were checked when they were made. */
     public static Desk of(List<Revision> history) {
         Desk desk = EMPTY;
         for (Revision revision : history) {
-            desk = desk.after(revision);
+            desk = desk.unchecked(revision);
         }
         return desk;
+    }
+
+    /** From what {@link #whole} gave. */
+    public static Desk of(DeskChange whole) {
+        Desk desk = new Desk();
+        desk.apply(whole, 0);
+        desk.history = DeskHistory.of(DeskChanges.each(whole, DeskChange.PutHistory.class)
+                .flatMap(put -> put.lines().stream())
+                .toList());
+        return desk;
+    }
+
+    /** All of this desk, for a snapshot, or for a copy that cannot catch up by revisions. */
+    public DeskChange whole() {
+        return new DeskChange.Together(Stream.<DeskChange>concat(
+                        Stream.of(
+                                new DeskChange.PutHistory(history.lines()),
+                                new DeskChange.PutVenues(List.copyOf(venues())),
+                                new DeskChange.PutContracts(List.copyOf(contracts())),
+                                new DeskChange.PutTraders(List.copyOf(traders())),
+                                new DeskChange.SetLimits("", limits)),
+                        kills.stream().map(kill -> new DeskChange.SetKill(kill, true)))
+                .toList());
     }
 
     /** The desk after one more revision, or a {@link Refusal}. */
     public Desk after(Revision revision) {
         Invariant.check(revision.number() == revision() + 1, "desk revisions out of order");
+        requireStillAt(revision(), revision.parentHash());
+        checkGuards(revision.change());
+        Desk next = unchecked(revision);
+        DeskChanges.each(revision.change(), DeskChange.PutContracts.class)
+                .forEach(put -> next.checkListings(put.contracts()));
+        Refusal.require(
+                !hasOperator() || next.hasOperator(), "this would leave no operator with a key; add another first");
+        return next;
+    }
+
+    /** Refuses a change that was worked out from another version of the desk. */
+    public void checkGuards(DeskChange change) {
+        DeskChanges.each(change, DeskChange.IfStillAt.class)
+                .forEach(guard -> requireStillAt(guard.revision(), guard.hash()));
+    }
+
+    private void requireStillAt(int revision, long hash) {
+        if (revision != revision() || (hash != 0 && hash != version().hash())) {
+            throw new Refusal(Refusal.Kind.CONFLICT, "another change to the desk came first");
+        }
+    }
+
+    private Desk unchecked(Revision revision) {
         Desk next = new Desk();
-        next.history = Stream.concat(history.stream(), Stream.of(revision)).toList();
+        next.history = history.plus(revision);
         next.venues = venues;
         next.contracts = contracts;
         next.traders = traders;
@@ -49,18 +96,25 @@ public final class Desk {
         next.kills = kills;
         next.limits = limits;
         next.apply(revision.change(), revision.atMicros());
-        Refusal.require(
-                !hasOperator() || next.hasOperator(), "this would leave no operator with a key; add another first");
         return next;
     }
 
     /** The number of the last revision. It is 0 until the cluster's first leader has saved the configured desk. */
     public int revision() {
-        return history.size();
+        return version().revision();
     }
 
-    public List<Revision> history() {
+    public DeskVersion version() {
+        return history.version();
+    }
+
+    public DeskHistory past() {
         return history;
+    }
+
+    /** The revisions that {@link #past} still keeps, oldest first. */
+    public List<Revision> history() {
+        return history.after(0);
     }
 
     public Collection<VenueTerms> venues() {
@@ -125,13 +179,12 @@ public final class Desk {
         return !kills.isEmpty() && kills.contains(new Kill(Kill.Scope.VENUE, venue));
     }
 
-    /** Only {@link #after} calls this, on a desk that nobody has seen yet. */
+    /** Only for a desk that nobody has seen yet. The kinds that are missing here change nothing. */
     private void apply(DeskChange change, long atMicros) {
         if (change instanceof DeskChange.PutVenues put) {
             venues = with(venues, put.venues(), VenueTerms::name);
         } else if (change instanceof DeskChange.PutContracts put) {
             contracts = with(contracts, put.contracts(), Contract::name);
-            checkListings(put.contracts());
         } else if (change instanceof DeskChange.PutTraders put) {
             putTraders(put.traders().stream().map(this::keepingKeys).toList());
         } else if (change instanceof DeskChange.AddKey add) {
@@ -152,12 +205,8 @@ public final class Desk {
             changeVenue(withdraw.venue(), venue -> venue.withoutFee(withdraw.fromMicros(), atMicros));
         } else if (change instanceof DeskChange.SetKill set) {
             setKill(set.kill(), set.on());
-        } else if (change instanceof DeskChange.IfStillAt guard) {
-            if (guard.revision() != revision() - 1) {
-                throw new Refusal(Refusal.Kind.CONFLICT, "another change to the desk came first");
-            }
-        } else {
-            ((DeskChange.Together) change).changes().forEach(part -> apply(part, atMicros));
+        } else if (change instanceof DeskChange.Together all) {
+            all.changes().forEach(part -> apply(part, atMicros));
         }
     }
 

@@ -39,8 +39,32 @@ public sealed interface DeskChange {
     record SetKill(Kill kill, boolean on) implements DeskChange {}
 
     /** Goes {@link Together} with a change that was worked out from this revision, and refuses it if another came first. */
-    record IfStillAt(int revision) implements DeskChange {}
+    record IfStillAt(int revision, long hash) implements DeskChange {
+        public IfStillAt(DeskVersion version) {
+            this(version.revision(), version.hash());
+        }
+
+        /** Compares the number alone, as the first release did. */
+        public IfStillAt(int revision) {
+            this(revision, 0);
+        }
+    }
 
     /** Several changes that take effect together. */
     record Together(List<DeskChange> changes) implements DeskChange {}
+
+    /** Goes {@link Together} with a {@link DeskRepair}. A copy of the desk that is at that version may now give way. */
+    record Repaired(DeskVersion branch, String note) implements DeskChange {}
+
+    /** Stands for the slices that a ledger has in its {@link DeskStaging}, under the revision's token. */
+    record Staged(int slices) implements DeskChange {}
+
+    /** Only in history, in place of many rows. */
+    record Abridged(String what, int rows) implements DeskChange {
+        static final String CONTRACTS = "contracts";
+        static final String TRADERS = "traders";
+    }
+
+    /** Only in {@link Desk#whole}. */
+    record PutHistory(List<DeskHistory.Line> lines) implements DeskChange {}
 }

@@ -1,5 +1,6 @@
 package io.crossvenue.core.ledger;
 
+import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Revision;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Arrival;
@@ -48,6 +49,12 @@ public sealed interface Command {
 
     /** A change to the desk. */
     record Revise(Revision revision) implements Command {}
+
+    /** One slice for a later {@link Revise} or {@link AdoptDesk}. */
+    record StageDesk(long token, int index, DeskChange slice) implements Command {}
+
+    /** Replaces the desk with the whole one that has been staged. */
+    record AdoptDesk(long token, int slices) implements Command {}
 
     /** Forgets finished orders through this version, which a majority of the replicas have stored. */
     record Evict(long through) implements Command {}

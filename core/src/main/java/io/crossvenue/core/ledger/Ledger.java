@@ -5,6 +5,8 @@ import io.crossvenue.core.Refusal;
 import io.crossvenue.core.Refusal.Kind;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.DeskChanges;
+import io.crossvenue.core.desk.DeskStaging;
 import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.desk.Revision;
 import io.crossvenue.core.order.Child;
@@ -20,6 +22,8 @@ import io.crossvenue.core.order.Terms;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A shard's replicated state. It depends on nothing but its commands, and checks each of them again, so that a bug in
@@ -34,6 +38,7 @@ public final class Ledger {
     private final Map<String, Note> halts = new LinkedHashMap<>();
     private List<Note> alerts;
     private Desk desk;
+    private DeskStaging staging;
     private long lastNumber;
     private long version;
     private long evictedThrough;
@@ -53,16 +58,17 @@ public final class Ledger {
     }
 
     public Ledger(OrderIds ids, Listener listener) {
-        this(ids, new LedgerState(0, 0, 0, List.of(), List.of(), List.of(), List.of(), 0), listener);
+        this(ids, new LedgerState(0, 0, 0, List.of(), List.of(), List.of(), List.of(), 0, null, null), listener);
     }
 
     public Ledger(OrderIds ids, LedgerState state, Listener listener) {
-        this(ids, state, Desk.of(state.desk()), listener);
+        this(ids, state, state.wholeDesk() == null ? Desk.of(state.desk()) : Desk.of(state.wholeDesk()), listener);
     }
 
     private Ledger(OrderIds ids, LedgerState state, Desk desk, Listener listener) {
         this.ids = ids;
         this.desk = desk;
+        staging = Objects.requireNonNullElse(state.staging(), DeskStaging.NONE);
         this.listener = listener;
         orders = new OrderTable(state.orders());
         state.halts().forEach(halt -> halts.put(halt.by(), halt));
@@ -75,19 +81,30 @@ public final class Ledger {
 
     /** Quick, because orders are immutable and shared. */
     public LedgerState state() {
+        return state(List.copyOf(orders.all()), desk.whole(), staging);
+    }
+
+    /** All but the parts that can be large: the orders and the desk. */
+    public LedgerState smallParts() {
+        return state(List.of(), null, null);
+    }
+
+    private LedgerState state(List<Order> held, @Nullable DeskChange wholeDesk, @Nullable DeskStaging staged) {
         return new LedgerState(
                 lastNumber,
                 version,
                 evictedThrough,
-                List.copyOf(orders.all()),
-                desk.history(),
+                held,
+                List.of(),
                 List.copyOf(halts.values()),
                 alerts,
-                clockMicros);
+                clockMicros,
+                wholeDesk,
+                staged);
     }
 
     public Ledger copy(Listener other) {
-        return new Ledger(ids, state(), desk, other);
+        return new Ledger(ids, state(List.copyOf(orders.all()), null, staging), desk, other);
     }
 
     public OrderIds ids() {
@@ -100,6 +117,15 @@ public final class Ledger {
 
     public Desk desk() {
         return desk;
+    }
+
+    public DeskStaging staging() {
+        return staging;
+    }
+
+    /** Differs after any command that has begun to change an order or the desk. */
+    public long progress() {
+        return lastNumber + version + desk.version().hash();
     }
 
     public long version() {
@@ -164,6 +190,14 @@ public final class Ledger {
             return save(draft);
         } else if (command instanceof Command.Revise revise) {
             return revise(revise.revision(), atMicros);
+        } else if (command instanceof Command.StageDesk stage) {
+            DeskStaging before = staging;
+            staging = staging.plus(stage.token(), stage.index(), stage.slice());
+            return !staging.equals(before);
+        } else if (command instanceof Command.AdoptDesk adopt) {
+            Desk whole = Desk.of(staging.joined(adopt.token(), adopt.slices()));
+            staging = DeskStaging.NONE;
+            return replaceDesk(whole, whole.past().after(whole.past().lastSharedWith(desk.past())), atMicros);
         } else if (command instanceof Command.AdvanceClock advance) {
             return advanceClock(advance.toMicros());
         } else if (command instanceof Command.SkipTo skip) {
@@ -279,15 +313,33 @@ public final class Ledger {
         if (revision.number() != desk.revision() + 1) {
             return false;
         }
-        desk = desk.after(revision);
-        if (revision.change() instanceof DeskChange.SetKill set
-                && !set.on()
-                && set.kill().scope() == Kill.Scope.VENUE) {
-            halts.remove(set.kill().name());
+        if (!(revision.change() instanceof DeskChange.Staged staged)) {
+            return replaceDesk(desk.after(revision), List.of(revision), atMicros);
+        }
+        Revision whole = revision.with(staging.joined(revision.token(), staged.slices()));
+        Desk next = desk.after(whole);
+        staging = DeskStaging.NONE;
+        return replaceDesk(next, List.of(whole), atMicros);
+    }
+
+    /** @param news the revisions that the old desk lacks: at least one, and abridged if a whole desk is adopted */
+    private boolean replaceDesk(Desk next, List<Revision> news, long atMicros) {
+        desk = next;
+        String by = news.get(news.size() - 1).by();
+        for (Revision revision : news) {
+            if (revision.change() instanceof DeskChange.SetKill set
+                    && !set.on()
+                    && set.kill().scope() == Kill.Scope.VENUE) {
+                halts.remove(set.kill().name());
+            }
+            if (ids.shard() == 0) {
+                DeskChanges.each(revision.change(), DeskChange.Repaired.class)
+                        .forEach(repair -> alert(new Note(atMicros, revision.by(), repair.note())));
+            }
         }
         for (Order order :
                 orders.open().filter(order -> desk.killOf(order.key()) != null).toList()) {
-            stop(draft(order.number(), atMicros), Stop.KILL_SWITCH, revision.by());
+            stop(draft(order.number(), atMicros), Stop.KILL_SWITCH, by);
         }
         listener.rulesChanged();
         return true;

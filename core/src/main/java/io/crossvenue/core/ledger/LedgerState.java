@@ -1,13 +1,17 @@
 package io.crossvenue.core.ledger;
 
+import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.DeskStaging;
 import io.crossvenue.core.desk.Revision;
 import io.crossvenue.core.order.Note;
 import io.crossvenue.core.order.Order;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All of a ledger, as a snapshot stores it.
  *
+ * @param desk every revision, in snapshots of the first release; later ones have {@code wholeDesk} instead
  * @param halts why routing has stopped, with the venue as each note's author
  * @param clockMicros see {@link Ledger#clockMicros}
  */
@@ -19,4 +23,6 @@ public record LedgerState(
         List<Revision> desk,
         List<Note> halts,
         List<Note> alerts,
-        long clockMicros) {}
+        long clockMicros,
+        @Nullable DeskChange wholeDesk,
+        @Nullable DeskStaging staging) {}

@@ -1,6 +1,7 @@
 package io.crossvenue.router.call;
 
 import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.DeskVersion;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.OrderKey;
@@ -19,6 +20,7 @@ public sealed interface Call {
                 || this instanceof Settle
                 || this instanceof Resume
                 || this instanceof Revise
+                || this instanceof StageDesk
                 || this instanceof AwaitDesk;
     }
 
@@ -81,5 +83,11 @@ public sealed interface Call {
     record Revise(long token, DeskChange change) implements Call {}
 
     /** Answered with {@link Notice.DeskAt} once the shard has committed that revision. */
-    record AwaitDesk(int revision) implements Call {}
+    record AwaitDesk(DeskVersion version) implements Call {}
+
+    /** For shard 0 alone: one slice for a later {@link Revise} with the same token. Answered with {@link Notice.DeskAt}. */
+    record StageDesk(long token, int index, DeskChange slice) implements Call {}
+
+    /** Answered with {@link Notice.DeskAt}. */
+    record ShowDesk() implements Call {}
 }

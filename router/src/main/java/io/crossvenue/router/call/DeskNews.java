@@ -1,12 +1,22 @@
 package io.crossvenue.router.call;
 
+import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.DeskVersion;
 import io.crossvenue.core.desk.Revision;
-import java.util.List;
 
-/**
- * Committed revisions of the desk, from a replica of shard 0 to a router. A router opens the link by sending one with no
- * revisions, to say how many it has.
- */
-public record DeskNews(int after, List<Revision> revisions) {
-    public static final String SERVICE = "desk";
+/** What passes between a router and a replica of shard 0 about the desk. They take turns, and the router begins. */
+public sealed interface DeskNews {
+    String SERVICE = "desk";
+
+    /** From the router. The replica answers once it has something else. */
+    record Has(DeskVersion version) implements DeskNews {}
+
+    /** From the router, which wants the next {@link Slice}. */
+    record More() implements DeskNews {}
+
+    /** The committed revision that follows the router's version. */
+    record Next(DeskVersion parent, Revision revision) implements DeskNews {}
+
+    /** A slice of the replica's whole desk, for a router that had the version given. */
+    record Slice(DeskVersion had, DeskChange rows, boolean last) implements DeskNews {}
 }

@@ -1,6 +1,7 @@
 package io.crossvenue.router.call;
 
 import io.crossvenue.core.Refusal;
+import io.crossvenue.core.desk.DeskVersion;
 import io.crossvenue.core.lead.ShardHealth;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.plan.MergedBook;
@@ -14,12 +15,12 @@ public sealed interface Notice {
     long id();
 
     /**
-     * Sent when a link opens, when leadership changes, and every second.
+     * Sent when a link opens, when leadership or a leader's desk changes, and every second.
      *
      * @param leadingTerm 0 unless it takes calls
      * @param version every change through this one has been sent to those who follow
      */
-    record Role(long id, long leadingTerm, long version, ReplicaStatus status, int deskRevision) implements Notice {}
+    record Role(long id, long leadingTerm, long version, ReplicaStatus status, DeskVersion desk) implements Notice {}
 
     /** The call was not looked at. */
     record NotLeading(long id) implements Notice {}
@@ -50,7 +51,7 @@ public sealed interface Notice {
     record HealthIs(long id, ShardHealth health) implements Notice {}
 
     /** The shard has committed this revision of the desk. */
-    record DeskAt(long id, int revision) implements Notice {}
+    record DeskAt(long id, DeskVersion version) implements Notice {}
 
     /** The leader had no time for this new order, which saved nothing. The front should send fewer. */
     record Shed(long id) implements Notice {}

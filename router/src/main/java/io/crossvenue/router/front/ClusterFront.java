@@ -2,7 +2,6 @@ package io.crossvenue.router.front;
 
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.Refusal.Kind;
-import io.crossvenue.core.Time;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Trader;
@@ -30,27 +29,30 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /** A {@link Front} that sends each request to the leader of its shard, on this router or another alike. */
 public final class ClusterFront implements Front {
     private static final int PAGE_MAX = 1_000;
 
-    private final Loop loop;
     private final Membership membership;
     private final MajorityClock clock;
     private final List<ShardClient> shards = new ArrayList<>();
     private final List<Runnable> deskListeners = new ArrayList<>();
-    private final RandomGenerator random;
+    private final DeskCalls deskCalls;
     private String cluster = "";
     private Desk desk = Desk.EMPTY;
 
     public ClusterFront(Host host, Loop loop, Membership membership, MajorityClock clock) {
-        this.loop = loop;
+
         this.membership = membership;
         this.clock = clock;
-        random = host.newRandom();
+        deskCalls = new DeskCalls(
+                loop,
+                host.newRandom(),
+                membership.shards(),
+                (shard, by, call) -> call(shard, by, call, Notice.DeskAt.class),
+                () -> desk);
         for (int shard = 0; shard < membership.shards(); shard++) {
             shards.add(new ShardClient(host, loop, shard));
         }
@@ -66,10 +68,17 @@ public final class ClusterFront implements Front {
 
     /** Call it on the loop. */
     public void deskHeard(Desk newer) {
-        if (newer.revision() > desk.revision()) {
+        if (!newer.version().equals(desk.version())) {
             desk = newer;
+            // The listeners end what revoked keys had open, before the shards pass on what they held back.
             List.copyOf(deskListeners).forEach(Runnable::run);
+            shards.forEach(shard -> shard.deskHeard(newer));
         }
+    }
+
+    @Override
+    public CompletableFuture<Desk> confirmDesk() {
+        return deskCalls.confirm();
     }
 
     @Override
@@ -174,23 +183,12 @@ public final class ClusterFront implements Front {
 
     @Override
     public CompletableFuture<Desk> change(String by, DeskChange change) {
-        CompletableFuture<Desk> done = new CompletableFuture<>();
-        Futures.when(
-                call(0, by, new Call.Revise(random.nextLong() | 1, change), Notice.DeskAt.class),
-                saved -> {
-                    List<CompletableFuture<Notice.DeskAt>> copies = IntStream.range(1, shards.size())
-                            .mapToObj(
-                                    shard -> call(shard, "", new Call.AwaitDesk(saved.revision()), Notice.DeskAt.class))
-                            .toList();
-                    Futures.when(
-                            Futures.all(copies),
-                            all -> awaitDesk(saved.revision(), done, 1_000),
-                            refusal -> done.completeExceptionally(new Refusal(
-                                    Kind.OUTCOME_UNKNOWN,
-                                    "the change is saved, and a shard has yet to apply it: " + refusal.detail())));
-                },
-                done::completeExceptionally);
-        return done;
+        return deskCalls.change(by, change);
+    }
+
+    /** As {@link #change}, but waits only for shard 0. */
+    public CompletableFuture<?> save(String by, DeskChange change) {
+        return deskCalls.save(by, change);
     }
 
     @Override
@@ -203,23 +201,12 @@ public final class ClusterFront implements Front {
 
     @Override
     public boolean ready() {
-        return desk.revision() > 0 && shards.stream().allMatch(shard -> shard.hasLeaderWithDesk(desk.revision()));
+        return desk.revision() > 0 && shards.stream().allMatch(ShardClient::hasCaughtUp);
     }
 
     @Override
     public boolean anyLeaderInReach() {
-        return shards.stream().anyMatch(ShardClient::hasLeader);
-    }
-
-    private void awaitDesk(int revision, CompletableFuture<Desk> done, int millisLeft) {
-        if (desk.revision() >= revision) {
-            done.complete(desk);
-        } else if (millisLeft > 0) {
-            loop.schedule(Time.MILLIS, () -> awaitDesk(revision, done, millisLeft - 1));
-        } else {
-            done.completeExceptionally(
-                    new Refusal(Kind.OUTCOME_UNKNOWN, "the change is saved, and this router has yet to hear of it"));
-        }
+        return shards.stream().anyMatch(ShardClient::hearsLeader);
     }
 
     private CompletableFuture<Page> page(
@@ -262,7 +249,7 @@ public final class ClusterFront implements Front {
         } else if (shard < 0 || shard >= shards.size()) {
             return CompletableFuture.failedFuture(new Refusal(Kind.NOT_FOUND, "unknown order"));
         }
-        return shards.get(shard).call(by, desk.revision(), call, answer);
+        return shards.get(shard).call(by, desk.version(), call, answer);
     }
 
     private int shardOf(OrderRef order) {

@@ -29,6 +29,12 @@ public interface Front {
     /** The newest desk heard of. It is {@link Desk#EMPTY} until a leader has answered. */
     Desk desk();
 
+    /**
+     * The desk, once it has every change that was answered before this call, on any router. It takes a round trip to a
+     * leader, so use it for requests in which no leader checks the caller's key.
+     */
+    CompletableFuture<Desk> confirmDesk();
+
     /** Runs the task after each change of {@link #desk}, so that sessions with revoked keys can be ended. */
     void onDeskChange(Runnable task);
 
@@ -69,7 +75,7 @@ public interface Front {
 
     CompletableFuture<Quote> quote(String contract, Terms terms);
 
-    /** Completes once every shard has committed the change. */
+    /** Completes once every shard has committed the change. One that goes in slices may take more than five seconds. */
     CompletableFuture<Desk> change(String by, DeskChange change);
 
     /** Ends a child on an operator's word that these, with those already known, are all of its fills. */

@@ -3,6 +3,8 @@ package io.crossvenue.router.front;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.Refusal.Kind;
 import io.crossvenue.core.Time;
+import io.crossvenue.core.desk.Desk;
+import io.crossvenue.core.desk.DeskVersion;
 import io.crossvenue.platform.Host;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.replication.peer.Link;
@@ -13,6 +15,8 @@ import io.crossvenue.router.call.Ask;
 import io.crossvenue.router.call.Call;
 import io.crossvenue.router.call.Inbox;
 import io.crossvenue.router.call.Notice;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ShardClient {
     private static final int PENDING_MAX = 20_000;
+    private static final int HELD_MAX = 10_000;
     private static final long CALL_NS = 4_000 * Time.MILLIS;
 
     /** Long enough for an election. After that, calls are refused at once until there is a leader. */
@@ -40,11 +45,13 @@ final class ShardClient {
     private final Map<Link, Notice.Role> roles = new LinkedHashMap<>();
     private final Map<Long, Pending> pending = new LinkedHashMap<>();
     private final Map<Long, Follower> followers = new LinkedHashMap<>();
+    private final Deque<Held> held = new ArrayDeque<>();
     private final Throttle throttle;
+    private Desk desk = Desk.EMPTY;
     private @Nullable Link leader;
     private int submits;
     private long term;
-    private int leadersDeskRevision;
+    private boolean caughtUp;
     private long leaderlessSinceNs;
     private long lastId;
     private boolean checking;
@@ -60,8 +67,11 @@ final class ShardClient {
         void quietThrough(long version);
     }
 
+    private record Held(Link link, Notice notice) {}
+
     private static final class Pending {
         final Ask ask;
+        final byte[] frame;
         final long sinceNs;
         final CompletableFuture<Notice> answer = new CompletableFuture<>();
 
@@ -70,6 +80,7 @@ final class ShardClient {
 
         Pending(Ask ask, long sinceNs) {
             this.ask = ask;
+            frame = Requests.encode(ask);
             this.sinceNs = sinceNs;
         }
 
@@ -90,13 +101,19 @@ final class ShardClient {
         replicas.forEach(router -> peers.keepLinked(router, Ask.service(shard), loop, new Notices()));
     }
 
-    /** Whether a leader is in reach, and had no newer desk than this when it was found. */
-    boolean hasLeader() {
-        return leader != null;
+    /** Whether a leader is in reach, and nothing that it says is being held back. */
+    boolean hearsLeader() {
+        return leader != null && !behind(leader);
     }
 
-    boolean hasLeaderWithDesk(int revision) {
-        return hasLeader() && leadersDeskRevision <= revision;
+    /** Whether a leader is in reach, and this front has had its desk at some time since it was found. */
+    boolean hasCaughtUp() {
+        return leader != null && caughtUp;
+    }
+
+    void deskHeard(Desk newer) {
+        desk = newer;
+        release();
     }
 
     Stream<Front.ReplicaView> replicas() {
@@ -105,8 +122,13 @@ final class ShardClient {
                         shard, each.getKey().router(), each.getValue().status()));
     }
 
-    <T extends Notice> CompletableFuture<T> call(String by, int deskRevision, Call call, Class<T> answer) {
-        Pending sent = new Pending(new Ask(++lastId, by, deskRevision, call), loop.nowNs());
+    <T extends Notice> CompletableFuture<T> call(String by, DeskVersion checkedAt, Call call, Class<T> answer) {
+        Pending sent;
+        try {
+            sent = new Pending(new Ask(++lastId, by, checkedAt, call), loop.nowNs());
+        } catch (Refusal refusal) {
+            return CompletableFuture.failedFuture(refusal);
+        }
         if (pending.size() >= (call instanceof Call.Cancel ? 2 : 1) * PENDING_MAX) {
             host.count(RouterEvent.OVERLOADED);
             fail(sent, new Refusal(Kind.UNAVAILABLE, "this router has too many calls waiting for shard " + shard));
@@ -138,14 +160,14 @@ final class ShardClient {
 
     private void tell(long id, Call call) {
         if (leader != null) {
-            leader.send(Codec.encode(new Ask(id, "", 0, call)));
+            leader.send(Codec.encode(new Ask(id, "", DeskVersion.NONE, call)));
         }
     }
 
     private void send(Pending call) {
         if (leader != null) {
             call.unanswered++;
-            leader.send(Codec.encode(call.ask));
+            leader.send(call.frame);
         }
     }
 
@@ -167,7 +189,7 @@ final class ShardClient {
             return;
         }
         term = bestTerm;
-        leadersDeskRevision = Objects.requireNonNull(roles.get(best)).deskRevision();
+        caughtUp = false;
         for (Pending call : pending.values()) {
             if (call.unanswered > 0) {
                 host.count(RouterEvent.CALL_REPEATED_TO_NEW_LEADER);
@@ -177,6 +199,34 @@ final class ShardClient {
         List<Follower> lost = List.copyOf(followers.values());
         followers.clear();
         lost.forEach(Follower::lost);
+    }
+
+    /**
+     * A leader checks the key of a call that names its caller. Anything else that it says waits until this front has the
+     * leader's desk, in which the key of whoever would hear it may be revoked.
+     */
+    private void heard(Link link, Notice notice) {
+        Pending call = pending.get(notice.id());
+        if ((call != null && !call.ask.by().isEmpty()) || (held.isEmpty() && !behind(link))) {
+            answered(link, notice);
+        } else if (held.size() < HELD_MAX) {
+            held.add(new Held(link, notice));
+        } else {
+            link.close(); // Streams resume from their cursors, and calls are sent again.
+        }
+    }
+
+    private void release() {
+        caughtUp |= hearsLeader();
+        while (!held.isEmpty() && !behind(held.getFirst().link)) {
+            Held next = held.removeFirst();
+            answered(next.link, next.notice);
+        }
+    }
+
+    private boolean behind(Link link) {
+        Notice.Role role = roles.get(link);
+        return role != null && !desk.past().supersedes(role.desk());
     }
 
     private void answered(Link link, Notice notice) {
@@ -223,7 +273,7 @@ final class ShardClient {
             link.send(Codec.encode(new Ask(
                     notice.id(),
                     "",
-                    0,
+                    DeskVersion.NONE,
                     new Call.Unfollow(changes.orders().get(0).key().trader()))));
         }
     }
@@ -286,18 +336,21 @@ final class ShardClient {
             if (notice instanceof Notice.Role role) {
                 roles.put(link, role);
                 chooseLeader();
-                if (link.equals(leader)) {
+                release();
+                if (link.equals(leader) && held.isEmpty()) {
                     followers.values().forEach(follower -> follower.quietThrough(role.version()));
                 }
             } else {
-                answered(link, notice);
+                heard(link, notice);
             }
         }
 
         @Override
         protected void unlinked(Link link) {
             roles.remove(link);
+            held.removeIf(each -> each.link.equals(link));
             chooseLeader();
+            release();
         }
     }
 }

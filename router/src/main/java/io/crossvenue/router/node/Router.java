@@ -34,13 +34,13 @@ public final class Router {
     private final Site site;
     private final Replication replication;
     private final Loop control;
-    private final DeskFollower desk = new DeskFollower();
+    private final DeskFollower desk;
     private final List<Held> held = new ArrayList<>();
     private final CompletableFuture<String> identity = new CompletableFuture<>();
     private volatile Consumer<Order> finished = order -> {};
 
-    /** On the {@code control} loop, once a shard has needed it. */
-    private @Nullable Front ownFront;
+    /** On the {@code control} loop, once it is needed. It follows no desk, so its calls wait for none. */
+    private @Nullable ClusterFront ownFront;
 
     /** A shard on this router. It exists, on its loop, once the cluster's identity is known. */
     private static final class Held {
@@ -67,6 +67,7 @@ public final class Router {
                 settings.witnessDir(),
                 settings.replication());
         control = host.newLoop("desk");
+        desk = new DeskFollower(control, this::revise);
         site = new Site(host, settings, policy, new ClusterClock(control, membership), this::revise);
         whenIdentified(control, cluster -> site.clock().link(replication.peers()));
         for (int number = 0; number < membership.shards(); number++) {
@@ -87,10 +88,15 @@ public final class Router {
 
     /** Call it once for each loop, from any thread. */
     public Front front(Loop loop) {
+        ClusterFront front = linkedFront(loop);
+        followDesk(loop, front::deskHeard);
+        return front;
+    }
+
+    private ClusterFront linkedFront(Loop loop) {
         ClusterFront front = new ClusterFront(
                 site.host(), loop, site.settings().membership(), site.clock().ofRoutersInReach());
         whenIdentified(loop, cluster -> front.link(cluster, replication.peers()));
-        followDesk(loop, front::deskHeard);
         return front;
     }
 
@@ -187,9 +193,9 @@ public final class Router {
     private void revise(String by, DeskChange change) {
         control.execute(() -> {
             if (ownFront == null) {
-                ownFront = front(control);
+                ownFront = linkedFront(control);
             }
-            ownFront.change(by, change);
+            ownFront.save(by, change);
         });
     }
 

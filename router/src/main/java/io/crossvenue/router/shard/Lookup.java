@@ -1,5 +1,6 @@
 package io.crossvenue.router.shard;
 
+import io.crossvenue.core.Invariant;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.ledger.Command;
@@ -12,12 +13,15 @@ import io.crossvenue.router.archive.FinishedOrders;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Reads the archive on a leader's behalf. An order is always in the ledger or the archive, but may move while a read is
  * under way. So a read counts only if the archive had then reached all that the ledger has evicted by now.
  */
 final class Lookup {
+    private static final Logger LOG = LoggerFactory.getLogger(Lookup.class);
     private static final long RETRY_NS = 10 * Time.MILLIS;
     private static final int TRIES = 100;
 
@@ -53,10 +57,26 @@ final class Lookup {
 
     /** A refusal waits like any answer, since it may rest on something not yet committed. */
     void orRefuse(Caller caller, Runnable work) {
+        long progress = term.leader.ahead().progress();
         try {
             work.run();
         } catch (Refusal refusal) {
             term.whenCommitted(() -> caller.refuse(refusal));
+        } catch (RuntimeException failure) {
+            failed(caller, failure, term.leader.ahead().progress() != progress);
+        }
+    }
+
+    /** The caller always hears first, or its front would take the same call to the next leader. */
+    private void failed(Caller caller, RuntimeException failure, boolean halfDone) {
+        LOG.error("A call to {} failed", caller.ask().call().getClass().getSimpleName(), failure);
+        host.count(RouterEvent.CALL_FAILED);
+        caller.refuse(new Refusal(
+                halfDone ? Refusal.Kind.OUTCOME_UNKNOWN : Refusal.Kind.UNAVAILABLE,
+                "the shard's leader failed on this request, and has logged why"));
+        caller.link().flush();
+        if (halfDone || failure instanceof Invariant.Broken) {
+            throw failure;
         }
     }
 

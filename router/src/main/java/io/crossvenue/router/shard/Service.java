@@ -3,7 +3,9 @@ package io.crossvenue.router.shard;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.Refusal.Kind;
 import io.crossvenue.core.Time;
-import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.Desk;
+import io.crossvenue.core.desk.DeskChanges;
+import io.crossvenue.core.desk.DeskVersion;
 import io.crossvenue.core.desk.Revision;
 import io.crossvenue.core.lead.HealthCheck;
 import io.crossvenue.core.ledger.Ledger;
@@ -13,6 +15,7 @@ import io.crossvenue.router.archive.Archive;
 import io.crossvenue.router.call.Call;
 import io.crossvenue.router.call.Notice;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** Takes the fronts' calls for one term, and hands each to the part that answers it. */
 final class Service {
@@ -21,7 +24,7 @@ final class Service {
 
     final Term term;
     final Lists lists;
-    final Upkeep upkeep;
+    final DeskKeeper desk;
 
     private final Site site;
     private final Ledger committed;
@@ -43,7 +46,8 @@ final class Service {
                 lookup,
                 new EntryDeadline(term, archive, site.settings().archive().retentionMillis()));
         lists = new Lists(site.host(), term, committed, lookup);
-        upkeep = new Upkeep(site.settings(), term, committed, archive);
+        new Upkeep(site.settings(), term, committed, archive).start();
+        desk = new DeskKeeper(site, term);
         new Distrust(site, term, committed, lookup).start();
         intake = new Intake<>(term, this::serve, this::shed);
     }
@@ -66,7 +70,7 @@ final class Service {
     private void serve(Caller caller) {
         withDesk(
                 caller,
-                Math.max(1, caller.ask().deskRevision()),
+                own -> own.revision() > 0 && own.past().supersedes(caller.ask().desk()),
                 () -> lookup.orRefuse(caller, () -> {
                     checkKey(caller);
                     dispatch(caller, caller.ask().call());
@@ -106,19 +110,24 @@ final class Service {
                     caller,
                     new Notice.HealthIs(id, HealthCheck.of(committed, term.leader, market, router, term.wallMicros())));
         } else if (call instanceof Call.Revise revise) {
-            tell(caller, new Notice.DeskAt(id, upkeep.revise(revise.token(), caller.by(), revise.change())));
+            tell(caller, new Notice.DeskAt(id, desk.revise(revise.token(), caller.by(), revise.change())));
+        } else if (call instanceof Call.StageDesk stage) {
+            desk.stage(stage.token(), stage.index(), stage.slice());
+            tellDesk(caller);
+        } else if (call instanceof Call.ShowDesk) {
+            tellDesk(caller);
         } else {
-            int revision = ((Call.AwaitDesk) call).revision();
-            withDesk(caller, revision, () -> tell(caller, new Notice.DeskAt(id, revision)), DESK_POLLS);
+            DeskVersion awaited = ((Call.AwaitDesk) call).version();
+            withDesk(caller, own -> own.past().includes(awaited), () -> tellDesk(caller), DESK_POLLS);
         }
     }
 
     /** A front can hear of a new contract or limit a moment before this shard has it. */
-    private void withDesk(Caller caller, int revision, Runnable then, int polls) {
-        if (committed.desk().revision() >= revision) {
+    private void withDesk(Caller caller, Predicate<Desk> recent, Runnable then, int polls) {
+        if (recent.test(committed.desk())) {
             then.run();
         } else if (polls > 0) {
-            term.after(DESK_POLL_NS, () -> withDesk(caller, revision, then, polls - 1));
+            term.after(DESK_POLL_NS, () -> withDesk(caller, recent, then, polls - 1));
         } else {
             caller.refuse(new Refusal(Kind.UNAVAILABLE, "the shard has not yet copied the desk's newest revision"));
         }
@@ -126,23 +135,20 @@ final class Service {
 
     /** A router that is cut off from shard 0 must not go on honouring a revoked key. */
     private void checkKey(Caller caller) {
-        if (caller.by().isEmpty()) {
+        Desk own = committed.desk();
+        DeskVersion seen = caller.ask().desk();
+        boolean routersOwn = seen.revision() == 0 && own.trader(caller.by()) == null;
+        if (caller.by().isEmpty() || routersOwn || seen.equals(own.version())) {
             return;
         }
-        List<Revision> history = committed.desk().history();
-        for (Revision unseen : history.subList(caller.ask().deskRevision(), history.size())) {
-            if (mayRevoke(unseen.change(), caller.by())) {
-                throw new Refusal(Kind.UNAVAILABLE, "this router has not yet heard of a change to your keys");
-            }
+        List<Revision> unseen = own.past().since(seen);
+        if (unseen == null || unseen.stream().anyMatch(each -> DeskChanges.mayRevoke(each.change(), caller.by()))) {
+            throw new Refusal(Kind.UNAVAILABLE, "this router has not yet heard of a change to your keys");
         }
     }
 
-    private static boolean mayRevoke(DeskChange change, String trader) {
-        return (change instanceof DeskChange.RevokeKey revoke && revoke.trader().equals(trader))
-                || (change instanceof DeskChange.PutTraders put
-                        && put.traders().stream().anyMatch(each -> each.name().equals(trader)))
-                || (change instanceof DeskChange.Together all
-                        && all.changes().stream().anyMatch(part -> mayRevoke(part, trader)));
+    private void tellDesk(Caller caller) {
+        tell(caller, new Notice.DeskAt(caller.id(), committed.desk().version()));
     }
 
     private void tell(Caller caller, Notice answer) {

@@ -78,7 +78,7 @@ public final class Shard implements StateMachine {
                         market,
                         venue.terms().name()))
                 .toList();
-        deskSource = new DeskSource(() -> ledger.desk());
+        deskSource = new DeskSource(() -> ledger.desk(), () -> service != null);
         fronts = new Fronts(loop, this::role, () -> service);
         replica = replication.join(ids.shard(), loop, this);
         replication.peers().serve(Ask.service(ids.shard()), loop, fronts::accept);
@@ -99,7 +99,7 @@ public final class Shard implements StateMachine {
     public void deskHeard(Desk desk) {
         newestDesk = desk;
         if (service != null) {
-            service.upkeep.copy(desk);
+            service.desk.heard(desk);
         }
     }
 
@@ -115,6 +115,9 @@ public final class Shard implements StateMachine {
             Invariant.check(term == leading.term.number, "a leader applied an entry of another term");
             leading.term.send(effects.accepted);
             leading.lists.publish(effects.changed.values());
+            if (effects.rulesChanged) {
+                fronts.announce(); // Before any answer, so that a front knows when its desk is behind.
+            }
             leading.term.applied();
         }
         effects.changed.values().stream().filter(Order::isFinal).forEach(order -> {
@@ -160,10 +163,8 @@ public final class Shard implements StateMachine {
         service = leading;
         leading.term.logOn(ledger.desk());
         fronts.announce();
-        if (ids.shard() == 0) {
-            leading.upkeep.configure();
-        }
-        leading.upkeep.copy(newestDesk);
+        leading.desk.start(newestDesk);
+        deskSource.publish();
         VenueReach.watch(leading.term, () -> reachesAVenue(leading.term), () -> {
             LOG.warn("Shard {}: no venue is in reach of this router, so it offers the lead to another", ids.shard());
             site.host().count(RouterEvent.VENUES_OUT_OF_REACH);
@@ -216,7 +217,7 @@ public final class Shard implements StateMachine {
                 service == null ? 0 : service.term.number,
                 ledger.version(),
                 replica.status(),
-                ledger.desk().revision());
+                ledger.desk().version());
     }
 
     /** What the entry being applied has done. */

@@ -11,7 +11,6 @@ import io.crossvenue.core.order.Order;
 import io.crossvenue.core.settle.VenueReport;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.replication.Replica;
-import io.crossvenue.router.Codec;
 import io.crossvenue.router.RouterSettings;
 import io.crossvenue.router.clock.MajorityClock;
 import io.crossvenue.router.venues.VenueSession;
@@ -188,8 +187,11 @@ final class Term implements Leader.Listener, Time {
         List<Runnable> tasks = waiting;
         waiting = new ArrayList<>();
         if (entry != null) {
-            inFlight.add(tasks);
-            replica.propose(number, Codec.encode(entry));
+            List<byte[]> slices = EntrySlices.encode(entry);
+            for (int i = 0; i < slices.size(); i++) {
+                inFlight.add(i == slices.size() - 1 ? tasks : new ArrayList<>());
+                replica.propose(number, slices.get(i));
+            }
         } else if (!tasks.isEmpty()) {
             // Nothing to log, so no commit will show that we still lead.
             Runnable confirm = () -> replica.confirmLeader(number, whileLeading(() -> tasks.forEach(Runnable::run)));

@@ -1,0 +1,155 @@
+package io.crossvenue.core.desk;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A desk's revisions, oldest first, within a bound. The newest are whole, so that others can copy them. Older ones keep
+ * only the number of their rows, if they have more than a few, and the oldest are dropped. The first revision and those
+ * of the first release are never dropped. Immutable.
+ */
+public final class DeskHistory {
+    public static final int LINES_MAX = 10_000;
+
+    static final DeskHistory EMPTY = new DeskHistory(List.of(), Set.of());
+
+    private static final int WHOLE_LINES = 16;
+
+    /** A desk that is further behind than this is copied whole. */
+    private static final int CATCH_UP_MAX = 64;
+
+    private final List<Line> lines;
+    private final Set<DeskVersion> repaired;
+
+    /** A revision, perhaps abridged, and the version that it made. It is stored. */
+    public record Line(Revision revision, DeskVersion version) {
+        Line abridged() {
+            return new Line(revision.with(DeskChanges.abridged(revision.change())), version);
+        }
+
+        boolean keptForGood() {
+            return revision.number() == 1 || revision.parentHash() == 0;
+        }
+    }
+
+    private DeskHistory(List<Line> lines, Set<DeskVersion> repaired) {
+        this.lines = lines;
+        this.repaired = repaired;
+    }
+
+    static DeskHistory of(List<Line> lines) {
+        return new DeskHistory(
+                Collections.unmodifiableList(lines),
+                lines.stream()
+                        .flatMap(line -> DeskChanges.each(line.revision().change(), DeskChange.Repaired.class))
+                        .map(DeskChange.Repaired::branch)
+                        .collect(Collectors.toSet()));
+    }
+
+    DeskHistory plus(Revision revision) {
+        List<Line> longer = new ArrayList<>(lines);
+        Line line = new Line(revision, version().next(revision));
+        longer.add(DeskChanges.fitsOneSlice(revision.change()) ? line : line.abridged());
+        int aged = longer.size() - 1 - WHOLE_LINES;
+        if (aged >= 0) {
+            longer.set(aged, longer.get(aged).abridged());
+        }
+        int oldest = longer.size() - 1 - LINES_MAX;
+        if (oldest >= 0 && !longer.get(oldest).keptForGood()) {
+            longer.remove(oldest);
+        }
+        return DeskChanges.each(revision.change(), DeskChange.Repaired.class)
+                        .findAny()
+                        .isPresent()
+                ? of(longer)
+                : new DeskHistory(Collections.unmodifiableList(longer), repaired);
+    }
+
+    List<Line> lines() {
+        return lines;
+    }
+
+    public DeskVersion version() {
+        return lines.isEmpty() ? DeskVersion.NONE : lines.get(lines.size() - 1).version();
+    }
+
+    /** The revisions still kept whose numbers are above this one. */
+    public List<Revision> after(int number) {
+        return lines.subList(countThrough(number), lines.size()).stream()
+                .map(Line::revision)
+                .toList();
+    }
+
+    /** Whether this version is the newest, or one that is known to have led to it. */
+    public boolean includes(DeskVersion other) {
+        return other.equals(version()) || other.equals(versionAt(other.revision()));
+    }
+
+    /** Whether a desk at that version can give way to this one and lose nothing. */
+    public boolean supersedes(DeskVersion other) {
+        return includes(other)
+                || (other.revision() < version().revision() && versionAt(other.revision()) == null)
+                || repaired.contains(other);
+    }
+
+    /** Every revision since that version, or null if it did not lead here or some have been dropped. */
+    public @Nullable List<Revision> since(DeskVersion other) {
+        if (!includes(other)) {
+            return null;
+        }
+        List<Revision> newer = after(other.revision());
+        return newer.size() == version().revision() - other.revision() ? newer : null;
+    }
+
+    /** The revision that an older desk should copy next, or null if it has to copy the whole desk. */
+    public @Nullable Revision nextFor(DeskVersion older) {
+        List<Revision> newer = version().revision() - older.revision() > CATCH_UP_MAX ? null : since(older);
+        return newer == null || newer.stream().anyMatch(each -> DeskChanges.isAbridged(each.change()))
+                ? null
+                : newer.get(0);
+    }
+
+    /** The version that the request with this token made, if any. */
+    public @Nullable DeskVersion madeBy(long token) {
+        return lines.stream()
+                .filter(line -> line.revision().token() == token)
+                .map(Line::version)
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** The number of the last revision that both are known to hold, or 0. */
+    public int lastSharedWith(DeskHistory other) {
+        for (int i = lines.size() - 1; i >= 0; i--) {
+            if (other.includes(lines.get(i).version())) {
+                return lines.get(i).version().revision();
+            }
+        }
+        return 0;
+    }
+
+    /** How many lines have this number or a lower one. */
+    private int countThrough(int number) {
+        int low = 0;
+        int high = lines.size();
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            if (lines.get(middle).version().revision() <= number) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+
+    private @Nullable DeskVersion versionAt(int number) {
+        int count = countThrough(number);
+        DeskVersion last = count == 0 ? DeskVersion.NONE : lines.get(count - 1).version();
+        return last.revision() == number ? last : null;
+    }
+}

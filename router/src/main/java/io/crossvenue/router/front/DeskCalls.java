@@ -1,0 +1,127 @@
+package io.crossvenue.router.front;
+
+import io.crossvenue.core.Refusal;
+import io.crossvenue.core.Refusal.Kind;
+import io.crossvenue.core.Time;
+import io.crossvenue.core.desk.Desk;
+import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.DeskChanges;
+import io.crossvenue.core.desk.DeskVersion;
+import io.crossvenue.platform.Loop;
+import io.crossvenue.router.call.Call;
+import io.crossvenue.router.call.Notice;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** A front's calls about the desk: changing it on every shard, and making sure that its own copy is not behind. */
+final class DeskCalls {
+    private static final int HEARING_MILLIS_MAX = 3_000;
+
+    private final Loop loop;
+    private final RandomGenerator random;
+    private final int shards;
+    private final Leaders leaders;
+    private final Supplier<Desk> desk;
+    private boolean confirming;
+
+    /** For those who asked while a confirmation was under way, and so cannot rely on it. */
+    private @Nullable CompletableFuture<Desk> nextConfirmation;
+
+    /** The way to the shards' leaders. */
+    interface Leaders {
+        CompletableFuture<Notice.DeskAt> call(int shard, String by, Call call);
+    }
+
+    DeskCalls(Loop loop, RandomGenerator random, int shards, Leaders leaders, Supplier<Desk> desk) {
+        this.loop = loop;
+        this.random = random;
+        this.shards = shards;
+        this.leaders = leaders;
+        this.desk = desk;
+    }
+
+    /** See {@link Front#change}. */
+    CompletableFuture<Desk> change(String by, DeskChange change) {
+        CompletableFuture<Desk> done = new CompletableFuture<>();
+        Futures.when(save(by, change), saved -> awaitShards(saved.version(), done), done::completeExceptionally);
+        return done;
+    }
+
+    /** Completes once shard 0 has committed the change. A large one goes there a slice at a time. */
+    CompletableFuture<Notice.DeskAt> save(String by, DeskChange change) {
+        long token = random.nextLong() | 1;
+        if (DeskChanges.fitsOneSlice(change)) {
+            return leaders.call(0, by, new Call.Revise(token, change));
+        }
+        List<DeskChange> slices = DeskChanges.slices(change);
+        CompletableFuture<Notice.DeskAt> last = leaders.call(0, by, new Call.StageDesk(token, 0, slices.get(0)));
+        for (int index = 1; index < slices.size(); index++) {
+            Call next = new Call.StageDesk(token, index, slices.get(index));
+            last = last.thenCompose(staged -> leaders.call(0, by, next));
+        }
+        return last.thenCompose(
+                staged -> leaders.call(0, by, new Call.Revise(token, new DeskChange.Staged(slices.size()))));
+    }
+
+    /** See {@link Front#confirmDesk}. */
+    CompletableFuture<Desk> confirm() {
+        CompletableFuture<Desk> confirmed = nextConfirmation == null ? new CompletableFuture<>() : nextConfirmation;
+        nextConfirmation = confirmed;
+        confirmNext();
+        return confirmed;
+    }
+
+    /**
+     * A change is answered only once every shard has it, so any one leader will do. The answer reaches this class only
+     * once the front has that leader's desk.
+     */
+    @SuppressWarnings("FutureReturnValueIgnored")
+    private void confirmNext() {
+        CompletableFuture<Desk> confirmed = nextConfirmation;
+        if (confirming || confirmed == null) {
+            return;
+        }
+        confirming = true;
+        nextConfirmation = null;
+        List<CompletableFuture<Notice.DeskAt>> answers = IntStream.range(0, shards)
+                .mapToObj(shard -> leaders.call(shard, "", new Call.ShowDesk()))
+                .toList();
+        answers.forEach(answer -> Futures.when(answer, at -> confirmed.complete(desk.get()), refusal -> {}));
+        Futures.when(
+                Futures.all(answers),
+                all -> confirmed.complete(desk.get()),
+                refusal -> confirmed.completeExceptionally(new Refusal(
+                        Kind.UNAVAILABLE,
+                        "this router cannot tell whether the key is still valid: " + refusal.detail())));
+        confirmed.whenComplete((current, failure) -> {
+            confirming = false;
+            confirmNext();
+        });
+    }
+
+    private void awaitShards(DeskVersion saved, CompletableFuture<Desk> done) {
+        Futures.when(
+                Futures.all(IntStream.range(1, shards)
+                        .mapToObj(shard -> leaders.call(shard, "", new Call.AwaitDesk(saved)))
+                        .toList()),
+                all -> awaitOwn(saved, done, HEARING_MILLIS_MAX),
+                refusal -> done.completeExceptionally(new Refusal(
+                        Kind.OUTCOME_UNKNOWN,
+                        "the change is saved, and a shard has yet to apply it: " + refusal.detail())));
+    }
+
+    private void awaitOwn(DeskVersion saved, CompletableFuture<Desk> done, int millisLeft) {
+        if (desk.get().past().includes(saved)) {
+            done.complete(desk.get());
+        } else if (millisLeft > 0) {
+            loop.schedule(Time.MILLIS, () -> awaitOwn(saved, done, millisLeft - 1));
+        } else {
+            done.completeExceptionally(
+                    new Refusal(Kind.OUTCOME_UNKNOWN, "the change is saved, and this router has yet to hear of it"));
+        }
+    }
+}

@@ -1,0 +1,26 @@
+package io.crossvenue.router.front;
+
+import io.crossvenue.core.Refusal;
+import io.crossvenue.router.Codec;
+import io.crossvenue.router.call.Ask;
+import java.io.UncheckedIOException;
+
+/** The one place where a call becomes bytes. What fails here never waits for a leader, so it cannot fail again later. */
+final class Requests {
+    /** A call becomes at most one command, so this also bounds what a caller can put in a log entry. */
+    static final int BYTES_MAX = 4 << 20;
+
+    private Requests() {}
+
+    /** Throws a {@link Refusal} for a call that no leader could take. */
+    static byte[] encode(Ask ask) {
+        byte[] frame;
+        try {
+            frame = Codec.encode(ask);
+        } catch (UncheckedIOException e) {
+            throw new Refusal(Refusal.Kind.INVALID, "the request holds text that is not valid Unicode");
+        }
+        Refusal.require(frame.length <= BYTES_MAX, "the request is larger than " + BYTES_MAX + " bytes");
+        return frame;
+    }
+}
