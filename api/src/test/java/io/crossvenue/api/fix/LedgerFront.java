@@ -32,6 +32,7 @@ import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.plan.MergedBook;
 import io.crossvenue.core.plan.Quote;
+import io.crossvenue.core.session.FixSession;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.router.config.Keys;
 import io.crossvenue.router.front.Cursor;
@@ -55,6 +56,8 @@ final class LedgerFront implements Front {
     final Deque<Failure> failures = new ArrayDeque<>();
 
     boolean cutOff;
+    /** Sessions can be neither opened nor saved. */
+    boolean sessionsDown;
 
     private final Loop loop;
     private final Ledger ledger = new Ledger(new OrderIds("K", 0), this::publish);
@@ -188,6 +191,15 @@ final class LedgerFront implements Front {
         return future;
     }
 
+    private <T> CompletableFuture<T> sessionCall(Supplier<T> work) {
+        CompletableFuture<T> future = new CompletableFuture<>();
+        loop.execute(
+                sessionsDown
+                        ? () -> future.completeExceptionally(new Refusal(Refusal.Kind.UNAVAILABLE, "no leader"))
+                        : () -> future.complete(work.get()));
+        return future;
+    }
+
     private Order find(Trader viewer, OrderRef ref) {
         Order order = ref instanceof OrderRef.ById byId
                 ? ledger.orders().byNumber(ledger.ids().number(byId.orderId()))
@@ -221,9 +233,10 @@ final class LedgerFront implements Front {
     @Override
     public CompletableFuture<Accepted> submit(OrderKey key, Terms terms) {
         return call(() -> {
+            apply(new Command.AdvanceClock(loop.wallMicros()));
             boolean changed = apply(new Command.Submit(key, terms, CHECKED, Arrival.UNSEEN));
             Order order = ledger.orders().byKey(key);
-            if (!order.submitted().equals(terms) || !order.key().equals(key)) {
+            if (!order.submitted().sameAs(terms) || !order.key().equals(key)) {
                 throw new Refusal(Refusal.Kind.CONFLICT, "clientOrderId is already used, with other terms");
             }
             return new Accepted(order, changed);
@@ -285,13 +298,27 @@ final class LedgerFront implements Front {
     }
 
     @Override
+    public CompletableFuture<FixSession> openSession(FixSession.Id id, long connection, boolean reset) {
+        return sessionCall(() -> {
+            FixSession was = ledger.session(id);
+            apply(new Command.OpenSession(id, connection, reset));
+            return was;
+        });
+    }
+
+    @Override
+    public CompletableFuture<?> saveSessions(List<FixSession> sessions) {
+        return sessionCall(() -> apply(new Command.SaveSessions(sessions)));
+    }
+
+    @Override
     public boolean ready() {
         return true;
     }
 
     @Override
     public long clockMicros() {
-        return System.currentTimeMillis() * 1_000;
+        return loop.wallMicros();
     }
 
     @Override

@@ -26,6 +26,7 @@ import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TimeInForce;
 import io.crossvenue.core.plan.MergedBook;
 import io.crossvenue.core.plan.Quote;
+import io.crossvenue.core.session.FixSession;
 import io.crossvenue.router.config.Keys;
 import io.crossvenue.router.front.Cursor;
 import io.crossvenue.router.front.Front;
@@ -188,6 +189,16 @@ final class ScriptedFront implements Front {
     @Override
     public List<ReplicaView> replicas() {
         return List.of();
+    }
+
+    @Override
+    public CompletableFuture<FixSession> openSession(FixSession.Id id, long connection, boolean reset) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<?> saveSessions(List<FixSession> sessions) {
+        throw new UnsupportedOperationException();
     }
 
     @Override

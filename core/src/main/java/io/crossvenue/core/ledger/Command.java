@@ -11,6 +11,7 @@ import io.crossvenue.core.order.Intent;
 import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.session.FixSession;
 import java.util.List;
 
 /** One step of a shard's history. It is stored, so components are only ever added, at the end. */
@@ -61,6 +62,12 @@ public sealed interface Command {
 
     /** Moves the log's clock on to a time that a majority of the replicas' clocks have reached. */
     record AdvanceClock(long toMicros) implements Command {}
+
+    /** A connection takes over a trader's FIX session. */
+    record OpenSession(FixSession.Id id, long connection, boolean reset) implements Command {}
+
+    /** How far some FIX sessions have come. */
+    record SaveSessions(List<FixSession> sessions) implements Command {}
 
     /** Orders' numbers and versions go on from above this one. */
     record SkipTo(long count) implements Command {}

@@ -19,6 +19,8 @@ import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.Status;
 import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.session.FixSession;
+import io.crossvenue.core.session.FixSessions;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +37,7 @@ public final class Ledger {
     private final OrderIds ids;
     private final Listener listener;
     private final OrderTable orders;
+    private final FixSessions sessions;
     private final Map<String, Note> halts = new LinkedHashMap<>();
     private List<Note> alerts;
     private Desk desk;
@@ -58,7 +61,10 @@ public final class Ledger {
     }
 
     public Ledger(OrderIds ids, Listener listener) {
-        this(ids, new LedgerState(0, 0, 0, List.of(), List.of(), List.of(), List.of(), 0, null, null), listener);
+        this(
+                ids,
+                new LedgerState(0, 0, 0, List.of(), List.of(), List.of(), List.of(), 0, null, null, List.of()),
+                listener);
     }
 
     public Ledger(OrderIds ids, LedgerState state, Listener listener) {
@@ -70,6 +76,7 @@ public final class Ledger {
         this.desk = desk;
         staging = Objects.requireNonNullElse(state.staging(), DeskStaging.NONE);
         this.listener = listener;
+        sessions = new FixSessions(state.sessions());
         orders = new OrderTable(state.orders());
         state.halts().forEach(halt -> halts.put(halt.by(), halt));
         alerts = state.alerts();
@@ -100,7 +107,8 @@ public final class Ledger {
                 alerts,
                 clockMicros,
                 wholeDesk,
-                staged);
+                staged,
+                sessions.all());
     }
 
     public Ledger copy(Listener other) {
@@ -113,6 +121,10 @@ public final class Ledger {
 
     public OrderTable orders() {
         return orders;
+    }
+
+    public FixSession session(FixSession.Id id) {
+        return sessions.get(id);
     }
 
     public Desk desk() {
@@ -143,7 +155,7 @@ public final class Ledger {
 
     /** Refuses a submit whose {@code enterBy} the log's clock has passed. */
     public void requireInTime(Terms terms) {
-        long enterBy = terms.options().enterByMicros();
+        long enterBy = terms.options().deadlineMicros();
         if (enterBy != 0 && enterBy < clockMicros) {
             throw new Refusal(Kind.NEVER_ENTERED, "enterBy has passed: the order was never entered, and never will be");
         }
@@ -200,6 +212,10 @@ public final class Ledger {
             return replaceDesk(whole, whole.past().after(whole.past().lastSharedWith(desk.past())), atMicros);
         } else if (command instanceof Command.AdvanceClock advance) {
             return advanceClock(advance.toMicros());
+        } else if (command instanceof Command.OpenSession open) {
+            return sessions.open(open.id(), open.connection(), open.reset());
+        } else if (command instanceof Command.SaveSessions save) {
+            return sessions.save(save.sessions());
         } else if (command instanceof Command.SkipTo skip) {
             return skipTo(skip.count());
         } else if (command instanceof Command.Contradicted word) {

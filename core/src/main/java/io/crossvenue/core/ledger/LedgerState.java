@@ -5,7 +5,9 @@ import io.crossvenue.core.desk.DeskStaging;
 import io.crossvenue.core.desk.Revision;
 import io.crossvenue.core.order.Note;
 import io.crossvenue.core.order.Order;
+import io.crossvenue.core.session.FixSession;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,4 +27,9 @@ public record LedgerState(
         List<Note> alerts,
         long clockMicros,
         @Nullable DeskChange wholeDesk,
-        @Nullable DeskStaging staging) {}
+        @Nullable DeskStaging staging,
+        List<FixSession> sessions) {
+    public LedgerState {
+        sessions = Objects.requireNonNullElse(sessions, List.of());
+    }
+}

@@ -2,6 +2,7 @@ package io.crossvenue.core.order;
 
 import io.crossvenue.core.Refusal;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The terms that a trader may leave out. It is stored, so components are only ever added, at the end.
@@ -11,16 +12,22 @@ import java.util.List;
  * @param postOnly it never takes
  * @param enterByMicros after this time no copy of the submit can become an order; 0 if not given
  * @param account the trader's label, which returns on every report; empty if not given
+ * @param fix null unless a FIX message entered the order
  */
 public record OrderOptions(
-        int workForMillis, List<String> venues, boolean postOnly, long enterByMicros, String account) {
+        int workForMillis,
+        List<String> venues,
+        boolean postOnly,
+        long enterByMicros,
+        String account,
+        @Nullable FixOrigin fix) {
     public static final int UNSET = -1;
     public static final int WORK_FOR_MILLIS_MAX = 600_000;
     public static final int VENUES_MAX = 64;
-    public static final OrderOptions NONE = new OrderOptions(UNSET, List.of(), false, 0, "");
+    public static final OrderOptions NONE = new OrderOptions(UNSET, List.of(), false, 0, "", null);
 
     public OrderOptions withWorkForMillis(int millis) {
-        return new OrderOptions(millis, venues, postOnly, enterByMicros, account);
+        return new OrderOptions(millis, venues, postOnly, enterByMicros, account, fix);
     }
 
     /** Sorted, so that a repeated submit matches however it lists them. */
@@ -29,19 +36,32 @@ public record OrderOptions(
                 !names.isEmpty() && names.size() <= VENUES_MAX, "venues must name 1 to " + VENUES_MAX + " venues");
         names.forEach(name -> OrderKey.checkId("venues", name));
         return new OrderOptions(
-                workForMillis, names.stream().distinct().sorted().toList(), postOnly, enterByMicros, account);
+                workForMillis, names.stream().distinct().sorted().toList(), postOnly, enterByMicros, account, fix);
     }
 
     public OrderOptions withPostOnly(boolean never) {
-        return new OrderOptions(workForMillis, venues, never, enterByMicros, account);
+        return new OrderOptions(workForMillis, venues, never, enterByMicros, account, fix);
     }
 
     public OrderOptions withEnterByMicros(long micros) {
-        return new OrderOptions(workForMillis, venues, postOnly, micros, account);
+        return new OrderOptions(workForMillis, venues, postOnly, micros, account, fix);
     }
 
     public OrderOptions withAccount(String label) {
-        return new OrderOptions(workForMillis, venues, postOnly, enterByMicros, label);
+        OrderKey.checkId("account", label);
+        return new OrderOptions(workForMillis, venues, postOnly, enterByMicros, label, fix);
+    }
+
+    public OrderOptions withFix(@Nullable FixOrigin origin) {
+        return new OrderOptions(workForMillis, venues, postOnly, enterByMicros, account, origin);
+    }
+
+    /** After this time the submit cannot become an order; 0 if it always can. */
+    public long deadlineMicros() {
+        if (fix == null) {
+            return enterByMicros;
+        }
+        return enterByMicros == 0 ? fix.staleAtMicros() : Math.min(enterByMicros, fix.staleAtMicros());
     }
 
     public boolean allows(String venue) {

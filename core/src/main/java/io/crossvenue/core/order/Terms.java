@@ -70,6 +70,11 @@ public record Terms(
         return new Terms(side, outcome, size, limit, timeInForce, expireAtMicros, newOptions);
     }
 
+    /** Whether a submit with the other terms is a repeat of one with these, by whichever interface each came. */
+    public boolean sameAs(Terms other) {
+        return with(options.withFix(null)).equals(other.with(other.options.withFix(null)));
+    }
+
     /** What a trade at a price of this outcome saves against the limit, net of its fee. Below 0 breaks the limit. */
     public long surplusMicros(int price, long contracts, long feeMicros) {
         return side.cost(limit - price) * Dollars.MICROS_PER_PRICE_UNIT * contracts - feeMicros;

@@ -8,6 +8,7 @@ import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.session.FixSession;
 import java.util.List;
 
 /** What a front asks of a shard's leader. An {@code owner} limits a call to that trader's orders, unless it is empty. */
@@ -19,6 +20,8 @@ public sealed interface Call {
                 || this instanceof Amend
                 || this instanceof Settle
                 || this instanceof Resume
+                || this instanceof OpenSession
+                || this instanceof SaveSessions
                 || this instanceof Revise
                 || this instanceof StageDesk
                 || this instanceof AwaitDesk;
@@ -78,6 +81,12 @@ public sealed interface Call {
 
     /** Answered with {@link Notice.HealthIs}. */
     record ShowHealth() implements Call {}
+
+    /** For shard 0 alone. Answered with {@link Notice.SessionWas}. */
+    record OpenSession(FixSession.Id id, long connection, boolean reset) implements Call {}
+
+    /** For shard 0 alone. Answered with {@link Notice.Saved}. */
+    record SaveSessions(List<FixSession> sessions) implements Call {}
 
     /** For shard 0 alone. Answered with {@link Notice.DeskAt}. */
     record Revise(long token, DeskChange change) implements Call {}

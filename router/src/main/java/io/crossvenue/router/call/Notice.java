@@ -6,6 +6,7 @@ import io.crossvenue.core.lead.ShardHealth;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.plan.MergedBook;
 import io.crossvenue.core.plan.Quote;
+import io.crossvenue.core.session.FixSession;
 import io.crossvenue.replication.ReplicaStatus;
 import java.util.List;
 
@@ -40,6 +41,12 @@ public sealed interface Notice {
      * @param more the front must follow again from {@code through}, and hears nothing until it does
      */
     record Changes(long id, List<Order> orders, long through, boolean more) implements Notice {}
+
+    /** A FIX session as its last connection left it. */
+    record SessionWas(long id, FixSession session) implements Notice {}
+
+    /** The call has committed. */
+    record Saved(long id) implements Notice {}
 
     /** The merged book. */
     record BookIs(long id, MergedBook book) implements Notice {}

@@ -16,6 +16,7 @@ import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.plan.MergedBook;
 import io.crossvenue.core.plan.Quote;
+import io.crossvenue.core.session.FixSession;
 import io.crossvenue.platform.Host;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.replication.Membership;
@@ -160,6 +161,18 @@ public final class ClusterFront implements Front {
     @Override
     public Subscription stream(String trader, Cursor from, StreamListener listener) {
         return new OrderStream(trader, shards, positions(from, Call.Follow.FROM_NOW), listener);
+    }
+
+    @Override
+    public CompletableFuture<FixSession> openSession(FixSession.Id id, long connection, boolean reset) {
+        return map(
+                call(0, id.trader(), new Call.OpenSession(id, connection, reset), Notice.SessionWas.class),
+                Notice.SessionWas::session);
+    }
+
+    @Override
+    public CompletableFuture<?> saveSessions(List<FixSession> sessions) {
+        return call(0, "", new Call.SaveSessions(sessions), Notice.Saved.class);
     }
 
     @Override

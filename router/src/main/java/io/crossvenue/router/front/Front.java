@@ -13,6 +13,7 @@ import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.plan.MergedBook;
 import io.crossvenue.core.plan.Quote;
+import io.crossvenue.core.session.FixSession;
 import io.crossvenue.replication.ReplicaStatus;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -71,6 +72,14 @@ public interface Front {
      */
     Subscription stream(String trader, Cursor from, StreamListener listener);
 
+    /**
+     * Hands a trader's FIX session to a new connection, and gives it as the last one left it. It fails if the trader's keys
+     * have changed since {@link #desk}.
+     */
+    CompletableFuture<FixSession> openSession(FixSession.Id id, long connection, boolean reset);
+
+    CompletableFuture<?> saveSessions(List<FixSession> sessions);
+
     CompletableFuture<MergedBook> book(String contract, Outcome outcome);
 
     CompletableFuture<Quote> quote(String contract, Terms terms);
@@ -118,6 +127,11 @@ public interface Front {
 
         /** Called once, when the opening orders of every shard have been delivered. */
         void live(Cursor at);
+
+        /** A long catch-up comes in pages. The next is fetched once the listener has run this task. */
+        default void whenReady(Runnable nextPage) {
+            nextPage.run();
+        }
     }
 
     /** A stream that is being followed. */

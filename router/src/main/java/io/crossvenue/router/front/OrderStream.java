@@ -83,7 +83,8 @@ final class OrderStream implements Front.Subscription {
                 listener.changed(orders.get(i), cursor());
             }
             if (changes.more()) {
-                lost();
+                caughtUp = false;
+                listener.whenReady(this::lost);
                 return;
             }
             told = heard;

@@ -25,7 +25,7 @@ final class EntryDeadline {
 
     /** For a submit that is in neither the ledger nor the archive. The refusal must wait for the next commit. */
     void check(Terms terms) {
-        long enterBy = terms.options().enterByMicros();
+        long enterBy = terms.options().deadlineMicros();
         if (enterBy == 0) {
             return;
         }

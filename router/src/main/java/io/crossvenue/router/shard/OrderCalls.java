@@ -50,7 +50,7 @@ final class OrderCalls {
             } else if (earlier == null) {
                 deadline.check(call.terms());
                 answer(caller, term.leader.submit(key, call.terms(), checked), true);
-            } else if (earlier.key().equals(key) && earlier.submitted().equals(call.terms())) {
+            } else if (earlier.key().equals(key) && earlier.submitted().sameAs(call.terms())) {
                 boolean inMemory = ahead().orders().byKey(key) != null;
                 host.count(inMemory ? RouterEvent.REPEAT_FOUND_IN_MEMORY : RouterEvent.REPEAT_FOUND_IN_ARCHIVE);
                 answer(caller, earlier, false);

@@ -8,6 +8,7 @@ import io.crossvenue.core.desk.DeskChanges;
 import io.crossvenue.core.desk.DeskVersion;
 import io.crossvenue.core.desk.Revision;
 import io.crossvenue.core.lead.HealthCheck;
+import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.market.Market;
 import io.crossvenue.router.RouterEvent;
@@ -100,6 +101,13 @@ final class Service {
             lists.follow(caller, follow);
         } else if (call instanceof Call.Unfollow unfollow) {
             lists.unfollow(caller, unfollow);
+        } else if (call instanceof Call.OpenSession open) {
+            Notice was = new Notice.SessionWas(id, term.leader.ahead().session(open.id()));
+            term.leader.propose(new Command.OpenSession(open.id(), open.connection(), open.reset()));
+            tell(caller, was);
+        } else if (call instanceof Call.SaveSessions save) {
+            term.leader.propose(new Command.SaveSessions(save.sessions()));
+            tell(caller, new Notice.Saved(id));
         } else if (call instanceof Call.ShowBook show) {
             tell(caller, new Notice.BookIs(id, term.leader.book(show.contract(), show.outcome())));
         } else if (call instanceof Call.ShowQuote show) {

@@ -1,0 +1,62 @@
+package io.crossvenue.core.session;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What any router needs to continue a trader's FIX session. It trails the session: a router that goes on from it asks for
+ * some messages again and repeats some reports, and misses none. It is stored, so components are only added at the end.
+ *
+ * @param connection the last to log on, and the only one that may save; 0 if there has been none
+ * @param serial rises with each of that connection's saves
+ * @param origin where the session stood when its sequence numbers began
+ * @param confirmed the last checkpoint that the trader is known to have read
+ * @param latest a later one, which holds only if the trader's next Logon shows that it read that far
+ * @param nextOut the router's next sequence number when this was saved
+ * @param refusedThrough none of the trader's messages after this one had been refused by then
+ * @param refusing the connection may have refused more since
+ */
+public record FixSession(
+        Id id,
+        long connection,
+        long serial,
+        Checkpoint origin,
+        Checkpoint confirmed,
+        @Nullable Checkpoint latest,
+        long nextOut,
+        long refusedThrough,
+        boolean refusing) {
+
+    /** A trader may have a session for each of its engines. */
+    public record Id(String trader, String senderCompId) {}
+
+    /**
+     * A moment in a session. A trader who has read all that was sent before {@code nextOut} has the answers to its
+     * messages before {@code nextIn}, and every report through the cursor.
+     *
+     * @param cursor of the trader's stream of orders; empty if not known
+     */
+    public record Checkpoint(long nextIn, long nextOut, List<Long> cursor) {
+        public static final Checkpoint START = new Checkpoint(1, 1, List.of());
+
+        public Checkpoint renumbered() {
+            return START.at(cursor);
+        }
+
+        public Checkpoint at(List<Long> otherCursor) {
+            return new Checkpoint(nextIn, nextOut, otherCursor);
+        }
+    }
+
+    /** A session of which nothing is known, so anything may have been refused in it. */
+    public static FixSession unknown(Id id) {
+        return new FixSession(id, 0, 0, Checkpoint.START, Checkpoint.START, null, 1, 0, true);
+    }
+
+    /** The new connection will move the trader's sequence numbers on, after which they say nothing of {@code latest}. */
+    FixSession takenBy(long newConnection, boolean reset) {
+        return reset
+                ? new FixSession(id, newConnection, 0, confirmed.renumbered(), confirmed.renumbered(), null, 1, 0, true)
+                : new FixSession(id, newConnection, 0, origin, confirmed, null, nextOut, refusedThrough, true);
+    }
+}
