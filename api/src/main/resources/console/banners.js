@@ -29,13 +29,17 @@ export function showConnection(streamLive) {
   (live ? markFresh : markStale)(byId("blotter"));
 }
 
-export function watchKills() {
+/** @param {(me: import("./net/types.js").Me) => void} onMe hears who is signed in, whose role may have changed */
+export function watchKills(onMe) {
   const poll = new Poll({
     panels: [byId("banners")],
     everyMs: 1000,
     load: () => get("/v1/me"),
-    show: (/** @type {import("./net/types.js").Me} */ { kills }) =>
-      say(byId("kill-banner"), kills.length ? `Kill switch on for ${kills.map(describeKill).join(", ")}.` : ""),
+    show: (/** @type {import("./net/types.js").Me} */ me) => {
+      const { kills } = me;
+      say(byId("kill-banner"), kills.length ? `Kill switch on for ${kills.map(describeKill).join(", ")}.` : "");
+      onMe(me);
+    },
   });
   poll.restart();
   return poll;

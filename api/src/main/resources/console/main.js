@@ -16,10 +16,12 @@ const me = await signIn(async () => {
   /** @type {{venues: {name: string}[]}} */
   const { venues } = await get("/v1/venues");
   setVenues(venues.map(({ name }) => name));
+  await routers.probed;
 });
-const operator = me.role === "operator";
+let operator = me.role === "operator";
 
 function showPage() {
+  byId("to-operations").hidden = !operator;
   const shown = operator && location.hash === "#operations" ? "operations" : "trade";
   for (const page of ["trade", "operations"]) {
     byId(page).hidden = page !== shown;
@@ -29,7 +31,6 @@ function showPage() {
 
 say(byId("who"), me.name);
 byId("app").hidden = false;
-byId("to-operations").hidden = !operator;
 byId("sign-out").addEventListener("click", () => signOut(false));
 addEventListener("hashchange", showPage);
 showPage();
@@ -47,6 +48,10 @@ const stream = new OrderStream({
 });
 routers.addEventListener("change", () => showConnection(stream.live));
 
-const kills = watchKills();
+const kills = watchKills(({ role }) => {
+  operator = role === "operator";
+  showPage();
+});
 startTrade(me, orders);
-if (operator) startOperations(() => kills.restart());
+// It asks for nothing while it is hidden.
+startOperations(() => kills.restart());

@@ -3,8 +3,10 @@ import { savedKey, signOut } from "./session.js";
 
 /** A router gives up on a request after five seconds. */
 const ANSWER_TIMEOUT_MS = 7000;
-/** After this long the market has moved, and a person should decide whether to go on. */
-const REPEAT_FOR_MS = 15_000;
+/** After this long the market has moved, so an order that has not been entered never will be. */
+export const ENTER_WITHIN_MS = 15_000;
+/** Long enough to hear that. Then a person decides whether to go on. */
+const REPEAT_FOR_MS = ENTER_WITHIN_MS + 3000;
 const REPEAT_EVERY_MS = 300;
 const NO_ANSWER = 0;
 
@@ -18,6 +20,11 @@ export class ApiError extends Error {
   /** Whether the request may have been saved all the same. */
   get unknown() {
     return this.status === NO_ANSWER || (this.status >= 500 && this.status !== 503);
+  }
+
+  /** Whether a submit's `enterBy` has passed, and no attempt of it was or will be saved. */
+  get neverEntered() {
+    return this.status === 410;
   }
 
   /** Whether the router judged the request itself, rather than being too busy or cut off to look at it. */

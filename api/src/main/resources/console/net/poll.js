@@ -2,6 +2,7 @@ import { markFresh, markStale } from "../ui/stale.js";
 import { routers } from "./routers.js";
 
 const SLOW_MS = 1500;
+const RETRY_MS = 1000;
 
 /**
  * Keeps a panel up to date, with one request at a time and none while the panel is out of sight. It marks the panel as
@@ -41,6 +42,7 @@ export class Poll {
     const request = inSight ? load() : null;
     if (inSight && !request) panels.forEach(markFresh);
     this.#waiting = request !== null;
+    let pauseMs = everyMs;
     if (request) {
       this.#timer = setTimeout(() => panels.forEach(markStale), SLOW_MS);
       try {
@@ -54,12 +56,13 @@ export class Poll {
         const shown = error.judged && refused;
         panels.forEach(shown ? markFresh : markStale);
         if (shown) refused(error.message);
+        else pauseMs = Math.min(everyMs, RETRY_MS);
         if (error.status === undefined) reportError(error);
       }
       clearTimeout(this.#timer);
       this.#waiting = false;
     }
-    this.#timer = setTimeout(() => this.restart(), this.#again ? 50 : everyMs);
+    this.#timer = setTimeout(() => this.restart(), this.#again ? 50 : pauseMs);
   }
 
   /** Asks the same question again soon. */

@@ -1,23 +1,35 @@
-// Chooses the router that every call and the stream go to.
+// Chooses the router that every call and the stream go to, and keeps its time.
 
 const PROBE_EVERY_MS = 1000;
 const PROBE_TIMEOUT_MS = 2000;
 
 /** @typedef {import("./types.js").Status} Status */
+/** @typedef {{url: string, status: Status, originMs: number}} Probe `originMs`: the router's time when this page began */
 
 /** Sends `moved` when it has chosen another router, and `change` after every probe. */
 class Routers extends EventTarget {
   url = location.origin;
   /** @type {Status} what the chosen router last said */
-  status = { id: -1, serving: true, routers: [] };
+  status = { id: -1, serving: true, time: "", shards: [], routers: [] };
   /** @type {"serving" | "leaderless" | "unreachable"} */
   reach = "serving";
+  /** @type {Status[]} while no router is serving, what each one that answers says of itself */
+  answers = [];
+  #originMs = performance.timeOrigin;
   #moved = new AbortController();
   #wake = () => {};
+
+  /** Resolves once the routers have been asked for the first time. */
+  probed = new Promise((resolve) => this.addEventListener("change", resolve, { once: true }));
 
   /** Aborts when another router is chosen, so that nothing goes on waiting for a dead one. */
   get untilMoved() {
     return this.#moved.signal;
+  }
+
+  /** The chosen router's time, in milliseconds since the epoch. The browser's own clock may be wrong. */
+  now() {
+    return this.#originMs + performance.now();
   }
 
   /** Probes now, because a call or the stream has just failed. */
@@ -36,30 +48,31 @@ class Routers extends EventTarget {
     }
   }
 
+  /** Prefers a router that is serving, then any that answers, and among equals the one in use. */
   async #choose() {
-    let answered = false;
+    /** @type {Probe[]} */
+    const heard = [];
     /** @param {string} url */
     const serving = async (url) => {
-      const response = await fetch(`${url}/v1/status`, { signal: AbortSignal.timeout(PROBE_TIMEOUT_MS) });
-      /** @type {Status} */
-      const status = await response.json();
-      answered = true;
-      if (url === this.url && response.ok) this.status = status;
-      if (!status.serving) throw new Error("no leader in reach");
-      return { url, status };
+      const answer = await probe(url);
+      heard.push(answer);
+      if (!answer.status.serving) throw new Error("no leader in reach");
+      return answer;
     };
-    try {
-      const { url, status } = await serving(this.url).catch(() => Promise.any(this.#others().map(serving)));
-      this.reach = "serving";
-      this.status = status;
-      if (url !== this.url) this.#moveTo(url);
-    } catch {
-      this.reach = answered ? "leaderless" : "unreachable";
-    }
+    const chosen = await serving(this.url)
+      .catch(() => Promise.any(this.#others(heard.at(0)?.status ?? this.status).map(serving)))
+      .catch(() => heard.at(0));
+    this.answers = heard.map(({ status }) => status);
+    this.reach = !chosen ? "unreachable" : chosen.status.serving ? "serving" : "leaderless";
+    if (!chosen) return;
+    this.status = chosen.status;
+    this.#originMs = chosen.originMs;
+    if (chosen.url !== this.url) this.#moveTo(chosen.url);
   }
 
-  #others() {
-    const all = new Set([location.origin, ...this.status.routers.map(({ http }) => new URL(http).origin)]);
+  /** @param {Status} status */
+  #others({ routers }) {
+    const all = new Set([location.origin, ...routers.map(({ http }) => new URL(http).origin)]);
     return [...all].filter((url) => url !== this.url);
   }
 
@@ -71,6 +84,16 @@ class Routers extends EventTarget {
     waiting.abort();
     this.dispatchEvent(new Event("moved"));
   }
+}
+
+/** @param {string} url @returns {Promise<Probe>} */
+async function probe(url) {
+  const askedAt = performance.now();
+  const response = await fetch(`${url}/v1/status`, { signal: AbortSignal.timeout(PROBE_TIMEOUT_MS) });
+  if (!response.ok) throw new Error(`status ${response.status}`);
+  /** @type {Status} */
+  const status = await response.json();
+  return { url, status, originMs: Date.parse(status.time) - (askedAt + performance.now()) / 2 };
 }
 
 export const routers = new Routers();

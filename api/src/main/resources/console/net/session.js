@@ -1,22 +1,42 @@
-// The key lives in this tab's session storage: it survives a reload, and goes when the tab closes.
+// The key lives in this page, and is handed on only to a reload. Each router's address has a session storage of its own,
+// which signing out on another cannot clear. So a key that was left there earlier must not sign anyone in.
 
 import { routers } from "./routers.js";
 
-const KEY = "crossvenue.key";
+const HANDOVER = "crossvenue.handover";
+const CLOCK_ROUNDING_MS = 50;
 
-export const savedKey = () => sessionStorage.getItem(KEY) ?? "";
+let key = takeHandover();
 
-/** @param {string} key */
-export const saveKey = (key) => sessionStorage.setItem(KEY, key);
+export const savedKey = () => key;
+
+/** @param {string} accepted */
+export function saveKey(accepted) {
+  key = accepted;
+}
 
 /**
  * Forgets the key and loads a fresh page, from a router that is known to answer.
  * @param {boolean} revoked
  */
 export function signOut(revoked) {
-  sessionStorage.removeItem(KEY);
+  key = "";
+  document.body.hidden = true;
   location.replace(`${routers.url}/?${revoked ? "revoked" : "signed-out"}`);
 }
 
-// Each router's address has its own storage, and this one may hold the key too.
-if (["?revoked", "?signed-out"].includes(location.search)) sessionStorage.removeItem(KEY);
+/** The key of the page that this one replaced, which was still there when this one began to load. */
+function takeHandover() {
+  /** @type {{key: string, leftAt: number} | null} */
+  const handover = JSON.parse(sessionStorage.getItem(HANDOVER) ?? "null");
+  sessionStorage.removeItem(HANDOVER);
+  const loadBeganAt = Date.now() - performance.now();
+  return handover && handover.leftAt > loadBeganAt - CLOCK_ROUNDING_MS ? handover.key : "";
+}
+
+addEventListener(
+  "pagehide",
+  () => key && sessionStorage.setItem(HANDOVER, JSON.stringify({ key, leftAt: Date.now() })),
+);
+// Back and Forward can bring a whole page out of the browser's cache, key and all.
+addEventListener("pageshow", ({ persisted }) => persisted && signOut(false));

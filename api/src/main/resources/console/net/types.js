@@ -1,7 +1,10 @@
 // The parts of /v1/openapi.json that the console reads. Dollars and times are strings.
 
 /**
- * @typedef {object} Terms
+ * @typedef {{workForMs?: number, postOnly?: boolean, venues?: string[], account?: string}} Options
+ * @typedef {BasicTerms & Options} Terms
+ *
+ * @typedef {object} BasicTerms
  * @property {string} contract
  * @property {string} side
  * @property {string} outcome
@@ -10,7 +13,7 @@
  * @property {string} timeInForce
  * @property {string} [expireAt]
  *
- * @typedef {Terms & {clientOrderId: string}} OrderRequest
+ * @typedef {Terms & {clientOrderId: string, enterBy?: string}} OrderRequest
  *
  * @typedef {object} Progress
  * @property {string} orderId
@@ -20,6 +23,7 @@
  * @property {number} filled
  * @property {string} fees
  * @property {string | null} averageNetPrice
+ * @property {Correction[]} corrections
  * @property {number} version
  * @property {string} createdAt
  * @property {string} updatedAt
@@ -35,6 +39,7 @@
  * @property {number} filled
  * @property {string} state
  * @property {boolean} resting
+ * @property {boolean} [byHand]
  * @property {string} createdAt
  * @property {string} [acknowledgedAt]
  * @property {string} [endedAt]
@@ -42,6 +47,7 @@
  * @property {string} [reason]
  *
  * @typedef {{childId: string, execId: string, venue: string, price: string, size: number, at: string}} Fill
+ * @typedef {Fill & {kind: "bust" | "late-fill" | "price", fee: string}} Correction
  * @typedef {{venue: string, price: string, netPrice: string, size: number}} Level
  * @typedef {{bids: Level[], asks: Level[]}} Book
  * @typedef {{name: string, title: string}} Contract
@@ -61,7 +67,7 @@
  * @typedef {{scope: string, name?: string}} Kill
  * @typedef {{name: string, role: string, kills: Kill[]}} Me
  * @typedef {{id: number, http: string}} Router
- * @typedef {{id: number, serving: boolean, routers: Router[]}} Status
+ * @typedef {{id: number, serving: boolean, time: string, shards: Replica[], routers: Router[]}} Status
  *
  * @typedef {object} Replica
  * @property {number} shard

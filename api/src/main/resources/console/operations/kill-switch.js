@@ -3,13 +3,14 @@ import { ask } from "../ui/dialog.js";
 import { button, byId, formById, inputById, tag } from "../ui/dom.js";
 import { capitalised } from "../ui/format.js";
 import { describeKill } from "../ui/kills.js";
-import { redraw, state, table } from "../ui/table.js";
+import { redraw } from "../ui/redraw.js";
+import { state, table } from "../ui/table.js";
 
 /** @typedef {import("../net/types.js").Kill} Kill */
 
 /** @type {import("../ui/table.js").Column<Kill>[]} */
 const COLUMNS = [
-  { title: "On for", cell: (kill) => state("bad", capitalised(describeKill(kill))) },
+  { title: "On for", style: "prose", cell: (kill) => state("bad", capitalised(describeKill(kill))) },
   {
     title: "Switch",
     style: "number.tight",
@@ -31,7 +32,7 @@ export function startKillSwitch(onChange) {
 
 /** @param {Kill[]} kills */
 export function showKills(kills) {
-  redraw(byId("kills-body"), table(COLUMNS, kills, "No switch is on."));
+  redraw(byId("kills-body"), table(COLUMNS, kills, "No switch is on.", describeKill));
 }
 
 /** The dialog opens with the focus on Back, so a stray Enter changes nothing. @param {Kill} kill @param {boolean} on */

@@ -2,6 +2,7 @@
 
 import { get } from "../net/api.js";
 import { Poll } from "../net/poll.js";
+import { routers } from "../net/routers.js";
 import { byId, fill, say, svg, tag } from "../ui/dom.js";
 import { duration, time } from "../ui/format.js";
 
@@ -31,7 +32,7 @@ export function startLatencyChart() {
 
 /** @param {Point[]} points @param {Point} last @param {number} width @param {number} height */
 function chart(points, last, width, height) {
-  const end = Math.max(Date.now(), Date.parse(last.at));
+  const end = Math.max(routers.now(), Date.parse(last.at));
   const span = Math.min(WINDOW_MS, Math.max(SHORTEST_WINDOW_MS, end - Date.parse(points[0].at)));
   const low = Math.floor(Math.log10(Math.max(1, Math.min(...points.map((point) => point.p50Ms)))));
   const high = Math.max(low + 1, Math.ceil(Math.log10(Math.max(...points.map((point) => point.maxMs)))));

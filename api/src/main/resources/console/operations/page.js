@@ -1,11 +1,12 @@
 import { get } from "../net/api.js";
 import { Poll } from "../net/poll.js";
-import { byId, fill } from "../ui/dom.js";
+import { byId, tag } from "../ui/dom.js";
 import { time } from "../ui/format.js";
+import { redraw } from "../ui/redraw.js";
 import { table } from "../ui/table.js";
 import { showKills, startKillSwitch } from "./kill-switch.js";
 import { startLatencyChart } from "./latency-chart.js";
-import { showReplicas } from "./replicas.js";
+import { showReplicas, startReplicas } from "./replicas.js";
 import { showUnknownChildren } from "./unknown-children.js";
 import { showVenues } from "./venue-health.js";
 
@@ -14,7 +15,7 @@ import { showVenues } from "./venue-health.js";
 /** @param {() => void} onKillChange */
 export function startOperations(onKillChange) {
   const health = new Poll({
-    panels: ["replicas", "kills", "venue-health", "unknown", "alerts"].map(byId),
+    panels: ["kills", "venue-health", "unknown", "alerts"].map(byId),
     everyMs: 1000,
     load: () => get("/v1/admin/health"),
     show: (/** @type {Health} */ health) => {
@@ -23,7 +24,12 @@ export function startOperations(onKillChange) {
       showVenues(health);
       showUnknownChildren(health);
       const alerts = health.shards.flatMap((shard) => shard.alerts).sort((a, b) => Date.parse(b.at) - Date.parse(a.at));
-      fill(byId("alerts-body"), record(alerts, "Alert", health.unreachable.length ? "Not known." : "No alerts."));
+      const partial = health.unreachable.length > 0;
+      redraw(
+        byId("alerts-body"),
+        tag("p.problem", partial && alerts.length > 0 && "Without those of the shards that do not answer."),
+        record(alerts, "Alert", partial ? "Not known." : "No alerts."),
+      );
     },
   });
   const history = new Poll({
@@ -32,7 +38,7 @@ export function startOperations(onKillChange) {
     load: () => get("/v1/admin/history"),
     show: (/** @type {{changes: import("../net/types.js").Revision[]}} */ { changes }) => {
       const entries = changes.map(({ at, by, summary }) => ({ at, by, text: summary }));
-      fill(byId("history-body"), record(entries, "Change", "No changes."));
+      redraw(byId("history-body"), record(entries, "Change", "No changes."));
     },
   });
 
@@ -41,6 +47,7 @@ export function startOperations(onKillChange) {
     history.restart();
     onKillChange();
   });
+  startReplicas();
   startLatencyChart();
   health.restart();
   history.restart();
@@ -56,8 +63,8 @@ function record(entries, title, whenEmpty) {
   /** @type {import("../ui/table.js").Column<typeof entries[number]>[]} */
   const columns = [
     { title: "Time", style: "faint.tight", cell: ({ at }) => time(at) },
-    { title: "By", style: "tight", cell: ({ by }) => by },
+    { title: "By", style: "name.tight", cell: ({ by }) => by },
     { title, style: "prose", cell: ({ text }) => text },
   ];
-  return table(columns, entries, whenEmpty);
+  return table(columns, entries, whenEmpty, ({ at, text }) => `${at} ${text}`);
 }

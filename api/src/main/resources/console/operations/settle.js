@@ -1,24 +1,29 @@
 import { attempt, get, path } from "../net/api.js";
 import { ask, field } from "../ui/dialog.js";
 import { button, fill, tag } from "../ui/dom.js";
-import { count } from "../ui/format.js";
+import { capitalised, count } from "../ui/format.js";
 
 /**
  * Asks for the venue's word on a stuck child, and ends the child with it.
  * @param {import("../net/types.js").UnknownChild} child
  */
-export function askToSettle({ childId, venue, trader, contract, size }) {
-  const known = tag("p");
+export function askToSettle({ childId, venue, trader }) {
+  const about = tag("p", "Loading the child…");
   const fills = tag("div");
-  describeKnown(childId).then(
-    (text) => fill(known, text),
-    (error) => fill(known, `Could not load the fills already known: ${error.message}.`),
-  );
+  let shown = false;
+  const load = () =>
+    describe(childId).then(
+      (content) => {
+        fill(about, `${trader}'s child: `, ...content);
+        shown = true;
+      },
+      (error) => fill(about, `Could not load the child: ${error.message}. `, button("Try again", load)),
+    );
+  load();
   ask({
     title: `Settle ${childId} by hand?`,
     content: [
-      tag("p", `${trader}'s child for ${count(size)} of ${contract} on ${venue}.`),
-      known,
+      about,
       tag("p.notice.warn", `Ask ${venue} first. What you leave out is routed again, so a missed fill overfills.`),
       field("Who at the venue confirmed it, and how", { name: "note", required: true, maxlength: 500 }),
       fills,
@@ -26,22 +31,31 @@ export function askToSettle({ childId, venue, trader, contract, size }) {
     ],
     verb: "Settle child",
     dangerous: true,
-    action: (fields) => {
+    action: async (fields) => {
+      if (!shown) throw new Error("Nothing was sent, because the child's price and fills are not on show yet.");
       const [execIds, prices, sizes, fees] = ["execId", "price", "size", "fee"].map((name) => fields.getAll(name));
       const listed = execIds.map((execId, i) => ({ execId, price: prices[i], size: Number(sizes[i]), fee: fees[i] }));
       const body = { note: fields.get("note"), fills: listed };
-      return attempt("POST", path`/v1/admin/children/${childId}/settlement`, { body });
+      await attempt("POST", path`/v1/admin/children/${childId}/settlement`, { body });
     },
   });
 }
 
 /** @param {string} childId */
-async function describeKnown(childId) {
+async function describe(childId) {
   /** @type {import("../net/types.js").Order} */
   const order = await get(path`/v1/orders/${childId.split("-")[0]}`);
+  const [{ size, price, venue }] = order.children.filter(({ id }) => id === childId);
+  const outcome = order.outcome.toUpperCase();
   const fills = order.fills.filter((fill) => fill.childId === childId);
   const listed = fills.map(({ execId, size, price }) => `${count(size)} at ${price} (${execId})`).join(", ");
-  return `It is to ${order.side} ${order.outcome.toUpperCase()}. Fills already known: ${listed || "none"}.`;
+  return [
+    tag(
+      `b.${order.side}`,
+      `${capitalised(order.side)} ${count(size)} of ${order.contract} on ${venue}, ${outcome} at ${price}.`,
+    ),
+    ` Fills already known: ${listed || "none"}. Give each fill's price for ${outcome}, even if ${venue} lists the opposite.`,
+  ];
 }
 
 /** @param {HTMLElement} fills */

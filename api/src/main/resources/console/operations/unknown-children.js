@@ -1,6 +1,7 @@
 import { button, byId, say } from "../ui/dom.js";
 import { count, duration } from "../ui/format.js";
-import { redraw, state, table } from "../ui/table.js";
+import { redraw } from "../ui/redraw.js";
+import { state, table } from "../ui/table.js";
 import { venueLabel } from "../ui/venues.js";
 import { askToSettle } from "./settle.js";
 
@@ -11,9 +12,9 @@ const STUCK_MS = 5000;
 const COLUMNS = [
   { title: "Age", cell: ({ ageMs }) => state(ageMs < STUCK_MS ? "idle" : "warn", duration(ageMs)) },
   { title: "Child", cell: ({ childId }) => childId },
-  { title: "Venue", cell: ({ venue }) => venueLabel(venue) },
-  { title: "Trader", cell: ({ trader }) => trader },
-  { title: "Contract", cell: ({ contract }) => contract },
+  { title: "Venue", style: "name", cell: ({ venue }) => venueLabel(venue) },
+  { title: "Trader", style: "name", cell: ({ trader }) => trader },
+  { title: "Contract", style: "name", cell: ({ contract }) => contract },
   { title: "Size", style: "number", cell: ({ size }) => count(size) },
   { title: "Queries", style: "number", cell: ({ queries }) => count(queries) },
   {
@@ -28,6 +29,11 @@ export function showUnknownChildren({ shards, unreachable }) {
   const oldest = shards.flatMap((shard) => shard.oldestUnknown).sort((a, b) => b.ageMs - a.ageMs);
   const total = shards.reduce((sum, shard) => sum + shard.unknownChildren, 0);
   const whenEmpty = unreachable.length ? "Not known." : "No child has waited 100 ms for its venue.";
-  say(byId("unknown-note"), total > oldest.length ? `The oldest ${oldest.length} of ${count(total)}` : count(total));
-  redraw(byId("unknown-body"), table(COLUMNS, oldest, whenEmpty));
+  const known = total > oldest.length ? `The oldest ${oldest.length} of ${count(total)}` : count(total);
+  const partly = total > 0 ? `${known}, on the shards that answer` : "Not known";
+  say(byId("unknown-note"), unreachable.length ? partly : known);
+  redraw(
+    byId("unknown-body"),
+    table(COLUMNS, oldest, whenEmpty, ({ childId }) => childId),
+  );
 }

@@ -1,25 +1,29 @@
-import { button, byId } from "../ui/dom.js";
+import { button, byId, tag } from "../ui/dom.js";
 import { count, duration, NONE } from "../ui/format.js";
-import { redraw, state, table } from "../ui/table.js";
+import { redraw } from "../ui/redraw.js";
+import { excerpt, state, table } from "../ui/table.js";
 import { venueLabel } from "../ui/venues.js";
 import { askToSwitch } from "./kill-switch.js";
 
 /** @typedef {import("../net/types.js").VenueHealth} VenueHealth */
-/** @typedef {{name: string, views: VenueHealth[], killed: boolean, deskKilled: boolean, halt: string}} Line */
+/** @typedef {{name: string, views: VenueHealth[], whole: boolean, killed: boolean, deskKilled: boolean, halt: string}} Line */
+
+/** What a shard gives as a venue's `halt` when only the switch stops it. */
+const SWITCHED_OFF = "the kill switch is on";
 
 /** @type {import("../ui/table.js").Column<Line>[]} */
 const COLUMNS = [
-  { title: "Venue", cell: ({ name }) => venueLabel(name) },
+  { title: "Venue", style: "name", cell: ({ name }) => venueLabel(name) },
   { title: "Session", cell: ({ views }) => onEveryShard(views, "loggedOn", "Logged on", "Down") },
   { title: "Feed", cell: ({ views }) => onEveryShard(views, "feedLive", "Live", "Down") },
   { title: "Round trip", style: "number", cell: ({ views }) => slowest(views) },
-  { title: "Open", style: "number", cell: ({ views }) => count(views.reduce((n, view) => n + view.openChildren, 0)) },
+  { title: "Open", style: "number", cell: openChildren },
   { title: "Routing", style: "prose", cell: routing },
   { title: "Switch", style: "number.tight", cell: switchButton },
 ];
 
 /** @param {import("../net/types.js").Health} health */
-export function showVenues({ shards, kills }) {
+export function showVenues({ shards, kills, unreachable }) {
   const byName = Map.groupBy(
     shards.flatMap(({ venues }) => venues),
     ({ name }) => name,
@@ -27,11 +31,15 @@ export function showVenues({ shards, kills }) {
   const lines = [...byName].map(([name, views]) => ({
     name,
     views,
+    whole: unreachable.length === 0,
     killed: kills.some((kill) => kill.scope === "venue" && kill.name === name),
-    halt: views.find(({ halt }) => halt)?.halt ?? "",
+    halt: views.find(({ halt }) => halt && halt !== SWITCHED_OFF)?.halt ?? "",
     deskKilled: kills.some(({ scope }) => scope === "desk"),
   }));
-  redraw(byId("venue-health-body"), table(COLUMNS, lines, "Not known: no shard's leader answers."));
+  redraw(
+    byId("venue-health-body"),
+    table(COLUMNS, lines, "Not known: no shard's leader answers.", ({ name }) => name),
+  );
 }
 
 /** @param {VenueHealth[]} views @param {"loggedOn" | "feedLive"} check @param {string} up @param {string} down */
@@ -41,7 +49,12 @@ function onEveryShard(views, check, up, down) {
   return failing === views.length ? state("bad", down) : state("warn", `${down} on ${failing} of ${views.length}`);
 }
 
-/** @param {VenueHealth[]} views */
+/** @param {Line} line */
+function openChildren({ views, whole }) {
+  return whole ? count(views.reduce((n, view) => n + view.openChildren, 0)) : NONE;
+}
+
+/** A round trip of 0 has not been measured. @param {VenueHealth[]} views */
 function slowest(views) {
   const millis = Math.max(...views.map(({ roundTripMs }) => roundTripMs));
   return millis > 0 ? duration(millis) : NONE;
@@ -49,8 +62,9 @@ function slowest(views) {
 
 /** @param {Line} line */
 function routing({ views, killed, halt, deskKilled }) {
+  // A venue that halts itself is also switched off, so that every shard stops using it.
+  if (halt) return tag("div", state("bad", "Halted"), " ", excerpt(halt));
   if (killed || deskKilled) return state("bad", "Killed");
-  if (halt) return state("bad", `Halted: ${halt}`);
   return views.some((view) => view.loggedOn && view.feedLive) ? state("good", "In use") : state("warn", "Left out");
 }
 

@@ -1,33 +1,65 @@
 import { deliver, newId, path } from "../net/api.js";
 import { ask, field } from "../ui/dialog.js";
-import { tag } from "../ui/dom.js";
+import { fill, tag } from "../ui/dom.js";
 import { count } from "../ui/format.js";
-import { LIMIT_RULE, parseLimit, parseSize, SIZE_RULE } from "./ticket.js";
+import { LIMIT_RULE, parseLimit, parseSize, SIZE_RULE } from "./figures.js";
 import { sideLabel } from "./words.js";
 
 /**
+ * Sends only the fields that were typed in. The others follow the order, which may be changed elsewhere meanwhile.
  * @param {import("../net/types.js").Summary} order
  * @param {import("./orders.js").Orders} orders
  */
 export function askToAmend(order, orders) {
-  const terms = order.amending ?? order;
-  ask({
+  const about = tag("p");
+  const fields = tag(
+    "div.fields",
+    field("Size", { name: "size", inputmode: "numeric" }),
+    field("Limit, net of fees", { name: "limit", inputmode: "decimal" }),
+  );
+  const [size, limit] = fields.querySelectorAll("input");
+  /** @type {Set<EventTarget | null>} */
+  const typedIn = new Set();
+  let amendId = "";
+  fields.addEventListener("input", ({ target }) => {
+    typedIn.add(target);
+    // Until the next edit, confirming again repeats the same amendment, which cannot apply twice.
+    amendId = newId();
+  });
+
+  /** @param {HTMLInputElement} input @param {string} value */
+  function offer(input, value) {
+    if (typedIn.has(input) || input.value === value) return;
+    input.value = value;
+    if (input === document.activeElement) input.select();
+  }
+
+  function follow() {
+    const now = orders.get(order.orderId) ?? order;
+    const terms = now.amending ?? now;
+    fill(about, sideLabel(now), ` of ${now.contract}. The size is the total, with the ${count(now.filled)} filled.`);
+    offer(size, String(terms.size));
+    offer(limit, terms.limit);
+  }
+
+  follow();
+  orders.addEventListener("change", follow);
+  const dialog = ask({
     title: `Amend order ${order.orderId}`,
-    content: [
-      tag("p", sideLabel(order), ` ${order.contract}. The size is the total, with the ${count(order.filled)} filled.`),
-      tag(
-        "div.fields",
-        field("Size", { name: "size", value: terms.size, inputmode: "numeric" }),
-        field("Limit, net of fees", { name: "limit", value: terms.limit, inputmode: "decimal" }),
-      ),
-    ],
+    content: [about, fields],
     verb: "Amend order",
-    action: async (fields) => {
-      const size = parseSize(String(fields.get("size")));
-      const limit = parseLimit(String(fields.get("limit")));
-      if (!size || !limit) throw new Error(size ? LIMIT_RULE : SIZE_RULE);
-      const { body } = await deliver("PATCH", path`/v1/orders/${order.orderId}`, { amendId: newId(), size, limit });
-      orders.merge(body);
+    action: async () => {
+      const change = {
+        ...(typedIn.has(size) && { size: parseSize(size.value) }),
+        ...(typedIn.has(limit) && { limit: parseLimit(limit.value, order.side) }),
+      };
+      if (typedIn.size === 0) throw new Error("Type a new size or a new limit.");
+      if (change.size === 0) throw new Error(SIZE_RULE);
+      if (change.limit === "") throw new Error(LIMIT_RULE);
+      orders.merge((await deliver("PATCH", path`/v1/orders/${order.orderId}`, { amendId, ...change })).body);
     },
   });
+  dialog.addEventListener("close", () => orders.removeEventListener("change", follow));
+  // Typing replaces the size. It must never add digits to it.
+  size.select();
 }

@@ -9,10 +9,13 @@ const OLDER_PAGES = 10;
 
 /** @typedef {import("./orders.js").Row} Row */
 
+/** Text that its column may cut short, and that pointing at shows whole. @param {string} text */
+const whole = (text) => element("span", { title: text }, text);
+
 /** @type {import("../ui/table.js").Column<Row>[]} */
 const COLUMNS = [
   { title: "Time", style: "faint", cell: (row) => time(row.at) },
-  { title: "Contract", cell: (row) => row.contract },
+  { title: "Contract", cell: (row) => whole(row.contract) },
   { title: "Side", cell: sideLabel },
   { title: "Size", style: "number", cell: (row) => count(row.size) },
   { title: "Limit", style: "number", cell: (row) => price(row.limit) },
@@ -22,7 +25,7 @@ const COLUMNS = [
   { title: "By venue", cell: (row) => splitBar(row.split, row.size) },
   { title: "Avg net", style: "number", cell: (row) => price(row.averageNetPrice) },
   { title: "Fees", style: "number", cell: (row) => (row.filled ? money(row.fees) : NONE) },
-  { title: "Reference", style: "faint", cell: (row) => row.clientOrderId },
+  { title: "Reference", style: "faint", cell: (row) => whole(row.clientOrderId) },
 ];
 
 /** @type {Record<string, (row: Row) => boolean>} */
@@ -30,7 +33,7 @@ const VIEWS = { all: () => true, open: isOpen, traded: (row) => row.filled > 0 }
 
 /**
  * @param {import("./orders.js").Orders} orders
- * @param {(orderId: string) => void} onSelect
+ * @param {(orderId: string) => void} onSelect hears "" when no order is selected
  */
 export function startBlotter(orders, onSelect) {
   const filter = formById("blotter-filter");
@@ -46,13 +49,21 @@ export function startBlotter(orders, onSelect) {
       const cells = COLUMNS.map(({ cell, style = "" }) => element(`div.${style}`, { role: "gridcell" }, cell(row)));
       return element("div.row", { role: "row" }, ...cells);
     },
-    onSelect: (row) => onSelect(row.orderId),
+    onSelect: (row) => select(row.orderId),
   });
+  let selected = "";
+  let passes = filterOf(filter);
+
+  /** An open order that the filter hides is never selected, so no key can act on it unseen. @param {string} orderId */
+  function select(orderId) {
+    const row = orders.get(orderId);
+    selected = row && (passes(row) || !isOpen(row)) ? orderId : "";
+    list.mark(selected);
+    onSelect(selected);
+  }
 
   const draw = oncePerFrame(() => {
-    const inView = VIEWS[String(new FormData(filter).get("view"))];
-    const words = inputById("blotter-search").value.toLowerCase().split(/\s+/).filter(Boolean);
-    const shown = orders.rows.filter((row) => inView(row) && words.every((word) => row.words.includes(word)));
+    const shown = orders.rows.filter(passes);
     const held = orders.rows.length;
     list.show(shown.reverse());
     viewport.classList.toggle("dated", held > 0 && !isToday(orders.rows[0].at));
@@ -64,9 +75,14 @@ export function startBlotter(orders, onSelect) {
     byId("load-older").hidden = !orders.hasOlder;
   });
 
-  orders.addEventListener("change", draw);
+  orders.addEventListener("change", () => {
+    if (selected) select(selected);
+    draw();
+  });
   filter.addEventListener("submit", (event) => event.preventDefault());
   filter.addEventListener("input", () => {
+    passes = filterOf(filter);
+    select(selected);
     list.toTop();
     draw();
   });
@@ -74,13 +90,19 @@ export function startBlotter(orders, onSelect) {
   onClick("export", exportFills);
   draw();
 
-  return {
-    /** @param {string} orderId */
-    select(orderId) {
-      list.mark(orderId);
-      onSelect(orderId);
-    },
-  };
+  return { select, selected: () => selected };
+}
+
+/**
+ * Words match whole, so that C1 is not C12. One that ends in * matches any that begins so.
+ * @param {HTMLFormElement} form
+ * @returns {(row: Row) => boolean}
+ */
+function filterOf(form) {
+  const inView = VIEWS[String(new FormData(form).get("view"))];
+  const typed = inputById("blotter-search").value.toLowerCase().split(/\s+/).filter(Boolean);
+  const words = typed.map((word) => (word.endsWith("*") ? ` ${word.slice(0, -1)}` : ` ${word} `));
+  return (row) => inView(row) && words.every((word) => row.words.includes(word));
 }
 
 /**

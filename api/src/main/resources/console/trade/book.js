@@ -3,7 +3,6 @@ import { Poll } from "../net/poll.js";
 import { byId, element, fill, say, tag } from "../ui/dom.js";
 import { count, micros, price } from "../ui/format.js";
 import { venueClass, venueLabel, venueNames } from "../ui/venues.js";
-import { parseLimit } from "./ticket.js";
 
 const LEVELS_SHOWN = 40;
 /** Bars are scaled to the levels near the top, so that one large order far away does not flatten them. */
@@ -45,9 +44,10 @@ export function startBook(ticket) {
   });
 
   ticket.addEventListener("market", () => {
-    say(byId("book-name"), `${ticket.contract.name} ${ticket.value("outcome").toUpperCase()}`);
-    say(byId("book-title"), ticket.contract.title);
-    show({ bids: [], asks: [] }, "");
+    const { name, title } = ticket.contract;
+    say(byId("book-name"), name ? `${name} ${ticket.value("outcome").toUpperCase()}` : "Book");
+    say(byId("book-title"), title);
+    show({ bids: [], asks: [] }, name ? "" : "No contract is open. Type one's whole name, or pick it from the list.");
     poll.restart();
   });
   ticket.addEventListener("change", draw);
@@ -61,7 +61,7 @@ export function startBook(ticket) {
  */
 function rows(levels, taker, largest, ticket) {
   const sign = taker === "buy" ? 1 : -1;
-  const limit = ticket.value("side") === taker ? parseLimit(ticket.value("limit")) : "";
+  const limit = ticket.value("side") === taker ? ticket.limit() : "";
   let total = 0;
   return levels.map((level) => {
     total += level.size;
@@ -70,7 +70,7 @@ function rows(levels, taker, largest, ticket) {
     const cells = [
       element("td.number.net", { title: level.netPrice }, price(level.netPrice)),
       tag("td.number.faint", price(level.price)),
-      tag("td.number.size", bar, count(level.size)),
+      tag("td.number", bar, count(level.size)),
       tag("td.number.faint.total", count(total)),
       tag("td", venueLabel(level.venue)),
     ];
@@ -93,7 +93,7 @@ function rows(levels, taker, largest, ticket) {
  */
 function limitReaching(level, sign) {
   const cents = sign * Math.ceil((sign * micros(level.netPrice)) / CENT);
-  return cents <= 0 ? "0.0001" : cents >= 100 ? "0.9999" : (cents / 100).toFixed(2);
+  return (Math.max(0, Math.min(100, cents)) / 100).toFixed(2);
 }
 
 /** One venue's best net bid and ask. @param {string} venue @param {Book} book */

@@ -1,10 +1,12 @@
-// The router does the searching, so the page never holds the whole list of contracts.
+// The router does the searching, so the page never holds the whole list of contracts. Typing a search closes the open
+// contract at once, so an order can never go to the previous one while the answer is on its way.
 
 import { get } from "../net/api.js";
 import { Poll } from "../net/poll.js";
 import { byId, element, inputById, say, tag } from "../ui/dom.js";
 import { count, counted } from "../ui/format.js";
 import { LongList } from "../ui/long-list.js";
+import { NO_CONTRACT } from "./ticket.js";
 
 const SHOWN_MAX = 200;
 
@@ -13,56 +15,91 @@ const SHOWN_MAX = 200;
 /** @param {import("./ticket.js").Ticket} ticket */
 export function startContracts(ticket) {
   const search = inputById("contract-search");
+  const wanted = () => search.value.trim();
   /** @type {Contract[]} */
   let found = [];
-  let foundFor = "";
-  let openWhenFound = false;
+  /** @type {string | null} the search that the list on show answers */
+  let foundFor = null;
+  /** @type {"first" | "named" | "entered" | "nothing"} what to open when the search is answered */
+  let awaited = "first";
 
   /** @type {LongList<Contract>} */
   const list = new LongList({
     viewport: byId("contract-rows"),
     key: ({ name }) => name,
     row: ({ name, title }) => element("div.row", { role: "option", title }, tag("b", name), tag("span.faint", title)),
-    onSelect: (contract) => ticket.choose(contract),
+    onSelect: (contract) => {
+      awaited = "nothing";
+      ticket.choose(contract);
+    },
   });
 
-  /** Opens the contract whose name was typed, else the one picked with the arrows, else the first. */
-  function openMatch() {
-    const named = found.find(({ name }) => name.toLowerCase() === foundFor.toLowerCase());
-    const picked = found.find(({ name }) => name === ticket.contract.name);
-    const match = named ?? picked ?? found[0];
+  function openAwaited() {
+    if (awaited === "nothing" || foundFor !== wanted()) return;
+    const match = awaited === "first" ? found[0] : matchOf(found, foundFor, awaited === "entered");
     if (!match) return;
-    ticket.choose(match);
-    search.blur();
+    ticket.choose(match, awaited !== "first");
+    awaited = "nothing";
   }
 
   const poll = new Poll({
     panels: [byId("contracts")],
     everyMs: 10_000,
-    load: () => get("/v1/contracts", { q: search.value.trim(), limit: String(SHOWN_MAX) }),
+    load: () => get("/v1/contracts", { q: wanted(), limit: String(SHOWN_MAX) }),
     show: (/** @type {{total: number, contracts: Contract[]}} */ { total, contracts }) => {
       found = contracts;
-      foundFor = search.value.trim();
+      foundFor = wanted();
       list.show(contracts);
       const all = total === contracts.length;
       say(byId("contract-count"), all ? counted(total, "contract") : `${count(contracts.length)} of ${count(total)}`);
       byId("no-contracts").hidden = total > 0;
-      if (openWhenFound || !ticket.contract.name) openMatch();
-      openWhenFound = false;
+      openAwaited();
     },
   });
 
   search.addEventListener("input", () => {
+    awaited = wanted() ? "named" : "nothing";
+    if (wanted()) ticket.choose(NO_CONTRACT);
     list.toTop();
     poll.restart();
   });
-  search.addEventListener("keydown", (event) => {
-    if (event.key.startsWith("Arrow")) list.onKey(event);
-    else if (event.key !== "Enter") return;
-    else if (foundFor === search.value.trim()) openMatch();
-    else openWhenFound = true;
+  // The rows of an earlier search may be replaced at any moment, so nobody can tell which one a key would pick.
+  byId("contracts").addEventListener(
+    "keydown",
+    (event) => {
+      const picks = event.target === search ? /^Arrow(Up|Down)$/.test(event.key) : list.movesOn(event);
+      if (!picks) return;
+      event.stopPropagation();
+      if (foundFor === wanted()) return list.onKey(event);
+      awaited = "nothing";
+      ticket.choose(NO_CONTRACT);
+    },
+    { capture: true },
+  );
+  search.addEventListener("keydown", ({ key }) => {
+    if (key !== "Enter") return;
+    // The focus moves now, whatever the answer will be, so the keys that follow mean the same on a slow link.
+    byId("contract-rows").focus();
+    if (awaited === "named") awaited = "entered";
+    openAwaited();
   });
   ticket.addEventListener("market", () => list.mark(ticket.contract.name));
-  list.mark(ticket.contract.name);
+  ticket.choose(NO_CONTRACT);
   poll.restart();
+}
+
+/**
+ * The contract that a search leaves no doubt about: the one of that name, or else, after Enter, the only one with those
+ * words in its title. A part of a name opens nothing, because C12 is not C120.
+ * @param {Contract[]} found
+ * @param {string} text
+ * @param {boolean} entered
+ */
+function matchOf(found, text, entered) {
+  const lower = text.toLowerCase();
+  const alike = found.filter(({ name }) => name.toLowerCase() === lower);
+  if (alike.length > 0) return alike.length === 1 ? alike[0] : alike.find(({ name }) => name === text);
+  const [only] = found;
+  const byTitle = entered && found.length === 1 && !only.name.toLowerCase().includes(lower);
+  return byTitle && ` ${only.title} `.toLowerCase().includes(` ${lower} `) ? only : undefined;
 }

@@ -4,11 +4,13 @@ import { deliver, get, path } from "../net/api.js";
 import { Poll } from "../net/poll.js";
 import { byId, fill, say, tag } from "../ui/dom.js";
 import { count, duration, epochMillis, money, price, time } from "../ui/format.js";
+import { redraw } from "../ui/redraw.js";
 import { figures, table } from "../ui/table.js";
 import { venueLabel } from "../ui/venues.js";
 import { askToAmend } from "./amend.js";
+import { corrections } from "./corrections.js";
 import { timeline } from "./timeline.js";
-import { childNumber, isOpen, savingSentence, sideLabel, standing, statusLabel } from "./words.js";
+import { childNumber, isOpen, savingSentence, optionsText, standing, statusLabel, termsText } from "./words.js";
 
 const EVENTS_SHOWN = 300;
 
@@ -28,15 +30,16 @@ export function startOrderDetail(orders) {
   /** @type {import("./orders.js").Row | undefined} */
   let selected;
   let finalShown = false;
+  const whenNone = [...body.childNodes];
 
   const poll = new Poll({
     panels: [byId("detail")],
     everyMs: 1000,
     load: () => (selected && !finalShown ? get(path`/v1/orders/${selected.orderId}/explanation`) : null),
     show: (/** @type {Explanation} */ explanation) => {
-      finalShown = !isOpen(explanation.order);
-      fill(body, ...explain(explanation));
+      redraw(body, ...explain(explanation));
       orders.merge(explanation.order);
+      finalShown = !isOpen(explanation.order) && explanation.order.version === selected?.version;
     },
     refused: (detail) => fill(body, tag("p.problem", detail)),
   });
@@ -46,7 +49,7 @@ export function startOrderDetail(orders) {
   /** @param {string} orderId */
   function select(orderId) {
     selected = orders.get(orderId);
-    say(byId("detail-name"), `Order ${orderId}`);
+    say(byId("detail-name"), selected ? `Order ${orderId}` : "Order");
     byId("detail-actions").hidden = !changeable();
   }
 
@@ -71,6 +74,7 @@ export function startOrderDetail(orders) {
   orders.addEventListener("change", () => {
     if (!selected || (orders.get(selected.orderId) ?? selected) === selected) return;
     select(selected.orderId);
+    finalShown = false; // A correction can follow the order's end.
     poll.refresh();
   });
   byId("amend").addEventListener("click", amend);
@@ -81,12 +85,12 @@ export function startOrderDetail(orders) {
     cancel,
     /** @param {string} orderId */
     show(orderId) {
-      if (orderId === selected?.orderId) return;
+      if (orderId === (selected?.orderId ?? "")) return;
       select(orderId);
       say(byId("detail-problem"), "");
       finalShown = false;
       // The buttons act on the new order at once, so the old one must not stay on show.
-      fill(body, selected && summary(selected));
+      fill(body, ...(selected ? [summary(selected)] : whenNone));
       poll.restart();
     },
   };
@@ -95,11 +99,16 @@ export function startOrderDetail(orders) {
 /** @param {import("../net/types.js").Summary} order */
 function summary(order) {
   const until = order.expireAt ? ` until ${time(order.expireAt)}` : "";
-  const terms = ` ${count(order.size)} ${order.contract}, limit ${order.limit}, ${order.timeInForce.toUpperCase()}`;
+  const terms = [`${termsText(order)}, ${order.timeInForce.toUpperCase()}${until}`, optionsText(order)];
   const took = duration(epochMillis(order.updatedAt) - epochMillis(order.createdAt));
   return tag(
     "div",
-    tag("p.terms", sideLabel(order), terms, until, " ", tag("span.faint", order.clientOrderId)),
+    tag(
+      "p.terms",
+      tag(`span.${order.side}`, terms.filter(Boolean).join("; ")),
+      " ",
+      tag("span.faint", order.clientOrderId),
+    ),
     figures([
       ["Status", statusLabel(order)],
       ["Filled", count(order.filled)],
@@ -124,6 +133,7 @@ function explain(explanation) {
   return [
     summary(order),
     tag("p", order.filled > 0 && savingSentence(explanation, "Saved", "Cost"), " ", standing(order)),
+    corrections(order),
     timeline(order),
     tag("h3", "Each venue's best free price on arrival"),
     table(SEEN, seen, "No venue showed a price."),

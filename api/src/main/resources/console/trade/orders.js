@@ -45,11 +45,13 @@ export class Orders extends EventTarget {
   merge({ children, fills, ...summary }) {
     const old = this.#byId.get(summary.orderId);
     if (old && old.version >= summary.version) return;
-    const { orderId, clientOrderId, contract, side, outcome, status } = summary;
+    const { orderId, clientOrderId, contract, side, outcome, status, timeInForce, account = "" } = summary;
+    const corrected = summary.corrections.length > 0 ? "corrected" : "";
+    const words = [orderId, clientOrderId, contract, side, outcome, status, timeInForce, account, corrected];
     const row = {
       ...summary,
       at: old?.at ?? epochMillis(summary.createdAt),
-      words: [orderId, clientOrderId, contract, side, outcome, status].join(" ").toLowerCase(),
+      words: ` ${words.join(" ")} `.toLowerCase(),
       split: children.filter(({ filled }) => filled > 0).map(({ venue, filled }) => ({ venue, size: filled })),
     };
     this.#byId.set(orderId, row);

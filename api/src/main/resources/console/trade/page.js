@@ -18,7 +18,11 @@ export function startTrade(me, orders) {
   const blotter = startBlotter(orders, detail.show);
   startBook(ticket);
   startPreview(ticket);
-  startSubmission(me.name, ticket, orders, blotter.select);
+  startSubmission(me.name, ticket, orders, {
+    // Delete and A must not act on an earlier order by mistake, nor on this one in place of one that was picked since.
+    onSent: () => blotter.select(""),
+    onAccepted: (orderId) => blotter.selected() || blotter.select(orderId),
+  });
   startContracts(ticket);
 
   shortcuts(byId("trade"), {

@@ -3,7 +3,8 @@
 import { attempt } from "../net/api.js";
 import { Poll } from "../net/poll.js";
 import { byId, fill, tag } from "../ui/dom.js";
-import { count, money, price } from "../ui/format.js";
+import { count, duration, money, price } from "../ui/format.js";
+import { redraw } from "../ui/redraw.js";
 import { figures, table } from "../ui/table.js";
 import { splitBar, venueLabel } from "../ui/venues.js";
 import { savingSentence } from "./words.js";
@@ -15,9 +16,9 @@ import { savingSentence } from "./words.js";
 const COLUMNS = [
   { title: "Venue", cell: (leg) => venueLabel(leg.venue) },
   { title: "Size", style: "number", cell: (leg) => count(leg.size) },
-  { title: "Price", style: "number", cell: (leg) => price(leg.price) },
+  { title: "Worst price", style: "number", cell: (leg) => price(leg.price) },
   { title: "Fee", style: "number", cell: (leg) => money(leg.fee) },
-  { title: "Net", style: "number", cell: (leg) => price(leg.netPrice) },
+  { title: "Average net", style: "number", cell: (leg) => price(leg.netPrice) },
 ];
 
 /** @param {import("./ticket.js").Ticket} ticket */
@@ -30,20 +31,24 @@ export function startPreview(ticket) {
       const terms = ticket.terms();
       return terms && attempt("POST", "/v1/quotes", { body: terms }).then(({ body: quote }) => ({ quote, terms }));
     },
-    show: ({ quote, terms }) => fill(body, ...describe(quote, terms)),
-    refused: (detail) => fill(body, tag("p.problem", detail)),
+    show: ({ quote, terms }) => redraw(body, ...describe(quote, terms)),
+    refused: (detail) => redraw(body, tag("p.problem", detail)),
   });
 
   ticket.addEventListener("change", () => {
     if (ticket.mistake()) fill(body, tag("p.problem", ticket.mistake()));
     else if (!ticket.terms()) fill(body, tag("p.empty", "Type a size and a limit, or click a price in the book."));
+    // The split for the terms before this keystroke must not pass for this order's.
+    else fill(body, tag("p.empty", "Pricing…"));
     poll.restart();
   });
 }
 
 /** @param {Quote} quote @param {Terms} terms */
 function describe(quote, terms) {
-  const fate = terms.timeInForce === "ioc" ? "be cancelled" : "rest on a venue";
+  const unfilled = terms.workForMs ? `wait up to ${duration(terms.workForMs)} for more size` : "be cancelled";
+  const fate = terms.timeInForce === "ioc" ? unfilled : "rest on a venue";
+  if (terms.postOnly) return [tag("p.empty", "A post-only order takes nothing. It would rest on a venue.")];
   const left = terms.size - quote.filled;
   if (quote.filled === 0) return [tag("p.empty", `No venue has free size within this limit. The order would ${fate}.`)];
   return [

@@ -1,8 +1,10 @@
-// Sends the ticket, once. The request is saved in the tab before it leaves, and the ticket stays locked until its fate
-// is known. Every repeat, even after a reload, is the same request with the same clientOrderId.
+// Sends the ticket, once. The request is saved in the tab before it leaves, and no other is sent until its fate is
+// known. Every repeat, even after a reload, is the same request with the same clientOrderId and enterBy.
 
-import { deliver, newId } from "../net/api.js";
-import { button, byId, fill, tag } from "../ui/dom.js";
+import { deliver, ENTER_WITHIN_MS, newId } from "../net/api.js";
+import { routers } from "../net/routers.js";
+import { button, byId, fill, say, tag } from "../ui/dom.js";
+import { optionsText, termsText } from "./words.js";
 
 /** @typedef {import("../net/types.js").OrderRequest} OrderRequest */
 
@@ -10,84 +12,99 @@ import { button, byId, fill, tag } from "../ui/dom.js";
  * @param {string} trader
  * @param {import("./ticket.js").Ticket} ticket
  * @param {import("./orders.js").Orders} orders
- * @param {(orderId: string) => void} onAccepted
+ * @param {{onSent: () => void, onAccepted: (orderId: string) => void}} listener
  */
-export function startSubmission(trader, ticket, orders, onAccepted) {
+export function startSubmission(trader, ticket, orders, listener) {
   const storageKey = `crossvenue.unconfirmed.${trader}`;
   /** @type {OrderRequest | null} */
-  let unconfirmed = JSON.parse(sessionStorage.getItem(storageKey) ?? "null");
+  let unconfirmed = null;
+  let editsWhenSent = -1;
 
-  /** @param {"good" | "warn" | "bad"} tone @param {import("../ui/dom.js").Content[]} content */
-  const report = (tone, ...content) => fill(byId("ticket-result"), tag(`div.notice.${tone}`, ...content));
+  /** @param {OrderRequest | null} request */
+  function setUnconfirmed(request) {
+    unconfirmed = request;
+    if (request) sessionStorage.setItem(storageKey, JSON.stringify(request));
+    else sessionStorage.removeItem(storageKey);
+    ticket.setWaiting(request !== null);
+  }
 
   /** @param {OrderRequest} request @param {boolean} inDoubt */
   async function send(request, inDoubt) {
-    const repeating = () => report("warn", "No answer yet. Repeating the same order, which cannot trade twice.");
     let repeated = inDoubt;
-    unconfirmed = request;
-    sessionStorage.setItem(storageKey, JSON.stringify(request));
-    ticket.lock(request);
-    report("good", "Sending…");
+    const onRepeat = () => {
+      repeated = true;
+      report(request, "warn", "No answer yet. Repeating the same order, which cannot trade twice.");
+    };
+    setUnconfirmed(request);
+    report(request, "good", "Sending…");
+    listener.onSent();
     try {
-      const { status, body: order } = await deliver("POST", "/v1/orders", request, {
-        inDoubt,
-        onRepeat: () => {
-          repeated = true;
-          if (unconfirmed === request) repeating();
-        },
-      });
+      const { body: order } = await deliver("POST", "/v1/orders", request, { inDoubt, onRepeat });
+      setUnconfirmed(null);
       orders.merge(order);
-      if (unconfirmed === request) accepted(order.orderId, status === 200 && !repeated);
+      report(request, "good", `Accepted as order ${order.orderId}.`);
+      listener.onAccepted(order.orderId);
     } catch (caught) {
       const error = /** @type {import("../net/api.js").ApiError} */ (caught);
-      if (unconfirmed !== request) return;
       if (error.unknown) return askWhatNext(request);
-      // The id is kept: should an earlier attempt turn up after all, sending again cannot make a second order.
-      release(false);
-      report("bad", `Refused: ${error.message}.`, repeated && " An earlier attempt got no answer: check the blotter.");
+      setUnconfirmed(null);
+      // The id comes back too: should an earlier attempt turn up after all, sending again cannot make a second order.
+      if (ticket.edits === editsWhenSent)
+        ticket.set({ size: String(request.size), clientOrderId: request.clientOrderId });
+      if (error.neverEntered)
+        return report(request, "bad", "Never entered: it reached no leader in time, and cannot trade.");
+      const doubt = repeated && " An earlier attempt got no answer: check the blotter.";
+      report(request, "bad", `Refused: ${error.message}.`, doubt);
     }
-  }
-
-  /** @param {string} orderId @param {boolean} sentBefore */
-  function accepted(orderId, sentBefore) {
-    release(true);
-    if (sentBefore) report("warn", `That reference is already order ${orderId}. Nothing new was sent.`);
-    else report("good", `Accepted as order ${orderId}.`);
-    onAccepted(orderId);
-  }
-
-  /** @param {boolean} spent */
-  function release(spent) {
-    unconfirmed = null;
-    sessionStorage.removeItem(storageKey);
-    ticket.unlock(spent);
   }
 
   /** @param {OrderRequest} request */
   function askWhatNext(request) {
     const abandon = () => {
-      release(true);
-      report("warn", `Stopped asking. If ${request.clientOrderId} was saved, it will appear in the blotter.`);
+      setUnconfirmed(null);
+      report(request, "warn", `Stopped asking. If ${request.clientOrderId} was saved, it will appear in the blotter.`);
     };
-    report(
-      "warn",
-      "This order may or may not have been saved. Repeating it cannot trade twice.",
-      tag(
-        "div.actions",
-        button("Stop asking", abandon),
-        button("Repeat it", () => send(request, true)),
-      ),
-    );
+    const choices = [button("Stop asking", abandon), button("Repeat it", () => send(request, true))];
+    const doubt = "This order may or may not have been saved. Repeating it cannot trade twice.";
+    report(request, "warn", doubt, tag("div.actions", ...choices));
   }
 
   ticket.form.addEventListener("submit", (event) => {
     event.preventDefault();
     const terms = ticket.terms();
-    if (terms && !unconfirmed) send({ ...terms, clientOrderId: ticket.value("clientOrderId") || newId() }, false);
+    if (!terms || unconfirmed) return;
+    const enterBy = new Date(routers.now() + ENTER_WITHIN_MS).toISOString();
+    const request = { ...terms, enterBy, clientOrderId: ticket.value("clientOrderId") || newId() };
+    // The size is cleared with the id, so that a second click has nothing to send.
+    ticket.set({ size: "", clientOrderId: newId() });
+    ticket.focusSize();
+    byId("ticket-options").removeAttribute("open"); // To make room for the answer.
+    editsWhenSent = ticket.edits;
+    say(byId("ticket-problem"), "");
+    send(request, false);
   });
-  ticket.addEventListener("change", () => unconfirmed || fill(byId("ticket-result")));
-  if (unconfirmed) {
-    ticket.lock(unconfirmed);
-    askWhatNext(unconfirmed);
+  // A form whose button is disabled ignores Enter. The person must learn that, and the order must not leave later.
+  ticket.form.addEventListener("keydown", ({ key, target }) => {
+    if (key !== "Enter" || !(target instanceof HTMLInputElement) || !ticket.value("size")) return;
+    const why = unconfirmed ? "The order before it has no answer yet." : ticket.lack();
+    say(byId("ticket-problem"), why && `Not sent. ${why}`);
+  });
+  ticket.form.addEventListener("input", () => say(byId("ticket-problem"), ""));
+
+  const saved = JSON.parse(sessionStorage.getItem(storageKey) ?? "null");
+  if (saved) {
+    setUnconfirmed(saved);
+    askWhatNext(saved);
   }
+}
+
+/**
+ * The answer names its order, because the ticket may hold the next one by now.
+ * @param {OrderRequest} request
+ * @param {"good" | "warn" | "bad"} tone
+ * @param {import("../ui/dom.js").Content[]} content
+ */
+function report(request, tone, ...content) {
+  const order = [termsText(request), optionsText(request)].filter(Boolean).join("; ");
+  fill(byId("ticket-result"), tag(`div.notice.${tone}`, tag("b", `${order}. `), ...content));
 }

@@ -1,32 +1,34 @@
 import { newId } from "../net/api.js";
-import { byId, formById, say } from "../ui/dom.js";
-import { capitalised, count, micros } from "../ui/format.js";
+import { routers } from "../net/routers.js";
+import { byId, element, fill, formById, say, tag } from "../ui/dom.js";
+import { capitalised } from "../ui/format.js";
+import { venueLabel, venueNames } from "../ui/venues.js";
+import { LIMIT_RULE, parseLimit, parseSize, SIZE_RULE } from "./figures.js";
+import { optionsText, termsText } from "./words.js";
 
-const SIZE = /^(\d+|\d{1,3}(,\d{3})+)$/;
-const LIMIT = /^0?\.\d{1,4}$/;
+/** @type {import("../net/types.js").Contract} */
+export const NO_CONTRACT = { name: "", title: "" };
 
-/** @typedef {import("../net/types.js").OrderRequest} OrderRequest */
-
-/** Whole contracts, with or without thousands separators; else 0. @param {string} text */
-export const parseSize = (text) => (SIZE.test(text.trim()) ? Number(text.replaceAll(",", "")) : 0);
-
-/** A price between 0 and 1; else "". @param {string} text */
-export const parseLimit = (text) => (LIMIT.test(text.trim()) && micros(text) ? text.trim().replace(/^\./, "0.") : "");
-
-export const SIZE_RULE = "Size is a whole number of contracts, from 1.";
-export const LIMIT_RULE = "Limit is in dollars, above 0 and below 1, with up to four decimals: 0.53.";
-
-/** The order form. Sends `market` when the contract or outcome changes, and `change` when anything does. */
+/**
+ * The order form. Sends `market` when the contract or outcome changes, and `change` when anything does. It is never
+ * locked, because keys that were dropped meanwhile would leave a different order than the one typed.
+ */
 export class Ticket extends EventTarget {
-  /** @type {import("../net/types.js").Contract} */
-  contract = { name: "", title: "" };
+  contract = NO_CONTRACT;
   form = formById("ticket-form");
-  #locked = false;
+  /** Counts changes, so that a late answer can tell whether the ticket is still as it was left. */
+  edits = 0;
+  #waiting = false;
   #market = "";
-  #side = "";
+  /** What the limit was typed for. */
+  #limitFor = "";
 
   constructor() {
     super();
+    const boxes = venueNames().map((name) =>
+      tag("label.check", element("input", { type: "checkbox", name: "venues", value: name }), venueLabel(name)),
+    );
+    fill(byId("ticket-venues"), ...boxes);
     this.form.addEventListener("input", () => this.#changed());
     this.#field("clientOrderId").value = newId();
   }
@@ -38,14 +40,17 @@ export class Ticket extends EventTarget {
 
   /** @param {Record<string, string>} values by field name */
   set(values) {
-    if (this.#locked) return;
     for (const [name, value] of Object.entries(values)) this.#field(name).value = value;
     this.#changed();
   }
 
-  /** @param {import("../net/types.js").Contract} contract */
-  choose(contract) {
-    if (!this.#locked) this.contract = contract;
+  /**
+   * @param {import("../net/types.js").Contract} contract
+   * @param {boolean} awaited it is the one whose name was typed, so a limit that was typed since is meant for it
+   */
+  choose(contract, awaited = false) {
+    this.contract = contract;
+    if (awaited) this.#limitFor = this.#marketAndSide();
     this.#changed();
   }
 
@@ -53,40 +58,59 @@ export class Ticket extends EventTarget {
   begin(side, limit) {
     this.set({ side });
     if (limit) this.set({ limit });
+    this.focusSize();
+  }
+
+  focusSize() {
     this.#field("size").focus();
     this.#field("size").select();
   }
 
-  /** Shows an order whose fate is not known yet, and takes no edits. @param {OrderRequest} request */
-  lock({ contract, side, outcome, size, limit, timeInForce, clientOrderId }) {
-    if (contract !== this.contract.name) this.choose({ name: contract, title: "" });
-    this.set({ outcome, side });
-    this.set({ size: String(size), limit, timeInForce, clientOrderId });
-    this.#setLocked(true);
+  /** While an earlier order's fate is unknown, the next one can be typed but not sent. @param {boolean} waiting */
+  setWaiting(waiting) {
+    this.#waiting = waiting;
+    this.#drawButton();
   }
 
-  /** @param {boolean} spent the size is cleared with the id, so that a second click has nothing to send */
-  unlock(spent) {
-    this.#setLocked(false);
-    this.set(spent ? { size: "", clientOrderId: newId() } : {});
-    if (document.activeElement?.matches("body, #ticket *")) this.#field("size").focus();
+  /** The limit as it would be sent; "" if there is none. */
+  limit() {
+    return parseLimit(this.value("limit"), this.value("side"));
   }
 
   /** @returns {import("../net/types.js").Terms | null} null until the ticket is complete */
   terms() {
     const [side, outcome, timeInForce] = ["side", "outcome", "timeInForce"].map((name) => this.value(name));
+    if (this.lack()) return null;
     const size = parseSize(this.value("size"));
-    const limit = parseLimit(this.value("limit"));
-    if (!this.contract.name || !size || !limit) return null;
-    const expireAt = new Date(Date.now() + Number(this.value("lifeSec")) * 1000).toISOString();
-    const terms = { contract: this.contract.name, side, outcome, size, limit, timeInForce };
-    return timeInForce === "gtd" ? { ...terms, expireAt } : terms;
+    const expireAt = new Date(routers.now() + Number(this.value("lifeSec")) * 1000).toISOString();
+    const terms = { contract: this.contract.name, side, outcome, size, limit: this.limit(), timeInForce };
+    return { ...terms, ...(timeInForce === "gtd" && { expireAt }), ...this.#options() };
+  }
+
+  /** Why the ticket is not complete; else "". */
+  lack() {
+    if (!this.contract.name) return "No contract is open.";
+    if (!parseSize(this.value("size"))) return SIZE_RULE;
+    return this.limit() ? "" : LIMIT_RULE;
   }
 
   /** What is wrong with what has been typed, leaving alone a limit that is only unfinished. */
   mistake() {
     if (this.value("size") && !parseSize(this.value("size"))) return SIZE_RULE;
-    return /^0?\.?0{0,3}$/.test(this.value("limit")) || parseLimit(this.value("limit")) ? "" : LIMIT_RULE;
+    return /^0?\.?0{0,3}$/.test(this.value("limit")) || this.limit() ? "" : LIMIT_RULE;
+  }
+
+  /** Only those that the time in force allows, which are the ones on show. @returns {import("../net/types.js").Options} */
+  #options() {
+    const immediate = this.value("timeInForce") === "ioc";
+    const venues = new FormData(this.form).getAll("venues").map(String);
+    const account = this.value("account").trim();
+    return {
+      ...(immediate && this.value("workForMs") && { workForMs: Number(this.value("workForMs")) }),
+      ...(!immediate && this.#field("postOnly").checked && { postOnly: true }),
+      ...(venues.length > 0 && { venues }),
+      ...(account && { account }),
+    };
   }
 
   /** @param {string} name */
@@ -94,35 +118,37 @@ export class Ticket extends EventTarget {
     return /** @type {HTMLInputElement} */ (this.form.elements.namedItem(name));
   }
 
-  /** @param {boolean} locked */
-  #setLocked(locked) {
-    this.#locked = locked;
-    byId("ticket-fields").toggleAttribute("disabled", locked);
-    this.#drawButton();
+  #marketAndSide() {
+    return `${this.contract.name} ${this.value("outcome")} ${this.value("side")}`;
   }
 
   #changed() {
-    const market = `${this.contract.name} ${this.value("outcome")}`;
+    this.edits++;
     // A cautious limit for one market or side could sweep the book of another.
-    if (market !== this.#market || this.value("side") !== this.#side) this.#field("limit").value = "";
-    this.#side = this.value("side");
+    if (this.#limitFor !== this.#marketAndSide()) this.#field("limit").value = "";
+    this.#limitFor = this.#marketAndSide();
+    const market = `${this.contract.name} ${this.value("outcome")}`;
     if (market !== this.#market) {
       this.#market = market;
-      say(byId("ticket-contract"), this.contract.name);
+      say(byId("ticket-contract"), this.contract.name || "No contract is open");
+      byId("ticket-contract").classList.toggle("lacking", !this.contract.name);
       this.dispatchEvent(new Event("market"));
     }
-    byId("ticket-life").hidden = this.value("timeInForce") !== "gtd";
+    const timeInForce = this.value("timeInForce");
+    byId("ticket-life").hidden = timeInForce !== "gtd";
+    byId("ticket-work").hidden = timeInForce !== "ioc";
+    byId("ticket-post").hidden = timeInForce === "ioc";
+    say(byId("ticket-options-set"), optionsText(this.#options()));
     this.#drawButton();
     this.dispatchEvent(new Event("change"));
   }
 
   #drawButton() {
     const terms = this.terms();
-    const side = capitalised(this.value("side"));
-    const outcome = this.value("outcome").toUpperCase();
+    const intent = `${capitalised(this.value("side"))} ${this.value("outcome").toUpperCase()}`;
     const send = byId("send");
-    say(send, terms ? `${side} ${count(terms.size)} ${outcome}, limit ${terms.limit}` : `${side} ${outcome}`);
+    say(send, terms ? termsText(terms) : this.contract.name ? `${intent} of ${this.contract.name}` : intent);
     send.className = this.value("side");
-    send.toggleAttribute("disabled", !terms || this.#locked);
+    send.toggleAttribute("disabled", !terms || this.#waiting);
   }
 }

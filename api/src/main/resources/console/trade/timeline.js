@@ -1,5 +1,6 @@
 // An order's children on one time axis: a thin line until the venue answers, a bar while it works, a tick for a fill.
 
+import { routers } from "../net/routers.js";
 import { element, tag } from "../ui/dom.js";
 import { count, counted, duration, epochMillis, price } from "../ui/format.js";
 import { table } from "../ui/table.js";
@@ -13,7 +14,7 @@ const CHILDREN_SHOWN = 100;
 /** @param {import("../net/types.js").Order} order */
 export function timeline(order) {
   const start = epochMillis(order.createdAt);
-  const end = Math.max(epochMillis(order.updatedAt), isOpen(order) ? Date.now() : 0, start + 1);
+  const end = Math.max(epochMillis(order.updatedAt), isOpen(order) ? routers.now() : 0, start + 1);
   /** @param {string | undefined} instant the end of the axis if it has not come yet */
   const percent = (instant) => (instant ? (100 * Math.max(0, epochMillis(instant) - start)) / (end - start) : 100);
 
@@ -41,7 +42,7 @@ export function timeline(order) {
     { title: "Price", style: "number.tight", cell: (child) => price(child.price) },
     { title: "Size", style: "number.tight", cell: (child) => count(child.size) },
     { title: "Filled", style: "number.tight", cell: (child) => count(child.filled) },
-    { title: "State", style: "faint.tight", cell: (c) => (c.resting && c.state === "working" ? "resting" : c.state) },
+    { title: "State", style: "faint.tight", cell: stateOf },
     { title: `0 to ${duration(end - start)}`, style: "number", cell: lane },
   ];
   const earlier = order.children.length - CHILDREN_SHOWN;
@@ -54,6 +55,12 @@ export function timeline(order) {
 
 /** @param {Child} child */
 const label = ({ id, venue }) => tag("span", tag("span.child-number.faint", childNumber(id)), venueLabel(venue));
+
+/** @param {Child} child */
+function stateOf({ state, resting, byHand }) {
+  if (byHand) return `${state} by hand`;
+  return resting && state === "working" ? "resting" : state;
+}
 
 /** @param {Child} child @param {number} start */
 function story(child, start) {

@@ -1,10 +1,11 @@
 // How orders are put into words, wherever they appear.
 
 import { tag } from "../ui/dom.js";
-import { capitalised, count, micros, money } from "../ui/format.js";
+import { capitalised, count, duration, micros, money } from "../ui/format.js";
 import { state } from "../ui/table.js";
 
 /** @typedef {import("../net/types.js").Summary} Summary */
+/** @typedef {import("../net/types.js").Terms} Terms */
 
 const TONES = /** @type {const} */ ({
   working: "good",
@@ -15,23 +16,28 @@ const TONES = /** @type {const} */ ({
   expired: "idle",
 });
 
-/** @type {Record<string, string>} */
+/** Each is true as soon as the order stops routing, which may be long before it ends. @type {Record<string, string>} */
 const REASONS = {
-  trader: "Cancelled at the trader's request.",
+  trader: "A cancel was asked for.",
   "no-liquidity": "No venue showed more free size within the limit.",
   "no-venue": "No venue could be reached.",
   "child-cap": "It reached its cap on children.",
-  "kill-switch": "Stopped by the kill switch.",
+  "kill-switch": "A kill switch was turned on.",
   expiry: "It reached its expiry.",
   "contract-closed": "The contract closed.",
+  settled: "An operator settled one of its children by hand.",
 };
 
 /** @param {Summary} order */
 export const isOpen = ({ status }) => status === "working" || status === "paused" || status === "cancelling";
 
 /** @param {Summary} order */
-export const statusLabel = ({ status, amending }) =>
-  state(TONES[status], amending && status === "working" ? "Amending" : capitalised(status));
+export function statusLabel({ status, amending, corrections }) {
+  const label = amending && status === "working" ? "Amending" : capitalised(status);
+  return corrections.length > 0
+    ? tag("span.corrected", state("warn", `${label}, corrected`))
+    : state(TONES[status], label);
+}
 
 /** @param {Summary} order */
 export const sideLabel = ({ side, outcome }) => tag(`span.${side}`, `${capitalised(side)} ${outcome.toUpperCase()}`);
@@ -39,9 +45,31 @@ export const sideLabel = ({ side, outcome }) => tag(`span.${side}`, `${capitalis
 /** @param {string} childId */
 export const childNumber = (childId) => childId.split("-")[1];
 
+/** An order in one line, the same on the button that sends it and in every answer. @param {Terms} terms */
+export function termsText({ side, size, outcome, contract, limit }) {
+  const anyPrice = Number(limit) === 0 || Number(limit) === 1 ? " (any price)" : "";
+  return `${capitalised(side)} ${count(size)} ${outcome.toUpperCase()} of ${contract}, limit ${limit}${anyPrice}`;
+}
+
+/** "" if it has none. @param {import("../net/types.js").Options} options */
+export function optionsText({ workForMs, postOnly, venues, account }) {
+  return [
+    workForMs !== undefined && (workForMs ? `works for ${duration(workForMs)}` : "one round"),
+    postOnly && "post only",
+    venues && `only ${venues.join(", ")}`,
+    account && `account ${account}`,
+  ]
+    .filter(Boolean)
+    .join("; ");
+}
+
 /** Why an order is not simply working or filled; else "". @param {Summary} order */
-export function standing({ status, reason, amending }) {
-  if (reason) return REASONS[reason] ?? reason;
+export function standing(order) {
+  const { status, reason, amending, size, filled } = order;
+  if (reason) {
+    const pending = ` It has not ended: up to ${count(size - filled)} more may fill until its venues confirm.`;
+    return (REASONS[reason] ?? reason) + (isOpen(order) ? pending : "");
+  }
   if (status === "paused") return "A venue has not answered for a child, or the order is at its cap on children.";
   return amending ? `Changing to ${count(amending.size)} at ${amending.limit} once its open children allow.` : "";
 }

@@ -18,11 +18,16 @@ export function ask({ title, content, verb, dangerous = false, action }) {
   );
   const dialog = /** @type {HTMLDialogElement} */ (element("dialog", { "aria-label": title }, form));
 
+  /** There is no going back on a request that has left, and no changing it. @param {boolean} busy */
+  function setBusy(busy) {
+    confirm.ariaDisabled = back.ariaDisabled = busy ? "true" : null;
+    dialog.setAttribute("closedby", busy ? "none" : "closerequest");
+  }
+
   form.addEventListener("submit", async (event) => {
     event.preventDefault();
     if (confirm.ariaDisabled) return;
-    // There is no going back on a request that has left.
-    confirm.ariaDisabled = back.ariaDisabled = "true";
+    setBusy(true);
     say(problem, "");
     try {
       await action(new FormData(form));
@@ -30,13 +35,16 @@ export function ask({ title, content, verb, dangerous = false, action }) {
     } catch (error) {
       say(problem, /** @type {Error} */ (error).message);
     } finally {
-      confirm.ariaDisabled = back.ariaDisabled = null;
+      setBusy(false);
     }
   });
-  dialog.addEventListener("cancel", (event) => back.ariaDisabled && event.preventDefault());
+  for (const edit of ["cancel", "beforeinput", "click"]) {
+    dialog.addEventListener(edit, (event) => back.ariaDisabled && event.preventDefault());
+  }
   dialog.addEventListener("close", () => dialog.remove());
   document.body.append(dialog);
   dialog.showModal();
+  return dialog;
 }
 
 /**

@@ -54,11 +54,16 @@ export class LongList {
     this.#viewport.scrollTop = 0;
   }
 
-  /** @param {KeyboardEvent} event */
-  onKey(event) {
+  /** By how many rows a key moves the selection; 0 if it is no such key. @param {KeyboardEvent} event */
+  movesOn({ key }) {
     const page = Math.max(1, Math.floor(this.#roomForRows() / ROW_HEIGHT));
     const steps = { ArrowDown: 1, ArrowUp: -1, PageDown: page, PageUp: -page, End: Infinity, Home: -Infinity };
-    const step = steps[/** @type {keyof typeof steps} */ (event.key)];
+    return steps[/** @type {keyof typeof steps} */ (key)] ?? 0;
+  }
+
+  /** @param {KeyboardEvent} event */
+  onKey(event) {
+    const step = this.movesOn(event);
     if (!step || this.#items.length === 0) return;
     event.preventDefault();
     const index = Math.max(0, Math.min(this.#items.length - 1, this.#indexOf(this.#selected) + step));

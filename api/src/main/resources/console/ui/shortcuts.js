@@ -1,20 +1,36 @@
 import { byId } from "./dom.js";
 
 /**
- * Single keys that work while no text field or dialog has the focus. None of them sends an order.
+ * Single keys, in either case, that work while no dialog is open and no field would take them. None sends an order.
  * @param {HTMLElement} scope they work only while it is on show
- * @param {Record<string, () => void>} actions by `KeyboardEvent.key`
+ * @param {Record<string, () => void>} actions by `KeyboardEvent.key`, with letters in lower case
  */
 export function shortcuts(scope, actions) {
   addEventListener("keydown", (event) => {
-    const action = actions[event.key];
-    const typing = /** @type {Element} */ (event.target).matches("input:not([type=radio]), select");
+    const key = event.key?.length === 1 ? event.key.toLowerCase() : event.key;
+    const action = actions[key];
     const chord = event.ctrlKey || event.metaKey || event.altKey;
-    if (!action || chord || (typing && event.key !== "Escape")) return;
+    if (!action || chord || takes(/** @type {HTMLInputElement} */ (event.target), key)) return;
     if (!scope.checkVisibility() || document.querySelector("dialog[open]")) return;
     event.preventDefault();
     action();
   });
+}
+
+/**
+ * Whether a key is the focused field's own. The ticket keeps the focus after an order, and the next one's first keys
+ * must not be lost in it. A letter after a digit stays, so that "100 lots" is a mistake and not a sale.
+ * @param {HTMLInputElement} field
+ * @param {string} key
+ */
+function takes(field, key) {
+  if (key === "Escape") return false;
+  if (field.matches("#ticket :is(.figure, select)")) {
+    const untouched =
+      field.matches("select") || (field.selectionStart === 0 && field.selectionEnd === field.value.length);
+    return !(key === "/" || (untouched && /^[bsyn]$/.test(key)));
+  }
+  return field.matches("input:not([type=radio], [type=checkbox]), select");
 }
 
 export function startHelp() {

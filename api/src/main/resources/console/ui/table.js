@@ -1,4 +1,4 @@
-import { element, fill, tag } from "./dom.js";
+import { element, tag } from "./dom.js";
 
 /**
  * @template T
@@ -14,11 +14,15 @@ import { element, fill, tag } from "./dom.js";
  * @param {Column<T>[]} columns
  * @param {T[]} items
  * @param {string} whenEmpty
+ * @param {(item: T) => string} [key] lets `redraw` keep an item's row when others come and go
  */
-export function table(columns, items, whenEmpty = "") {
+export function table(columns, items, whenEmpty = "", key) {
   if (items.length === 0) return tag("p.empty", whenEmpty);
   const headings = columns.map(({ title, style = "" }) => element(`th.${style}`, { scope: "col" }, title));
-  const rows = items.map((item) => tag("tr", ...columns.map(({ cell, style = "" }) => tag(`td.${style}`, cell(item)))));
+  const rows = items.map((item) => {
+    const cells = columns.map(({ cell, style = "" }) => tag(`td.${style}`, cell(item)));
+    return element("tr", { "data-key": key?.(item) ?? false }, ...cells);
+  });
   return tag("table", tag("thead", tag("tr", ...headings)), tag("tbody", ...rows));
 }
 
@@ -37,24 +41,5 @@ export function figures(figures) {
  */
 export const state = (tone, text) => tag(`span.state.${tone}`, text);
 
-/** @type {WeakSet<Element>} */
-const pressed = new WeakSet();
-
-/**
- * Redraws a panel that holds buttons. It is left alone while one is being pressed, so that a click cannot land on
- * another row's button, and the keyboard's focus stays on the button of the same name.
- * @param {HTMLElement} panel
- * @param {import("./dom.js").Content[]} content
- */
-export function redraw(panel, ...content) {
-  if (pressed.has(panel)) return;
-  panel.onpointerdown ??= () => {
-    pressed.add(panel);
-    for (const end of ["pointerup", "pointercancel"]) {
-      addEventListener(end, () => setTimeout(() => pressed.delete(panel)), { once: true });
-    }
-  };
-  const focused = panel.contains(document.activeElement) && document.activeElement?.ariaLabel;
-  fill(panel, ...content);
-  if (focused) [...panel.querySelectorAll("button")].find((button) => button.ariaLabel === focused)?.focus();
-}
+/** Text from a log or a machine, cut to a few lines. Pointing at it shows it whole. @param {string} text */
+export const excerpt = (text) => element("span.excerpt", { title: text }, text);

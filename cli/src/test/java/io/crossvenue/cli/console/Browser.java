@@ -17,6 +17,7 @@ import java.util.logging.Level;
 import java.util.logging.Logger;
 import org.awaitility.core.ThrowingRunnable;
 import org.openqa.selenium.By;
+import org.openqa.selenium.Dimension;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.WebDriverException;
 import org.openqa.selenium.chrome.ChromeDriver;
@@ -73,9 +74,45 @@ final class Browser implements AutoCloseable {
                 .untilAsserted(step);
     }
 
+    void open(String url) {
+        driver.get(url);
+    }
+
     void signIn(String routerUrl, String key) {
-        driver.get(routerUrl);
+        open(routerUrl);
         type("#key", key, Keys.ENTER);
+    }
+
+    /** Makes answers slow: those to requests like {@code "GET /v1/me"} that match are kept until {@link #release}. */
+    void hold(String requests) {
+        run("""
+                const [real, requests] = [fetch, new RegExp(arguments[0])];
+                const released = new Promise(resolve => window.release = resolve);
+                window.held = 0;
+                window.fetch = async (url, options) => {
+                    const answer = await real(url, options);
+                    if (!requests.test(`${options.method} ${new URL(url).pathname}`)) return answer;
+                    const whole = new Response(await answer.blob(), answer);
+                    window.held++;
+                    return released.then(() => whole);
+                };
+                """, requests);
+    }
+
+    void awaitHeld() {
+        eventually(() -> assertThat((Long) run("return held")).isPositive());
+    }
+
+    void release() {
+        run("release()");
+    }
+
+    void resize(int width, int height) {
+        driver.manage().window().setSize(new Dimension(width, height));
+    }
+
+    void back() {
+        driver.navigate().back();
     }
 
     void reload() {
@@ -102,6 +139,11 @@ final class Browser implements AutoCloseable {
             driver.findElement(By.cssSelector(selector)).clear();
             driver.findElement(By.cssSelector(selector)).sendKeys(keys);
         });
+    }
+
+    /** Picks from a drop-down list by typing. The driver's click on an option sends no input event, as a person's does. */
+    void choose(String selector, String initial) {
+        eventually(() -> driver.findElement(By.cssSelector(selector)).sendKeys(initial));
     }
 
     /** Presses keys wherever the focus is. */

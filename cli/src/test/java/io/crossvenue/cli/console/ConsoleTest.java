@@ -13,35 +13,17 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import org.junit.jupiter.api.io.TempDir;
 
 /** The console in a real browser, on a real cluster. Each test has a trader and a contract of its own. */
 @InBrowser
-class ConsoleTest {
-    private static final String ORDER = "#blotter-rows .row";
-
+class ConsoleTest extends ConsoleFixture {
     @RegisterExtension
     static final TestCluster CLUSTER = new TestCluster("venues.cedar.finality=none");
 
-    @TempDir
-    Path downloads;
-
-    private Browser browser;
-
-    @BeforeEach
-    void openBrowser() throws IOException {
-        browser = new Browser(downloads);
-    }
-
-    @AfterEach
-    void pageRaisedNoError() {
-        try (Browser closing = browser) {
-            assertThat(closing.errors()).isEmpty();
-        }
+    ConsoleTest() {
+        super(CLUSTER);
     }
 
     @Test
@@ -192,24 +174,28 @@ class ConsoleTest {
     }
 
     @Test
+    void afterSignOutNoRouterThatTheTabHasUsedIsStillSignedIn() {
+        openContract(0, CLUSTER.key(5), "C18");
+        openContract(1, CLUSTER.key(5), "C18");
+        browser.reload();
+        browser.sees("#connection", "Live on router 1");
+
+        browser.click("#sign-out");
+        browser.sees("#sign-in", "Your key");
+        browser.back();
+        Browser.eventually(() -> assertThat(browser.url()).startsWith(url(0)));
+        browser.sees("#sign-in", "Your key");
+        browser.reload();
+        browser.sees("#sign-in", "Your key");
+        browser.seesNo("#app");
+    }
+
+    @Test
     void aRevokedKeyIsSignedOut() {
         openContract(0, CLUSTER.key(4), "C17");
         assertThat(browser.texts("#top a")).containsExactly("Trade");
         CLUSTER.call(0, "DELETE", "/v1/admin/traders/T4/keys", CLUSTER.info().operatorKey(), null);
         browser.sees("#sign-in", "Your key was revoked");
-    }
-
-    private void openContract(int router, String key, String contract) {
-        browser.signIn(url(router), key);
-        browser.sees("#connection", "Live on router " + router);
-        browser.press("/", contract, ENTER);
-        browser.sees("#book-name", contract + " YES");
-    }
-
-    private void restBuy() {
-        browser.click("#ticket option[value=gtc]");
-        browser.type("#ticket [name=size]", "50");
-        browser.type("#ticket [name=limit]", "0.45", ENTER);
     }
 
     private List<String> downloaded() throws IOException {
@@ -219,13 +205,5 @@ class ConsoleTest {
                     .orElse(null);
             return csv == null ? List.of() : Files.readAllLines(csv);
         }
-    }
-
-    private static Iterable<?> savedOrders(int trader) {
-        return CLUSTER.call(0, "GET", "/v1/orders", CLUSTER.key(trader), null).get("orders");
-    }
-
-    private static String url(int router) {
-        return CLUSTER.info().routers().get(router).http();
     }
 }

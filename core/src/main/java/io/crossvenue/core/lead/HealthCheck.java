@@ -70,7 +70,7 @@ public final class HealthCheck {
                 committed.halt(name).isEmpty() && committed.desk().venueKilled(name)
                         ? "the kill switch is on"
                         : committed.halt(name),
-                gateway.timing().roundTripNs(0.5) / 1_000,
+                gateway.timing().measuredRoundTripNs() / 1_000,
                 gateway.watched());
     }
 }

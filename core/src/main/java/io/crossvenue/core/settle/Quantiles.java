@@ -19,10 +19,15 @@ public final class Quantiles {
 
     public void add(long sample) {
         ring[(int) (count++ % SAMPLES)] = sample;
-        if (count >= ENOUGH && (count < SORT_EVERY || count % SORT_EVERY == 0)) {
+        if (measured() && (count < SORT_EVERY || count % SORT_EVERY == 0)) {
             sorted = Arrays.copyOf(ring, (int) Math.min(count, SAMPLES));
             Arrays.sort(sorted);
         }
+    }
+
+    /** False while every quantile is still the guess. */
+    public boolean measured() {
+        return count >= ENOUGH;
     }
 
     public long at(double share) {

@@ -20,6 +20,11 @@ public final class VenueTiming {
         return roundTrips.at(quantile);
     }
 
+    /** The median, for people to read: 0 until there are enough samples, and never the guess. */
+    public long measuredRoundTripNs() {
+        return roundTrips.measured() ? roundTrips.at(0.5) : 0;
+    }
+
     /** How far behind its engine the venue's status answers are. */
     public long statusLagNs() {
         return statusLagNs;

@@ -9,12 +9,16 @@ import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Watches a channel until it is connected and, with TLS, trusted. Only then does it become a {@link Connection}. */
 @SuppressWarnings("FutureReturnValueIgnored")
 final class Opening extends ChannelInboundHandlerAdapter {
+    /** The system call and the address that Netty puts around a reason such as "Connection refused". */
+    private static final Pattern NETTY_DETAIL = Pattern.compile("^\\w+\\(\\.\\.\\) failed[^:]*: |: \\S*/\\S+:\\d+$");
+
     private static final Logger LOG = LoggerFactory.getLogger(Opening.class);
 
     private final NettyLoop loop;
@@ -33,7 +37,9 @@ final class Opening extends ChannelInboundHandlerAdapter {
         if (cause instanceof NotSslRecordException || cause.getCause() instanceof NotSslRecordException) {
             return "the other end is not using TLS";
         }
-        return Objects.requireNonNullElse(cause.getMessage(), cause.getClass().getSimpleName());
+        String message =
+                Objects.requireNonNullElse(cause.getMessage(), cause.getClass().getSimpleName());
+        return NETTY_DETAIL.matcher(message).replaceAll("");
     }
 
     @Override

@@ -1,0 +1,88 @@
+package io.crossvenue.cli.console;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossvenue.cli.TestCluster;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** The operations page says only what is known, and stays usable while it changes. */
+@InBrowser
+class OperationsPageTest extends ConsoleFixture {
+    @RegisterExtension
+    static final TestCluster CLUSTER = new TestCluster();
+
+    OperationsPageTest() {
+        super(CLUSTER);
+    }
+
+    @Test
+    void withItsRouterDeadAndNoQuorumItShowsWhatTheSurvivorSays() {
+        int leader = CLUSTER.leader();
+        int other = (leader + 1) % 3;
+        int survivor = (leader + 2) % 3;
+        openOperations(leader, CLUSTER.info().operatorKey());
+        browser.sees("#replicas tr", "0 " + leader + " Leader");
+
+        CLUSTER.kill(other);
+        CLUSTER.kill(leader);
+        try {
+            browser.sees("#replicas tr", leader + " Unreachable");
+            browser.sees("#replicas tr", other + " Unreachable");
+            browser.sees(
+                    "#replicas:not(.stale) tr", "0 " + survivor, "not ready", "a majority", "(Connection refused)");
+            browser.sees("#unknown-note", "Not known");
+        } finally {
+            CLUSTER.restart(leader, other);
+        }
+        browser.sees("#replicas-note", "open");
+    }
+
+    @Test
+    void aRoundTripThatWasNeverMeasuredIsNotShown() {
+        openOperations(0, CLUSTER.info().operatorKey());
+        browser.sees("#venue-health tr", "cedar Logged on Live – 0 In use");
+    }
+
+    @Test
+    void aDemotedOperatorLosesThePage() {
+        operate("PUT", "/v1/admin/traders/T0", Map.of("role", "operator"));
+        openOperations(0, CLUSTER.key(0));
+
+        operate("PUT", "/v1/admin/traders/T0", Map.of("role", "trader"));
+        browser.seesNo("#operations, #to-operations");
+        browser.sees("#trade", "Ticket");
+    }
+
+    @Test
+    void aLongNameLeavesItsButtonInViewAndSelectedTextOutlivesRedraws() {
+        String name = "W".repeat(64);
+        operate("PUT", "/v1/admin/traders/" + name, Map.of("role", "trader"));
+        operate("PUT", "/v1/admin/kills", Map.of("scope", "trader", "name", name, "on", true));
+        openOperations(0, CLUSTER.info().operatorKey());
+        browser.sees("#kills-body", name, "Resume");
+        assertThat(browser.run("""
+                return [...document.querySelectorAll("#operations .body")]
+                    .filter(body => body.scrollWidth > body.clientWidth).map(body => body.id)
+                """)).isEqualTo(List.of());
+
+        browser.sees("#history td.prose", name);
+        Object selected = browser.run("""
+                getSelection().selectAllChildren(document.querySelector("#history td.prose"));
+                return String(getSelection());
+                """);
+        operate("PUT", "/v1/admin/kills", Map.of("scope", "contract", "name", "C19", "on", true));
+        browser.sees("#history", "C19");
+        assertThat(browser.run("return String(getSelection())"))
+                .isEqualTo(selected)
+                .asString()
+                .contains(name);
+    }
+
+    private void openOperations(int router, String key) {
+        browser.signIn(url(router) + "/#operations", key);
+        browser.sees("#replicas", "Leader");
+    }
+}

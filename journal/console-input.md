@@ -1,0 +1,30 @@
+# What a person sees is what is sent
+
+## The problem
+
+A trader types faster than answers come. In a real browser, `/`, `C12`, Enter, `b`, a size, Tab, a limit and Enter bought
+the previous contract in five different ways. They had two causes:
+
+- The ticket kept its old contract until something replaced it. Any path on which the search did not finish left it there.
+- The ticket was locked while an order waited for its answer, and dropped keys meanwhile. If it unlocked halfway through
+  the next order, what was left of the keys made another order.
+
+## Options
+
+| Option | Result |
+|---|---|
+| A confirmation before each order | A fast typist confirms by habit, and the wrong contract is still in the ticket. |
+| Queue the keys, and replay them when the answer comes | The order leaves seconds after Enter, on a book that its sender never saw. |
+| Handle Esc, Tab and an empty result one by one | Leaves the cause, and the next way out of the field. |
+| **Close the contract at the first key of a search, and never lock the ticket** | Chosen. A slow answer can now only stop an order, with a message. |
+
+Enter used to open the first match. That trades `C120` for someone who typed `C12` when `C12` is not listed, so part of a
+name now opens nothing. The focus moves at Enter and not at the answer, so the same keys mean the same on any link.
+
+## Signing out
+
+Each router's address has its own session storage, and a page cannot clear another's. Visiting every address at sign-out
+fails when one router is down. Accepting a stored key only on a reload fails too: Back to a router that is down, followed
+by a reload, is a reload. So the key lives in the page, and is stored only as the page is left, with the time. The next
+page takes it only if it began to load before that time, which is true only of the page that directly replaces it.
+The cost is a new sign-in after the browser discards the tab.
