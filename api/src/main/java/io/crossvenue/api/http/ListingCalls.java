@@ -8,20 +8,20 @@ import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.money.FeeSchedule;
-import io.crossvenue.platform.Loop;
 import io.crossvenue.router.config.ContractEdit;
 import io.crossvenue.router.config.DeskCsv;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 
 /** Changing contracts, their symbols, and venues' terms and fees. */
 final class ListingCalls {
     private final DeskEditor editor;
-    private final Loop loop;
+    private final LongSupplier clockMicros;
 
-    ListingCalls(DeskEditor editor, Loop loop) {
+    ListingCalls(DeskEditor editor, LongSupplier clockMicros) {
         this.editor = editor;
-        this.loop = loop;
+        this.clockMicros = clockMicros;
     }
 
     /** If the body has listings, they are all that the contract has. */
@@ -71,7 +71,7 @@ final class ListingCalls {
         Fields body = call.body("taker", "maker", "roundTo", "rounding", "from");
         long fromMicros = body.has("from") ? body.time("from") : 0;
         VenueTerms venue = named(call, editor.desk());
-        FeeSchedule fee = DeskJson.changedFee(body, venue.feeAt(Math.max(fromMicros, loop.wallMicros())));
+        FeeSchedule fee = DeskJson.changedFee(body, venue.feeAt(Math.max(fromMicros, clockMicros.getAsLong())));
         return editor.amend(call, editor.desk(), new DeskChange.AnnounceFee(venue.name(), fee, fromMicros))
                 .thenApply(desk -> venue(call, desk));
     }
@@ -83,7 +83,7 @@ final class ListingCalls {
     }
 
     private Answer venue(Call call, Desk desk) {
-        return Answer.ok(named(call, desk), DeskJson.venue(loop.wallMicros()));
+        return Answer.ok(named(call, desk), DeskJson.venue(clockMicros.getAsLong()));
     }
 
     private static VenueTerms named(Call call, Desk desk) {

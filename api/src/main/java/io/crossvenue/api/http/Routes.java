@@ -99,7 +99,7 @@ final class Routes {
     private void desk() {
         DeskEditor editor = new DeskEditor(lane.front());
         RiskCalls risk = new RiskCalls(editor);
-        ListingCalls listings = new ListingCalls(editor, lane.loop());
+        ListingCalls listings = new ListingCalls(editor, lane.front()::clockMicros);
         TraderCalls traders = new TraderCalls(editor);
         trader(GET, "/v1/me", "whoAmI", traders::me);
         operator(GET, "/history", "listChanges", editor::history);
@@ -132,6 +132,7 @@ final class Routes {
                 "/v1/admin/vouch",
                 new Operation("vouchWithout", Access.RESCUER, null, BODY_BYTES_MAX, cluster::vouch));
         operator(PUT, "/faults/isolate", "isolate", cluster::isolate);
+        operator(PUT, "/faults/venue-isolate", "isolateFromVenues", cluster::isolateFromVenues);
         operator(PUT, "/faults/clock", "skewClock", cluster::skewClock);
     }
 

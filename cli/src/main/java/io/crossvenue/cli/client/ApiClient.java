@@ -173,6 +173,8 @@ public final class ApiClient {
                     throw new OutcomeUnknown(trouble);
                 } else if (answer.statusCode() == 400) {
                     throw new IllegalArgumentException(trouble);
+                } else if (answer.statusCode() == 410) {
+                    throw new IllegalStateException(trouble); // It speaks for every earlier attempt too.
                 } else if (answer.statusCode() < 500) {
                     throw new IllegalStateException(trouble);
                 }
