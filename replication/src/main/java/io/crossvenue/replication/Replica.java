@@ -20,9 +20,18 @@ public interface Replica {
     /** Asks a caught-up follower to take over, if this replica leads. */
     void handOver();
 
+    /** Ends the term at once, if this replica still leads in it. {@link StateMachine#stopLeading} follows. */
+    void stepDown(long term);
+
+    /**
+     * The state machine's state is wrong. The replica leaves Raft, gives up its snapshot, and recovers from the others,
+     * which ends in {@link StateMachine#restore}. A lone replica has no one to recover from, and carries on.
+     */
+    void rebuild(String why);
+
     /**
      * The operator's word that a router, or what was on its disk, is gone for good, so that a recovery stops waiting for
-     * it. Naming this router itself accepts the loss of what only its own disk held.
+     * it. Naming this router itself accepts the loss of whatever the disks that answer no longer hold.
      */
     void vouchWithout(int router);
 

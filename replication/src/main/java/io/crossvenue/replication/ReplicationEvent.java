@@ -4,6 +4,7 @@ package io.crossvenue.replication;
 public enum ReplicationEvent {
     PEER_REFUSED,
     PEER_MOVED,
+    SEAT_TAKEN_BACK,
     LINK_SILENT,
     MALFORMED_MESSAGE,
     IDENTITY_LEARNED,
@@ -17,6 +18,8 @@ public enum ReplicationEvent {
     WITNESS_AHEAD_OF_ALL,
     TOO_MANY_DISKS_LOST,
     OLD_GENERATION_REFUSED,
+    SUPERSEDED,
+    RECOVERED_FROM_A_MAJORITY,
     SNAPSHOT_SAVED,
     SNAPSHOT_FETCHED,
     FOLLOWER_REWOUND,

@@ -10,7 +10,10 @@ public interface StateMachine {
     /** Captures the state quickly. The supplier does the slow encoding, later and on any thread. */
     Supplier<byte[]> snapshot();
 
-    /** Replaces the state. Never called between {@link #startLeading} and {@link #stopLeading}. */
+    /**
+     * Replaces the state, by the first state of all if the snapshot has no bytes. It goes back in history when a replica
+     * recovers without a restart. Never called between {@link #startLeading} and {@link #stopLeading}.
+     */
     void restore(byte[] snapshot);
 
     /**

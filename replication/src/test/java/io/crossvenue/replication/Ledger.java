@@ -92,7 +92,7 @@ final class Ledger implements StateMachine {
     @Override
     public void restore(byte[] snapshot) {
         referee.check(!leads(), "a leader was restored");
-        ByteBuffer state = ByteBuffer.wrap(snapshot);
+        ByteBuffer state = ByteBuffer.wrap(Arrays.copyOf(snapshot, 28));
         count = state.getLong();
         hash = state.getLong();
         lastTerm = state.getLong();

@@ -2,9 +2,7 @@ package io.crossvenue.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crossvenue.virtual.Halt;
 import io.crossvenue.virtual.Machine;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -45,9 +43,7 @@ class ReplacementTest {
 
     /** Its address, seat and witness all look right, so only the generation can tell. */
     @Test
-    void aMachineRevivedWithItsMemoryHaltsInsteadOfVoting() {
-        List<Halt> halts = new ArrayList<>();
-        cluster.world.onHalt(halts::add);
+    void aMachineRevivedWithItsMemoryRecoversInsteadOfVoting() {
         Machine machine = cluster.machine(0);
         cluster.host(0).kill();
         var disk = machine.disk().copy();
@@ -64,13 +60,15 @@ class ReplacementTest {
         List.of(0, 1).forEach(cluster::start);
 
         assertThat(cluster.commitsAnything()).isFalse();
-        assertThat(halts).singleElement().extracting(Halt::why).asString().contains("taken the place of router 0");
+        assertThat(cluster.count(ReplicationEvent.SUPERSEDED)).isOne();
+        assertThat(cluster.status(0).role()).isEqualTo("recovering");
         assertThat(cluster.count(ReplicationEvent.OLD_GENERATION_REFUSED)).isPositive();
+        cluster.host(0).kill();
         cluster.start(0);
         assertThat(cluster.commitsAnything())
                 .as("its witness no longer vouches for it")
                 .isFalse();
-        assertThat(halts).hasSize(1);
+        assertThat(cluster.count(ReplicationEvent.SUPERSEDED)).isOne();
         cluster.start(2);
         cluster.commit(10).awaitReady();
     }

@@ -55,9 +55,8 @@ final class Storm {
                 Delay.micros(100, random.nextInt(300, 8000)).withSpikes(0.01, spike),
                 0.1));
         world.onHalt(halt -> {
-            boolean replaced = machines.size() > cluster.size() && halt.why().contains("taken the place");
             boolean noRoomToStart = String.valueOf(halt.cause()).contains("lock: No space");
-            if (!replaced && !noRoomToStart) {
+            if (!noRoomToStart) {
                 throw new AssertionError(halt.toString(), halt.cause());
             }
         });

@@ -2,6 +2,7 @@ package io.crossvenue.replication.log;
 
 import io.crossvenue.platform.Host;
 import io.crossvenue.platform.Loop;
+import io.crossvenue.replication.NextStep;
 import io.crossvenue.replication.ReplicationEvent;
 import java.io.UncheckedIOException;
 import java.util.concurrent.Executor;
@@ -43,7 +44,7 @@ public final class Chores {
 
     /** Why some work has not been done yet, or empty. Ask on the loop. */
     public String trouble() {
-        return failing == 0 ? "" : lastFailure;
+        return failing == 0 ? "" : NextStep.after(lastFailure, NextStep.FREE_THE_DISK);
     }
 
     private <T> void attempt(Supplier<T> work, Consumer<T> then, boolean again) {

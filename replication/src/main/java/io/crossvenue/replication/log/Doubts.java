@@ -47,6 +47,15 @@ public record Doubts(List<HistoryDoubt> newest) {
         return newest.stream().mapToLong(HistoryDoubt::serial).max().orElse(0);
     }
 
+    /** 0 if there has been none of that kind. */
+    public long serialOf(Kind kind) {
+        return newest.stream()
+                .filter(doubt -> doubt.kind() == kind)
+                .mapToLong(HistoryDoubt::serial)
+                .max()
+                .orElse(0);
+    }
+
     public Doubts merge(Doubts others) {
         Map<Kind, HistoryDoubt> merged = new EnumMap<>(Kind.class);
         Stream.concat(newest.stream(), others.newest.stream())

@@ -72,6 +72,7 @@ public final class LogFolder {
      * @return the serial of that batch
      */
     public long install(Copy copy, long serialBefore) {
+        spareReady = false;
         disk.delete(path.resolve(SPARE));
         save(copy.snapshot());
         long serial = 1 + segments().stream().reduce(serialBefore, Math::max);
@@ -88,6 +89,14 @@ public final class LogFolder {
             snapshot = newer.position();
         }
         deleteCoveredSegments();
+    }
+
+    /** Keeps the snapshot for whoever wants to look into it, under a name that is never read. */
+    public void setSnapshotAside() {
+        if (disk.exists(path.resolve(SNAPSHOT))) {
+            disk.rename(path.resolve(SNAPSHOT), path.resolve(SNAPSHOT + ".distrusted"));
+        }
+        syncNames();
     }
 
     void prepareSpare(int bytes) {

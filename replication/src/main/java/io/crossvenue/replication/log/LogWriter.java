@@ -87,7 +87,7 @@ final class LogWriter implements AutoCloseable {
             folder.began(segment, batch);
         }
         witness.write(new Witness.Testimony(
-                generation, next, batch.promises().term(), batch.promises().vote(), batch.last()));
+                generation, next, batch.promises().term(), batch.promises().vote(), batch.last(), batch.commitIndex()));
         serial = next;
         offset += bytes.length;
         inHand = null;

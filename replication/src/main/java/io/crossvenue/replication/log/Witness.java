@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Witness implements AutoCloseable {
     private static final int MAGIC = 0x43565754; // CVWT
-    private static final int CONTENT_BYTES = 2 * Long.BYTES + 2 * Integer.BYTES + Position.BYTES;
+    private static final int CONTENT_BYTES = 3 * Long.BYTES + 2 * Integer.BYTES + Position.BYTES;
 
     private final Disk memory;
     private final Path path;
@@ -20,7 +20,7 @@ public final class Witness implements AutoCloseable {
     private Disk.@Nullable File file;
 
     /** What a witness says. */
-    public record Testimony(long generation, long serial, int term, int vote, Position last) {
+    public record Testimony(long generation, long serial, int term, int vote, Position last, long commitIndex) {
         /** Whether the folder holds everything that this replica has ever acknowledged. */
         public boolean vouchesFor(Stored stored, int rank) {
             return stored.condition() == Stored.Condition.INTACT
@@ -54,14 +54,19 @@ public final class Witness implements AutoCloseable {
         return seal.open(
                 WholeFiles.read(memory, path),
                 from -> new Testimony(
-                        from.getLong(), from.getLong(), from.getInt(), from.getInt(), Position.read(from)));
+                        from.getLong(),
+                        from.getLong(),
+                        from.getInt(),
+                        from.getInt(),
+                        Position.read(from),
+                        from.hasRemaining() ? from.getLong() : 0)); // The first release wrote no commit index.
     }
 
     /** Keeps what the witness knows, but stops it from vouching for any disk. */
     public void retire() {
         Testimony old = read();
         if (old != null) {
-            write(new Testimony(old.generation, Long.MAX_VALUE, old.term, old.vote, old.last));
+            write(new Testimony(old.generation, Long.MAX_VALUE, old.term, old.vote, old.last, old.commitIndex));
         }
     }
 
@@ -72,6 +77,7 @@ public final class Witness implements AutoCloseable {
         byte[] bytes = seal.wrap(CONTENT_BYTES, to -> {
             to.putLong(testimony.generation).putLong(testimony.serial);
             testimony.last.write(to.putInt(testimony.term).putInt(testimony.vote));
+            to.putLong(testimony.commitIndex);
         });
         file.write(ByteBuffer.wrap(bytes), 0);
     }

@@ -9,6 +9,8 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -16,20 +18,24 @@ import java.util.stream.Collectors;
 /** A router's data folder, held against other processes, and the file that says whose it is. */
 final class DataFolder implements AutoCloseable {
     private static final String IDENTITY = "identity";
-    private static final String VERSION_LINE = "crossvenue data folder, version 1\n";
+    private static final String HEADING = "crossvenue data folder, version ";
+    private static final int VERSION = 2;
     private static final Pattern REPLACEMENT =
             Pattern.compile("replaced router ([0-9]{1,2}): seat ([0-9]{1,18}) at (.+)\n");
-    private static final Pattern CONTENTS = Pattern.compile(
-            VERSION_LINE + "cluster (" + Identity.PATTERN + ")\n(.*)\nseat ([0-9]{1,18})\n(?:" + REPLACEMENT + ")*");
+    private static final Pattern CONTENTS =
+            Pattern.compile(HEADING + "(?<version>[12])\ncluster (?<cluster>" + Identity.PATTERN
+                    + ")\n(?<place>.*)\nseat (?<seat>[0-9]{1,18})\n(?:peers (?<peers>.+)\n)?(?:" + REPLACEMENT + ")*");
 
     private final Disk disk;
     private final Path path;
+    private final Membership membership;
     private final String place;
     private final Disk.File lock;
 
     DataFolder(Disk disk, Path path, Membership membership) {
         this.disk = disk;
         this.path = path;
+        this.membership = membership;
         this.place = "router " + membership.self() + " of " + membership.shape();
         this.lock = disk.open(path.resolve("lock"));
         if (!lock.tryLock()) {
@@ -42,37 +48,85 @@ final class DataFolder implements AutoCloseable {
         return disk.list(path).stream().anyMatch(name -> name.equals(IDENTITY) || name.startsWith("shard-"));
     }
 
-    /** Empty if the folder is. */
-    Optional<Identity> readIdentity() {
+    /**
+     * Reads the identity, and marks a folder of version 1 as version 2 before anything else is written to it. The
+     * release that wrote it would misread what this one adds, and refuses a version that it does not know.
+     *
+     * @param onMoved told what to store, if the configuration's addresses have changed
+     * @return empty if the folder is
+     */
+    Optional<Identity> openIdentity(long wallMicros, Consumer<Identity> onMoved) {
         Path file = path.resolve(IDENTITY);
         if (!disk.exists(file)) {
             return Optional.empty();
         }
-        Matcher contents = CONTENTS.matcher(StandardCharsets.UTF_8.decode(WholeFiles.read(disk, file)));
-        if (!contents.matches()) {
-            throw new IllegalStateException(file + " is damaged, or was written by a later release."
-                    + " If it is damaged, delete it, and this router will ask its peers.");
-        }
-        if (!contents.group(2).equals(place)) {
-            throw new IllegalStateException(
-                    path + " belongs to " + contents.group(2) + ", but the configuration says " + place);
-        }
+        Matcher contents = parse(file);
         List<Identity.Replacement> replacements = REPLACEMENT
                 .matcher(contents.group())
                 .results()
                 .map(line -> new Identity.Replacement(
                         Integer.parseInt(line.group(1)), Long.parseLong(line.group(2)), Address.parse(line.group(3))))
                 .toList();
-        return Optional.of(new Identity(contents.group(1), Long.parseLong(contents.group(3)), replacements));
+        Identity stored = new Identity(contents.group("cluster"), Long.parseLong(contents.group("seat")), replacements);
+        if (contents.group("version").equals("1")) {
+            write(stored);
+        } else if (!addresses().equals(contents.group("peers"))) {
+            Identity moved = moved(
+                    stored, List.of(String.valueOf(contents.group("peers")).split(" ")), wallMicros);
+            onMoved.accept(moved);
+            return Optional.of(moved);
+        }
+        return Optional.of(stored);
+    }
+
+    private Matcher parse(Path file) {
+        CharSequence text = StandardCharsets.UTF_8.decode(WholeFiles.read(disk, file));
+        Matcher heading = Pattern.compile(HEADING + "([0-9]{1,9})\n").matcher(text);
+        if (heading.lookingAt() && Integer.parseInt(heading.group(1)) > VERSION) {
+            throw new IllegalStateException(path + " was written by a later release, in version " + heading.group(1)
+                    + " of the format. Start this router with that release.");
+        }
+        Matcher contents = CONTENTS.matcher(text);
+        if (!contents.matches()) {
+            throw new IllegalStateException(file + " is damaged. Delete it, and this router will ask its peers.");
+        }
+        if (!contents.group("place").equals(place)) {
+            throw new IllegalStateException(
+                    path + " belongs to " + contents.group("place") + ", but the configuration says " + place);
+        }
+        return contents;
+    }
+
+    /**
+     * An address that has changed in the configuration is newer than any that was learned. If it is this router's own,
+     * the folder is on another machine, and a new seat makes its peers follow.
+     */
+    private Identity moved(Identity stored, List<String> before, long wallMicros) {
+        List<Address> now = membership.routers();
+        IntPredicate changed = router -> router < now.size()
+                && (router >= before.size() || !now.get(router).toString().equals(before.get(router)));
+        Identity updated = new Identity(
+                stored.cluster(),
+                stored.seat(),
+                stored.replacements().stream()
+                        .map(other -> changed.test(other.router())
+                                ? new Identity.Replacement(other.router(), other.seat(), now.get(other.router()))
+                                : other)
+                        .toList());
+        return changed.test(membership.self()) ? updated.seatedAbove(0, wallMicros) : updated;
+    }
+
+    private String addresses() {
+        return membership.routers().stream().map(Address::toString).collect(Collectors.joining(" "));
     }
 
     void write(Identity identity) {
-        String contents =
-                VERSION_LINE + "cluster " + identity.cluster() + "\n" + place + "\nseat " + identity.seat() + "\n"
-                        + identity.replacements().stream()
-                                .map(other -> "replaced router " + other.router() + ": seat " + other.seat() + " at "
-                                        + other.address() + "\n")
-                                .collect(Collectors.joining());
+        String contents = HEADING + VERSION + "\ncluster " + identity.cluster() + "\n" + place + "\nseat "
+                + identity.seat() + "\npeers " + addresses() + "\n"
+                + identity.replacements().stream()
+                        .map(other -> "replaced router " + other.router() + ": seat " + other.seat() + " at "
+                                + other.address() + "\n")
+                        .collect(Collectors.joining());
         WholeFiles.replace(disk, path, IDENTITY, contents.getBytes(StandardCharsets.UTF_8));
     }
 

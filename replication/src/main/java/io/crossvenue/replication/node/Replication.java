@@ -6,6 +6,7 @@ import io.crossvenue.platform.Loop;
 import io.crossvenue.platform.Network;
 import io.crossvenue.replication.Group;
 import io.crossvenue.replication.Membership;
+import io.crossvenue.replication.NextStep;
 import io.crossvenue.replication.Options;
 import io.crossvenue.replication.Replica;
 import io.crossvenue.replication.ReplicaStatus;
@@ -78,7 +79,7 @@ public final class Replication implements AutoCloseable {
         chores = new Chores(host, portLoop, "identity");
         port = new PeerPort(host, portLoop, network, membership, this::store);
         try {
-            folder.readIdentity()
+            folder.openIdentity(portLoop.wallMicros(), this::write)
                     .ifPresentOrElse(
                             this::identify,
                             () -> LOG.warn(
@@ -146,14 +147,12 @@ public final class Replication implements AutoCloseable {
 
     /** What to show for each of this router's replicas until the identity is known. Any thread may call it. */
     public ReplicaStatus unidentifiedStatus() {
-        String from = membership.others().isEmpty() ? "a restored data folder" : port.describe(membership.others());
-        return new ReplicaStatus(
-                "recovering",
-                0,
-                -1,
-                0,
-                false,
-                "the cluster's identity, from " + from + ". This disk is empty, and only init creates a cluster");
+        String waitingFor = port.othersAreEmpty()
+                ? NextStep.after(
+                        "the cluster's identity; every disk is empty, and only init creates a cluster",
+                        NextStep.RESTORE_A_BACKUP)
+                : "the cluster's identity, since this disk is empty, from " + port.explain(membership.others());
+        return new ReplicaStatus("recovering", 0, -1, 0, false, waitingFor);
     }
 
     /**
@@ -184,10 +183,18 @@ public final class Replication implements AutoCloseable {
         folder.close();
     }
 
-    private void store(Identity identity) {
+    private void write(Identity identity) {
+        write(identity, () -> {});
+    }
+
+    private void write(Identity identity, Runnable then) {
         latest = identity;
         // The latest is read on the worker, so that a write that had to be tried again cannot undo a later one.
-        chores.run(() -> folder.write(Objects.requireNonNull(latest)), () -> {
+        chores.run(() -> folder.write(Objects.requireNonNull(latest)), then);
+    }
+
+    private void store(Identity identity) {
+        write(identity, () -> {
             if (cluster == null) {
                 LOG.info("Joining cluster {} with an empty disk", identity.cluster());
                 host.count(ReplicationEvent.IDENTITY_LEARNED);

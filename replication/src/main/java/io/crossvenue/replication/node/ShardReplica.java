@@ -41,6 +41,8 @@ final class ShardReplica implements Replica, AutoCloseable {
     private final StateMachine machine;
     private final Chores chores;
     private String waitingFor = "its log to be read";
+    private boolean machineIsUsed;
+    private @Nullable Informant informant;
     private @Nullable Recovery recovery;
     private @Nullable DurableLog log;
     private @Nullable RaftReplica raft;
@@ -57,6 +59,11 @@ final class ShardReplica implements Replica, AutoCloseable {
     }
 
     void start() {
+        CopyServer.serve(group, port, folder, chores);
+        load();
+    }
+
+    private void load() {
         chores.get(
                 () -> new Found(folder.load(() -> group.count(ReplicationEvent.TORN_TAIL_CUT)), witness.read()),
                 this::judge);
@@ -87,6 +94,23 @@ final class ShardReplica implements Replica, AutoCloseable {
     }
 
     @Override
+    public void stepDown(long term) {
+        if (raft != null) {
+            raft.stepDown(term);
+        }
+    }
+
+    @Override
+    public void rebuild(String why) {
+        RaftReplica distrusted = raft;
+        group.loop().execute(() -> {
+            if (distrusted != null && distrusted.equals(raft) && !group.others().isEmpty()) {
+                startAgain(why, folder::setSnapshotAside);
+            }
+        });
+    }
+
+    @Override
     public void vouchWithout(int router) {
         if (recovery != null && group.routers().contains(router)) {
             recovery.vouchWithout(router);
@@ -104,7 +128,8 @@ final class ShardReplica implements Replica, AutoCloseable {
             return raft.status();
         }
         String step = waitingFor.isEmpty() && recovery != null ? recovery.waitingFor() : waitingFor;
-        return new ReplicaStatus("recovering", 0, -1, 0, false, chores.trouble().isEmpty() ? step : chores.trouble());
+        String trouble = log == null ? chores.trouble() : log.trouble();
+        return new ReplicaStatus("recovering", 0, -1, 0, false, trouble.isEmpty() ? step : trouble);
     }
 
     @Override
@@ -171,9 +196,10 @@ final class ShardReplica implements Replica, AutoCloseable {
     private void install(Copy copy, Stored before, Consumer<Long> then) {
         waitingFor = "its log to be written";
         chores.get(() -> folder.install(copy, before.serial()), serial -> {
-            if (copy.snapshot().exists()) {
+            if (copy.snapshot().exists() || machineIsUsed) {
                 machine.restore(copy.snapshot().state());
             }
+            machineIsUsed = true;
             then.accept(serial);
         });
     }
@@ -183,12 +209,33 @@ final class ShardReplica implements Replica, AutoCloseable {
         recovery = null;
         log = new DurableLog(group, folder, chores, witness, installed, serial);
         raft = new RaftReplica(group, port, folder, chores, log, installed, machine);
-        raft.start(installed.commitIndex());
+        raft.start(installed.commitIndex(), () -> {
+            group.count(ReplicationEvent.SUPERSEDED);
+            startAgain(
+                    "another process has taken the place of router " + group.self() + ", or it was vouched away",
+                    () -> {});
+        });
+    }
+
+    /** Leaves Raft, and does what a new process would do with no witness to vouch for it. */
+    private void startAgain(String why, Runnable onDisk) {
+        LOG.error("Shard {}: leaving its group to recover, because {}", group.shard(), why);
+        RaftReplica leaving = Objects.requireNonNull(raft);
+        DurableLog written = Objects.requireNonNull(log);
+        raft = null;
+        waitingFor = "its log to be read";
+        leaving.stop();
+        Objects.requireNonNull(informant).close();
+        written.whenDurable(() -> {
+            written.close();
+            log = null;
+            witness.retire();
+            chores.run(onDisk, this::load);
+        });
     }
 
     private void servePeers() {
-        CopyServer.serve(group, port, folder, chores);
-        Informant.serve(group, port, this::answer);
+        informant = Informant.serve(group, port, this::answer);
     }
 
     private void answer(int router, Question question, Consumer<Standing> reply) {
@@ -196,9 +243,9 @@ final class ShardReplica implements Replica, AutoCloseable {
             recovery.answer(router, question, reply);
         } else if (raft != null && log != null) {
             raft.fence(router, question.claim());
-            raft.fence(group.self(), question.yours());
             Standing standing = Standing.of(log);
             log.whenDurable(() -> reply.accept(standing));
+            raft.fence(group.self(), question.yours());
         }
     }
 }

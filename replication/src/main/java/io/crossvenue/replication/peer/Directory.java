@@ -24,7 +24,9 @@ final class Directory {
     private final Membership membership;
     private final Consumer<Identity> onNews;
     private final Map<Integer, Identity.Replacement> replacements = new TreeMap<>();
-    private final Map<Integer, String> problems = new TreeMap<>();
+    private final Map<Integer, Trouble> troubles = new TreeMap<>();
+    private final Map<Integer, Integer> presences = new TreeMap<>();
+    private final SeatContest contest = new SeatContest();
     private final Map<Integer, String> loggedRefusals = new TreeMap<>();
     private final Map<Integer, String> toldIdentities = new TreeMap<>();
     private @Nullable Identity identity;
@@ -75,15 +77,20 @@ final class Directory {
             // With its disk, this router has lost the addresses of replaced routers, which it must ask for the
             // identity.
             hear(new Identity.Replacement(from, hello.seat(), listeningAt(hello)));
-            return Welcome.refused("its disk is empty");
+            return Welcome.refused(Trouble.ITS_DISK_IS_EMPTY);
         } else if (hello.identity().isEmpty()) {
-            return new Welcome("this router's disk is empty", identity.cluster(), List.copyOf(replacements.values()));
+            return new Welcome(Trouble.OWN_DISK_IS_EMPTY, identity.cluster(), List.copyOf(replacements.values()));
         } else if (!hello.identity().equals(identity.cluster())) {
             return refuse("it belongs to another cluster");
         }
         Address address = listeningAt(hello);
         if (hello.seat() < seatOf(from) && !address.equals(addressOf(from))) {
-            return refuse("router " + from + " has been replaced by the one at " + addressOf(from));
+            host.count(ReplicationEvent.PEER_REFUSED);
+            return new Welcome(
+                    "router " + from + Trouble.REPLACED + addressOf(from),
+                    "",
+                    List.copyOf(replacements.values()),
+                    presences.getOrDefault(from, 0) == 0);
         }
         if (hello.seat() > 0 && hello.seat() >= seatOf(from)) {
             note(new Identity.Replacement(from, hello.seat(), address));
@@ -92,37 +99,64 @@ final class Directory {
     }
 
     synchronized void answered(int router, Welcome welcome) {
-        problems.put(router, welcome.accepts() ? Reception.NOT_SERVING : welcome.refusal());
+        Trouble trouble = Trouble.after(welcome);
+        troubles.put(router, trouble);
         welcome.replacements().forEach(this::hear);
         if (welcome.identity().matches(Identity.PATTERN)) {
-            told(router, welcome.identity());
-        } else if (!Reception.NOT_SERVING.equals(problems.get(router))
+            toldIdentities.put(router, welcome.identity());
+        } else if (!trouble.text().equals(Trouble.NOT_SERVING)
                 && !welcome.refusal().equals(loggedRefusals.put(router, welcome.refusal()))) {
-            LOG.warn("No link to {}", problemWith(router));
+            LOG.warn("No link to {}", describe(router));
+        }
+        if (identity == null) {
+            learnIdentity();
+        } else if (trouble.kind() == Trouble.Kind.REPLACED && contest.refused(welcome.holderAbsent(), clock.nowNs())) {
+            LOG.warn("The machine that replaced this one is gone, so this one is router {} again", membership.self());
+            host.count(ReplicationEvent.SEAT_TAKEN_BACK);
+            identity = seated(identity.cluster());
+            onNews.accept(identity);
         }
     }
 
     synchronized void lost(int router, String why) {
-        problems.put(router, why);
+        troubles.put(router, new Trouble(Trouble.Kind.UNREACHABLE, why));
     }
 
-    synchronized String problemWith(int router) {
-        return "router " + router + " at " + addressOf(router) + " (" + problems.getOrDefault(router, "no answer")
-                + ")";
+    /** A presence link from the router has opened (1) or closed (-1). */
+    synchronized void countPresence(int router, int change) {
+        presences.merge(router, change, Integer::sum);
     }
 
-    /** An empty disk takes the identity that half of the other routers, or more, have told it. */
-    private void told(int router, String cluster) {
-        toldIdentities.put(router, cluster);
-        if (identity == null
-                && !learned
-                && Collections.frequency(toldIdentities.values(), cluster)
-                        >= membership.routers().size() / 2) {
-            learned = true;
-            // The clock puts it above an earlier seat that the routers which answered have not heard of.
-            long seat = Math.max(highestOwnSeat + 1, clock.wallMicros() / 1000);
-            onNews.accept(new Identity(cluster, seat, List.copyOf(replacements.values())));
+    synchronized boolean wasReplaced() {
+        return contest.everRefused();
+    }
+
+    synchronized Trouble troubleWith(int router) {
+        return troubles.getOrDefault(router, new Trouble(Trouble.Kind.UNREACHABLE, "no answer"));
+    }
+
+    synchronized String describe(int router) {
+        return "router " + router + " at " + addressOf(router) + " ("
+                + troubleWith(router).text() + ")";
+    }
+
+    /** An empty disk takes the identity that half of the other routers have told it, or all that are not empty too. */
+    private void learnIdentity() {
+        for (String cluster : toldIdentities.values()) {
+            boolean unopposed = membership.others().stream()
+                    .allMatch(router -> cluster.equals(toldIdentities.get(router))
+                            || troubleWith(router).text().equals(Trouble.ITS_DISK_IS_EMPTY));
+            int tellers = Collections.frequency(toldIdentities.values(), cluster);
+            if (!learned && (unopposed || tellers >= membership.routers().size() / 2)) {
+                learned = true;
+                onNews.accept(seated(cluster));
+            }
         }
+    }
+
+    private Identity seated(String cluster) {
+        return new Identity(cluster, 0, List.copyOf(replacements.values()))
+                .seatedAbove(highestOwnSeat, clock.wallMicros());
     }
 
     private Address listeningAt(Hello hello) {

@@ -44,7 +44,10 @@ record Hello(String identity, String shape, int from, int to, long seat, Address
         return Fields.parse(ByteBuffer.wrap(frame), bytes -> {
             Fields.require(bytes.getInt() == MAGIC, "this port is only for the routers of a cluster");
             int version = bytes.getInt();
-            Fields.require(version == VERSION, "it speaks peer protocol " + VERSION + ", not " + version);
+            Fields.require(
+                    version == VERSION,
+                    Trouble.OTHER_VERSION + VERSION + ", not " + version
+                            + ": routers of different releases do not link");
             return new Hello(
                     Fields.text(bytes),
                     Fields.text(bytes),

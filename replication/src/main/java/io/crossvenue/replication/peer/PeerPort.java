@@ -4,8 +4,11 @@ import io.crossvenue.platform.Host;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.platform.Network;
 import io.crossvenue.replication.Membership;
+import io.crossvenue.replication.NextStep;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -15,17 +18,6 @@ import java.util.stream.Collectors;
 public final class PeerPort implements Peers {
     /** A link that carries nothing. Its handshake tells a new router the identity, and the others its address. */
     private static final String PRESENCE = "replication/presence";
-
-    private static final Link.Handler SILENT = new Link.Handler() {
-        @Override
-        public void opened(Link link) {}
-
-        @Override
-        public void received(byte[] frame) {}
-
-        @Override
-        public void closed() {}
-    };
 
     private final Host host;
     private final Network network;
@@ -45,10 +37,11 @@ public final class PeerPort implements Peers {
 
     /** Binds the port. Call it from outside any loop. */
     public void open() {
-        serve(PRESENCE, portLoop, () -> SILENT);
+        serve(PRESENCE, portLoop, () -> new Presence(1));
         Reception reception = new Reception(host, portLoop, directory, services);
         network.listen(portLoop, directory.addressOf(membership.self()), reception::accept);
-        portLoop.execute(() -> membership.others().forEach(router -> keepLinked(router, PRESENCE, portLoop, SILENT)));
+        portLoop.execute(
+                () -> membership.others().forEach(router -> keepLinked(router, PRESENCE, portLoop, new Presence(0))));
     }
 
     /** Until this is called, no link to another router opens. */
@@ -61,6 +54,11 @@ public final class PeerPort implements Peers {
         if (services.putIfAbsent(service, new Service(loop, handlers)) != null) {
             throw new IllegalStateException(service + " is already served");
         }
+    }
+
+    /** Refuses new links for a service, until it is served again. */
+    public void withdraw(String service) {
+        services.remove(service);
     }
 
     @Override
@@ -94,6 +92,50 @@ public final class PeerPort implements Peers {
 
     /** Names the routers, each with its address and the last reason why it could not be reached. */
     public String describe(Collection<Integer> routers) {
-        return routers.stream().map(directory::problemWith).collect(Collectors.joining(", "));
+        return routers.stream().map(directory::describe).collect(Collectors.joining(", "));
+    }
+
+    /** As {@link #describe}, followed by the step that an operator should take first. */
+    public String explain(Collection<Integer> routers) {
+        Map.Entry<Trouble.Kind, List<Integer>> first = routers.stream()
+                .collect(Collectors.groupingBy(
+                        router -> directory.troubleWith(router).kind(), TreeMap::new, Collectors.toList()))
+                .firstEntry();
+        return NextStep.after(describe(routers), first.getKey().step(membership.self(), first.getValue()));
+    }
+
+    /** Whether every other router has said that its disk is empty. */
+    public boolean othersAreEmpty() {
+        return membership.others().stream()
+                .allMatch(router -> directory.troubleWith(router).text().equals(Trouble.ITS_DISK_IS_EMPTY));
+    }
+
+    /** Whether peers have told this process that another machine has had its number. */
+    public boolean wasReplaced() {
+        return directory.wasReplaced();
+    }
+
+    /** One end of a presence link. Only those that other routers dialled are counted, since they show a seat's holder. */
+    private final class Presence implements Link.Handler {
+        private final int weight;
+        private int router;
+
+        Presence(int weight) {
+            this.weight = weight;
+        }
+
+        @Override
+        public void opened(Link link) {
+            router = link.router();
+            directory.countPresence(router, weight);
+        }
+
+        @Override
+        public void received(byte[] frame) {}
+
+        @Override
+        public void closed() {
+            directory.countPresence(router, -weight);
+        }
     }
 }

@@ -11,7 +11,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes the handshake of each accepted connection, on the peer port's loop, and moves it to its service's loop. */
 final class Reception {
-    static final String NOT_SERVING = "it is starting or recovering";
     private static final int HANDSHAKES_MAX = 1024;
 
     private final Host host;
@@ -62,7 +61,7 @@ final class Reception {
             if (!welcome.accepts()) {
                 refuse(welcome);
             } else if (service == null) {
-                refuse(Welcome.refused(NOT_SERVING));
+                refuse(Welcome.refused(Trouble.NOT_SERVING));
             } else {
                 handshakes--;
                 FramedLink moved = new FramedLink(

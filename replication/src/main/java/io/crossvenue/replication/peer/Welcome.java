@@ -11,8 +11,13 @@ import java.util.stream.Stream;
  * @param refusal empty if the link is open
  * @param identity told only to a router that asked for it
  * @param replacements those that the answering router knows of, by which two new machines find each other
+ * @param holderAbsent to a router that was replaced: its replacement has no link here. It takes a byte only if true.
  */
-record Welcome(String refusal, String identity, List<Identity.Replacement> replacements) {
+record Welcome(String refusal, String identity, List<Identity.Replacement> replacements, boolean holderAbsent) {
+    Welcome(String refusal, String identity, List<Identity.Replacement> replacements) {
+        this(refusal, identity, replacements, false);
+    }
+
     static Welcome refused(String why) {
         return new Welcome(why, "", List.of());
     }
@@ -28,6 +33,9 @@ record Welcome(String refusal, String identity, List<Identity.Replacement> repla
             bytes.putInt(replacements.size());
             replacements.forEach(
                     other -> Hello.putAddress(bytes.putInt(other.router()).putLong(other.seat()), other.address()));
+            if (holderAbsent) {
+                bytes.put(Fields.flag(true));
+            }
         });
     }
 
@@ -40,6 +48,7 @@ record Welcome(String refusal, String identity, List<Identity.Replacement> repla
                         Stream.generate(() -> new Identity.Replacement(
                                         Fields.natural(bytes), Fields.naturalLong(bytes), Hello.address(bytes)))
                                 .limit(Fields.natural(bytes))
-                                .toList()));
+                                .toList(),
+                        bytes.hasRemaining() && Fields.flag(bytes)));
     }
 }

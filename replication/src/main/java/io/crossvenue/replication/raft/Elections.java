@@ -47,6 +47,10 @@ final class Elections {
         standIn(group.rank() * group.timeoutNs());
     }
 
+    void stop() {
+        turn.cancel();
+    }
+
     /** Silence is counted in beats of this loop, so that its own pauses are not held against another router. */
     int silentBeatsMax() {
         return tolerance.silentBeatsMax();

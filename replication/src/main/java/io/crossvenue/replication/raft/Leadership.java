@@ -138,7 +138,7 @@ final class Leadership {
         return Objects.requireNonNull(feeders.get(router));
     }
 
-    private void stepDown(ReplicationEvent event, String why) {
+    void stepDown(ReplicationEvent event, String why) {
         LOG.info("Shard {}: no longer leading in term {}, because {}", group.shard(), term, why);
         group.count(event);
         node.standDown(term);

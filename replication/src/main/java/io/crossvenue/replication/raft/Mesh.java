@@ -2,9 +2,15 @@ package io.crossvenue.replication.raft;
 
 import io.crossvenue.replication.Group;
 import io.crossvenue.replication.ReplicationEvent;
+import io.crossvenue.replication.format.Fields;
+import io.crossvenue.replication.log.Doubts;
 import io.crossvenue.replication.log.DurableLog;
+import io.crossvenue.replication.log.Promises;
 import io.crossvenue.replication.peer.Link;
-import io.crossvenue.replication.peer.Peers;
+import io.crossvenue.replication.peer.PeerPort;
+import io.crossvenue.replication.peer.Redial;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -15,10 +21,14 @@ import org.jspecify.annotations.Nullable;
  * from voting or acknowledging beside its successor.
  */
 final class Mesh {
+    private static final String SERVICE = "raft";
+
     private final Group group;
     private final DurableLog log;
     private final Listener listener;
     private final Map<Integer, Link> links = new TreeMap<>();
+    private final List<Redial> redials = new ArrayList<>();
+    private boolean closed;
 
     /** What happens on the links. */
     interface Listener {
@@ -27,6 +37,11 @@ final class Mesh {
         void received(int router, Message message);
 
         void unlinked(int router);
+
+        /** The router, which may be this one, has a newer generation. What its earlier ones said must not count. */
+        void superseded(int router);
+
+        void doubtsChanged();
     }
 
     Mesh(Group group, DurableLog log, Listener listener) {
@@ -36,12 +51,22 @@ final class Mesh {
     }
 
     /** Of each pair, the lower number dials. */
-    void open(Peers peers) {
-        String service = group.service("raft");
-        peers.serve(service, group.loop(), End::new);
+    void open(PeerPort port) {
+        String service = group.service(SERVICE);
+        port.serve(service, group.loop(), End::new);
         group.others().stream()
                 .filter(router -> router > group.self())
-                .forEach(router -> peers.keepLinked(router, service, group.loop(), new End()));
+                .forEach(router -> redials.add(port.redial(router, service, group.loop(), new End())));
+    }
+
+    /** The listener hears nothing more. */
+    void close(PeerPort port) {
+        closed = true;
+        port.withdraw(group.service(SERVICE));
+        List<Link> open = List.copyOf(links.values());
+        links.clear();
+        open.forEach(Link::close);
+        redials.forEach(Redial::stop);
     }
 
     boolean isLinked(int router) {
@@ -61,19 +86,45 @@ final class Mesh {
         }
     }
 
-    /** From now on, hears nothing from an earlier generation of the router. If that means this process, it halts. */
+    /**
+     * From now on, hears nothing from an earlier generation of the router, and tells the others so before it says
+     * anything else to them.
+     */
     void fence(int router, long generation) {
-        if (generation <= generationOf(router)) {
+        if (generation <= generationOf(router) || closed) {
             return;
         }
-        log.promise(log.promises().withGeneration(group.rankOf(router), generation));
+        Promises promises = log.promises().withGeneration(group.rankOf(router), generation);
+        // A vote was given for one life's log. The next life may stand in the same term with a shorter one.
+        log.promise(promises.vote() == router ? promises.withVote(promises.term(), group.self()) : promises);
+        tellAll();
         drop(router);
-        if (router == group.self()) {
-            // Once this is synced the witness no longer vouches for the disk, so a restart has to recover.
-            String why = "another process has taken the place of router " + router + " in shard " + group.shard()
-                    + ". If this machine was replaced, leave it stopped.";
-            log.whenDurable(() -> group.host().halt(why, null));
+        listener.superseded(router);
+    }
+
+    long generationOf(int router) {
+        return log.promises().generation(group.rankOf(router));
+    }
+
+    private void hear(Message.Known known) {
+        Fields.require(known.generations().size() == group.routers().size(), "the number of replicas is wrong");
+        Doubts before = log.promises().doubts();
+        log.promise(log.promises().withDoubts(known.doubts()));
+        if (!log.promises().doubts().equals(before)) {
+            tellAll();
+            listener.doubtsChanged();
         }
+        group.routers().forEach(router -> fence(router, known.generations().get(group.rankOf(router))));
+    }
+
+    private void tellAll() {
+        List.copyOf(links.keySet()).forEach(this::tell);
+    }
+
+    private void tell(int router) {
+        send(
+                router,
+                new Message.Known(log.promises().generations(), log.promises().doubts()));
     }
 
     private void drop(int router) {
@@ -84,20 +135,19 @@ final class Mesh {
         }
     }
 
-    private long generationOf(int router) {
-        return log.promises().generation(group.rankOf(router));
-    }
-
     private void greeted(Link link, Message.Greeting greeting) {
         int router = link.router();
         fence(group.self(), greeting.yours());
-        if (greeting.mine() < generationOf(router)) {
+        if (closed) {
+            link.close();
+        } else if (greeting.mine() < generationOf(router)) {
             group.count(ReplicationEvent.OLD_GENERATION_REFUSED);
             link.close();
         } else {
             fence(router, greeting.mine());
             drop(router);
             links.put(router, link);
+            tell(router);
             listener.linked(router);
         }
     }
@@ -108,7 +158,7 @@ final class Mesh {
         @Override
         public void opened(Link opened) {
             link = opened;
-            if (group.isPeer(opened.router())) {
+            if (!closed && group.isPeer(opened.router())) {
                 opened.send(MessageCodec.encode(new Message.Greeting(log.generation(), generationOf(opened.router()))));
             } else {
                 opened.close();
@@ -119,7 +169,9 @@ final class Mesh {
         public void received(byte[] frame) {
             Link from = Objects.requireNonNull(link);
             Message message = MessageCodec.decode(frame);
-            if (isCurrent(from)) {
+            if (isCurrent(from) && message instanceof Message.Known known) {
+                hear(known);
+            } else if (isCurrent(from)) {
                 listener.received(from.router(), message);
             } else if (message instanceof Message.Greeting greeting) {
                 greeted(from, greeting);

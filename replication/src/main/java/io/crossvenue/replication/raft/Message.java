@@ -40,8 +40,11 @@ sealed interface Message {
     /** The replica that should lead the shard is back, and asks to. */
     record Reclaim() implements Message {}
 
-    /** The sender's doubts about the log's history. It follows the greeting, and so comes before any vote. */
-    record Doubted(Doubts doubts) implements Message {}
+    /**
+     * What the sender knows of every replica's generation, by rank, and of the log's history. It follows the greeting and
+     * each change, so the link's order puts it before any vote or acknowledgement that was given with this knowledge.
+     */
+    record Known(List<Long> generations, Doubts doubts) implements Message {}
 
     /** The kinds of ballot. */
     enum Poll {

@@ -9,8 +9,8 @@ import io.crossvenue.replication.log.Position;
 import io.crossvenue.replication.raft.Message.Append;
 import io.crossvenue.replication.raft.Message.Appended;
 import io.crossvenue.replication.raft.Message.Ballot;
-import io.crossvenue.replication.raft.Message.Doubted;
 import io.crossvenue.replication.raft.Message.Greeting;
+import io.crossvenue.replication.raft.Message.Known;
 import io.crossvenue.replication.raft.Message.Mismatch;
 import io.crossvenue.replication.raft.Message.Offer;
 import io.crossvenue.replication.raft.Message.Poll;
@@ -19,6 +19,7 @@ import io.crossvenue.replication.raft.Message.TakeOver;
 import io.crossvenue.replication.raft.Message.Vote;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** A type byte, then the record's fields in order. The link's handshake has fixed the version. */
 final class MessageCodec {
@@ -31,7 +32,7 @@ final class MessageCodec {
     private static final byte TAKE_OVER = 7;
     private static final byte OFFER = 8;
     private static final byte RECLAIM = 9;
-    private static final byte DOUBTED = 10;
+    private static final byte KNOWN = 10;
     /** An append's fields before its entries. No other message is longer. */
     private static final int FIXED_BYTES = 1 + Integer.BYTES + Position.BYTES + 3 * Long.BYTES;
 
@@ -41,8 +42,10 @@ final class MessageCodec {
 
     static byte[] encode(Message message) {
         int entryBytes = message instanceof Append append ? Entry.encodedBytes(append.entries()) : 0;
-        int doubtBytes = message instanceof Doubted doubted ? doubted.doubts().encodedBytes() : 0;
-        return Fields.write(FIXED_BYTES + entryBytes + doubtBytes, to -> write(message, to));
+        int knownBytes = message instanceof Known known
+                ? known.generations().size() * Long.BYTES + known.doubts().encodedBytes()
+                : 0;
+        return Fields.write(FIXED_BYTES + entryBytes + knownBytes, to -> write(message, to));
     }
 
     static Message decode(byte[] frame) {
@@ -77,8 +80,10 @@ final class MessageCodec {
             to.put(GREETING).putLong(m.mine()).putLong(m.yours());
         } else if (message instanceof Reclaim) {
             to.put(RECLAIM);
-        } else if (message instanceof Doubted m) {
-            m.doubts().write(to.put(DOUBTED));
+        } else if (message instanceof Known m) {
+            to.put(KNOWN).putInt(m.generations().size());
+            m.generations().forEach(to::putLong);
+            m.doubts().write(to);
         }
     }
 
@@ -103,7 +108,12 @@ final class MessageCodec {
             case OFFER -> new Offer(Position.read(from));
             case GREETING -> new Greeting(Fields.naturalLong(from), Fields.naturalLong(from));
             case RECLAIM -> new Reclaim();
-            case DOUBTED -> new Doubted(Doubts.read(from));
+            case KNOWN ->
+                new Known(
+                        Stream.generate(() -> Fields.naturalLong(from))
+                                .limit(Fields.natural(from))
+                                .toList(),
+                        Doubts.read(from));
             default -> throw new MalformedException("the type of message is unknown");
         };
     }

@@ -44,12 +44,22 @@ final class Outbox {
                     mesh.send(router, new Appended(appended.term(), 0, appended.query(), 0));
                 }
                 if (log.waiterCount() < HELD_MAX) {
-                    log.whenDurable(() -> mesh.send(router, message));
+                    sendWhenDurable(router, message);
                 }
             } else {
                 mesh.send(router, message);
             }
         }
+    }
+
+    /** An answer to one life of a router is not for the next. */
+    private void sendWhenDurable(int router, Message message) {
+        long generation = mesh.generationOf(router);
+        log.whenDurable(() -> {
+            if (mesh.generationOf(router) == generation) {
+                mesh.send(router, message);
+            }
+        });
     }
 
     private static boolean isPromise(Message message) {

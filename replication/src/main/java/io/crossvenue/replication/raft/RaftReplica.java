@@ -7,7 +7,6 @@ import io.crossvenue.replication.StateMachine;
 import io.crossvenue.replication.copy.CopyClient;
 import io.crossvenue.replication.log.Batch;
 import io.crossvenue.replication.log.Chores;
-import io.crossvenue.replication.log.Doubts;
 import io.crossvenue.replication.log.DurableLog;
 import io.crossvenue.replication.log.LogFolder;
 import io.crossvenue.replication.log.Position;
@@ -33,7 +32,9 @@ public final class RaftReplica {
     private final Homing homing;
     private @Nullable Leadership leadership;
     private long leaderCommitIndex;
+    private Runnable onSuperseded = () -> {};
     private boolean pumpDue;
+    private boolean stopped;
 
     /** The state machine already holds the snapshot on which the restored log is based. */
     public RaftReplica(
@@ -58,7 +59,9 @@ public final class RaftReplica {
         homing = new Homing(group);
     }
 
-    public void start(long commitIndex) {
+    /** Joins the group. If it hears of a newer life of this router, it runs the task, which must {@link #stop} it. */
+    public void start(long commitIndex, Runnable whenSuperseded) {
+        onSuperseded = whenSuperseded;
         log.onSynced(position -> {
             node.synced(position);
             settle();
@@ -68,6 +71,20 @@ public final class RaftReplica {
         settle();
         mesh.open(port);
         group.loop().schedule(group.beatNs(), this::beat);
+    }
+
+    /** Leaves Raft for good. Never call it from inside a call to the state machine. */
+    public void stop() {
+        stopped = true;
+        mesh.close(port);
+        elections.stop();
+        snapshots.stop();
+        node.standDown(node.term());
+        followRole();
+    }
+
+    public void stepDown(long term) {
+        lead(term, leading -> leading.stepDown(ReplicationEvent.HANDED_OVER, "its state machine has asked it to"));
     }
 
     public void propose(long term, byte[] entry) {
@@ -102,7 +119,7 @@ public final class RaftReplica {
             List<Integer> missing = group.others().stream()
                     .filter(router -> !mesh.isLinked(router))
                     .toList();
-            return mesh.reachesMajority() ? "an election" : "a majority; there is no link to " + port.describe(missing);
+            return mesh.reachesMajority() ? "an election" : "a majority; there is no link to " + port.explain(missing);
         } else if (node.leads()) {
             return leadership != null && leadership.isServing() ? "" : "a majority to sync the first entry of its term";
         } else if (snapshots.isFetching()) {
@@ -139,6 +156,9 @@ public final class RaftReplica {
     }
 
     private void beat() {
+        if (stopped) {
+            return;
+        }
         elections.beat();
         // A leader outlasts its followers' patience a little, so that it never leaves while they would still follow.
         ifLeading(leading -> leading.beat(elections.silentBeatsMax() + 1));
@@ -151,6 +171,9 @@ public final class RaftReplica {
 
     /** Never runs inside a call from the state machine. */
     private void settle() {
+        if (stopped) {
+            return;
+        }
         outbox.release(node, false);
         log.committed(node.commitIndex());
         do {
@@ -185,7 +208,7 @@ public final class RaftReplica {
 
     private void install(Snapshot snapshot) {
         Position position = snapshot.position();
-        if (position.index() <= node.commitIndex() || node.leads()) {
+        if (stopped || position.index() <= node.commitIndex() || node.leads()) {
             return;
         }
         if (node.isCandidate() || position.term() > node.term()) {
@@ -199,19 +222,14 @@ public final class RaftReplica {
         settle();
     }
 
-    private void tellDoubts(int router) {
-        if (!log.promises().doubts().equals(Doubts.NONE)) {
-            mesh.send(router, new Message.Doubted(log.promises().doubts()));
-        }
-    }
-
-    private void hear(Doubts doubts) {
-        Promises before = log.promises();
-        log.promise(before.withDoubts(doubts));
-        if (!log.promises().equals(before)) {
-            group.others().forEach(this::tellDoubts);
-            lead(node.term(), leading -> machine.doubtsChanged());
-        }
+    /** MicroRaft would repeat its vote to a later life of the router that it voted for. */
+    private boolean hasSpentVote(int router, Message message) {
+        Promises promises = log.promises();
+        return message instanceof Message.Ballot ballot
+                && ballot.poll() != Message.Poll.TRIAL
+                && ballot.term() == promises.term()
+                && promises.vote() != Promises.NO_VOTE
+                && promises.vote() != router;
     }
 
     private void follow(int router, Message.Append append) {
@@ -227,7 +245,6 @@ public final class RaftReplica {
     private final class Inputs implements Mesh.Listener {
         @Override
         public void linked(int router) {
-            tellDoubts(router);
             ifLeading(leading -> leading.relink(router));
         }
 
@@ -235,6 +252,21 @@ public final class RaftReplica {
         public void unlinked(int router) {
             ifLeading(leading -> leading.relink(router));
             elections.unlinked(router);
+        }
+
+        /** A leader forgets a follower's acknowledgements with its link. A candidate can only give up all its votes. */
+        @Override
+        public void superseded(int router) {
+            if (router == group.self()) {
+                onSuperseded.run();
+            } else if (node.isCandidate()) {
+                node.standDown(node.term());
+            }
+        }
+
+        @Override
+        public void doubtsChanged() {
+            lead(node.term(), leading -> machine.doubtsChanged());
         }
 
         @Override
@@ -245,8 +277,8 @@ public final class RaftReplica {
                 if (router == node.leader() && !node.commitIfHeld(offer.snapshot())) {
                     snapshots.fetch(router, RaftReplica.this::install);
                 }
-            } else if (message instanceof Message.Doubted doubted) {
-                hear(doubted.doubts());
+            } else if (hasSpentVote(router, message)) {
+                outbox.add(router, new Message.Vote(false, node.term(), false));
             } else if (message instanceof Message.Reclaim) {
                 ifLeading(leading -> leading.handOver(follower -> follower == router));
             } else if (message instanceof Message.Vote vote && vote.trial() && !vote.granted()) {

@@ -21,6 +21,7 @@ final class Snapshots {
     private boolean saving;
     private @Nullable Runnable nextSave;
     private boolean fetching;
+    private volatile boolean stopped;
 
     Snapshots(Group group, LogFolder folder, Chores chores, CopyClient copies) {
         this.group = group;
@@ -51,15 +52,26 @@ final class Snapshots {
         fetching = true;
         copies.fetch(router, false, copy -> {
             Snapshot snapshot = copy.map(Copy::snapshot).orElse(Snapshot.NONE);
-            chores.run(() -> folder.save(snapshot), () -> {
+            chores.run(() -> store(snapshot), () -> {
                 fetching = false;
                 then.accept(snapshot);
             });
         });
     }
 
+    /** No write that has not begun will reach the folder. */
+    void stop() {
+        stopped = true;
+    }
+
+    private void store(Snapshot snapshot) {
+        if (!stopped) {
+            folder.save(snapshot);
+        }
+    }
+
     private void write(Snapshot snapshot) {
-        chores.run(() -> folder.save(snapshot), () -> {
+        chores.run(() -> store(snapshot), () -> {
             group.count(ReplicationEvent.SNAPSHOT_SAVED);
             saving = false;
             saveNext();

@@ -14,7 +14,7 @@ record Answer(long round, Standing standing) {
     private static final List<Stored.Condition> CONDITIONS =
             List.of(Stored.Condition.INTACT, Stored.Condition.DAMAGED, Stored.Condition.EMPTY);
     private static final List<Phase> PHASES = List.of(Phase.VOTING, Phase.WITNESSED, Phase.UNWITNESSED);
-    private static final int FIXED_BYTES = 2 * Long.BYTES + 2 * Position.BYTES + 2;
+    private static final int FIXED_BYTES = 3 * Long.BYTES + 2 * Position.BYTES + 2;
 
     byte[] encode() {
         Promises promises = standing.promises();
@@ -23,6 +23,7 @@ record Answer(long round, Standing standing) {
                     promises.write(to.putLong(round).putLong(standing.generation()));
                     standing.last().write(to);
                     standing.witnessed().write(to.put((byte) CONDITIONS.indexOf(standing.condition())));
+                    to.putLong(standing.witnessedCommitIndex());
                     promises.doubts().write(to.put((byte) PHASES.indexOf(standing.phase())));
                 });
     }
@@ -38,7 +39,9 @@ record Answer(long round, Standing standing) {
         Position last = Position.read(from);
         Stored.Condition condition = Fields.oneOf(from, CONDITIONS);
         Position witnessed = Position.read(from);
+        long commitIndex = Fields.naturalLong(from);
         Phase phase = Fields.oneOf(from, PHASES);
-        return new Standing(generation, promises.withDoubts(Doubts.read(from)), last, condition, witnessed, phase);
+        return new Standing(
+                generation, promises.withDoubts(Doubts.read(from)), last, condition, witnessed, commitIndex, phase);
     }
 }

@@ -2,7 +2,8 @@ package io.crossvenue.replication.recovery;
 
 import io.crossvenue.replication.Group;
 import io.crossvenue.replication.peer.Link;
-import io.crossvenue.replication.peer.Peers;
+import io.crossvenue.replication.peer.PeerPort;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -14,8 +15,10 @@ public final class Informant {
     static final String SERVICE = "recovery";
 
     private final Group group;
+    private final PeerPort port;
     private final Source source;
     private final Map<Integer, Link> latest = new TreeMap<>();
+    private boolean closed;
 
     /** Where answers come from. */
     public interface Source {
@@ -23,14 +26,23 @@ public final class Informant {
         void answer(int router, Question question, Consumer<Standing> reply);
     }
 
-    private Informant(Group group, Source source) {
+    private Informant(Group group, PeerPort port, Source source) {
         this.group = group;
+        this.port = port;
         this.source = source;
     }
 
-    public static void serve(Group group, Peers peers, Source source) {
-        Informant informant = new Informant(group, source);
-        peers.serve(group.service(SERVICE), group.loop(), () -> informant.new Interview());
+    public static Informant serve(Group group, PeerPort port, Source source) {
+        Informant informant = new Informant(group, port, source);
+        port.serve(group.service(SERVICE), group.loop(), () -> informant.new Interview());
+        return informant;
+    }
+
+    /** To its peers, a replica that starts again must look like another process. */
+    public void close() {
+        closed = true;
+        port.withdraw(group.service(SERVICE));
+        List.copyOf(latest.values()).forEach(Link::close);
     }
 
     private final class Interview implements Link.Handler {
@@ -40,7 +52,7 @@ public final class Informant {
         @Override
         public void opened(Link opened) {
             link = opened;
-            Link unwanted = group.isPeer(opened.router()) ? latest.put(opened.router(), opened) : opened;
+            Link unwanted = !closed && group.isPeer(opened.router()) ? latest.put(opened.router(), opened) : opened;
             if (unwanted != null) {
                 unwanted.close();
             }

@@ -1,7 +1,6 @@
 package io.crossvenue.replication.recovery;
 
 import io.crossvenue.replication.Group;
-import io.crossvenue.replication.log.Promises;
 import io.crossvenue.replication.peer.Link;
 import io.crossvenue.replication.peer.PeerPort;
 import io.crossvenue.replication.peer.Redial;
@@ -9,110 +8,134 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
-/** Puts a question to all the other replicas, round after round, and notices when a link breaks. */
+/** Puts a question to the other replicas, round after round. All that a peer has said is dropped with its link. */
 final class Inquiry {
     private final Group group;
-    private final Set<Integer> excused;
-    private final Consumer<NavigableMap<Integer, Standing>> onAnswers;
+    private final IntToLongFunction generations;
+    private final Listener listener;
     private final List<Redial> redials = new ArrayList<>();
-    private final Map<Integer, Link> links = new TreeMap<>();
-    private final NavigableMap<Integer, Standing> answers = new TreeMap<>();
+    private final Map<Integer, Peer> linked = new TreeMap<>();
     private long round;
     private long claim;
-    private Promises known;
-    private boolean asking;
-    private long breaks;
+    private boolean closed;
 
-    /** @param excused routers that are not waited for unless they can be reached */
-    Inquiry(Group group, Set<Integer> excused, Consumer<NavigableMap<Integer, Standing>> onAnswers) {
+    /** Hears the peers. */
+    interface Listener {
+        /** Comes before the answer is counted. */
+        void heard(Standing standing);
+
+        /** An answer has come, or a link has closed. */
+        void changed();
+    }
+
+    /** @param generations the newest that is known of each router */
+    Inquiry(Group group, IntToLongFunction generations, Listener listener) {
         this.group = group;
-        this.known = Promises.none(group.routers().size());
-        this.excused = excused;
-        this.onAnswers = onAnswers;
+        this.generations = generations;
+        this.listener = listener;
     }
 
     void open(PeerPort port) {
-        group.others()
-                .forEach(router -> redials.add(
-                        port.redial(router, group.service(Informant.SERVICE), group.loop(), new End(router))));
+        for (int router : group.others()) {
+            redials.add(port.redial(router, group.service(Informant.SERVICE), group.loop(), new Peer(router)));
+        }
+        group.loop().schedule(group.beatNs(), this::refresh);
     }
 
     void close() {
+        closed = true;
         redials.forEach(Redial::stop);
     }
 
-    void ask(long ownClaim, Promises heard) {
+    void nextRound(long ownClaim) {
         round++;
+        for (Peer peer : linked.values()) {
+            peer.fenced = ownClaim == claim && (peer.fenced || peer.answer != null);
+            peer.answer = null;
+        }
         claim = ownClaim;
-        known = heard;
-        asking = true;
-        answers.clear();
-        links.values().forEach(this::ask);
-        check();
-    }
-
-    /** How often a link has opened or closed. If that is the same after two rounds, the same processes answered both. */
-    long breaks() {
-        return breaks;
+        List.copyOf(linked.values()).forEach(Peer::ask);
     }
 
     boolean isLinked(int router) {
-        return links.containsKey(router);
+        return linked.containsKey(router);
     }
 
-    /** The routers whose answers this round still needs. */
-    List<Integer> awaited() {
-        return group.others().stream()
-                .filter(router -> asking
-                        && !answers.containsKey(router)
-                        && (links.containsKey(router) || !excused.contains(router)))
-                .toList();
+    NavigableMap<Integer, Standing> answers() {
+        return answersOf(peer -> true);
     }
 
-    void check() {
-        if (asking && awaited().isEmpty()) {
-            asking = false;
-            onAnswers.accept(new TreeMap<>(answers));
+    /** The answers of processes that had all taken the claim before this round began. */
+    NavigableMap<Integer, Standing> confirmations() {
+        return answersOf(peer -> peer.fenced);
+    }
+
+    private NavigableMap<Integer, Standing> answersOf(Predicate<Peer> chosen) {
+        NavigableMap<Integer, Standing> answers = new TreeMap<>();
+        linked.forEach((router, peer) -> {
+            if (peer.answer != null && chosen.test(peer)) {
+                answers.put(router, peer.answer);
+            }
+        });
+        return answers;
+    }
+
+    /** While a round waits, a peer that has answered may finish its own recovery, and then it counts for more. */
+    private void refresh() {
+        if (!closed) {
+            List.copyOf(linked.values()).stream().filter(peer -> !peer.owes).forEach(Peer::ask);
+            group.loop().schedule(group.beatNs(), this::refresh);
         }
     }
 
-    private void ask(Link link) {
-        link.send(new Question(round, claim, known.generation(group.rankOf(link.router()))).encode());
-    }
-
-    private final class End implements Link.Handler {
+    private final class Peer implements Link.Handler {
         private final int router;
+        private @Nullable Link link;
+        private @Nullable Standing answer;
+        private boolean owes;
+        private boolean fenced;
 
-        End(int router) {
+        Peer(int router) {
             this.router = router;
         }
 
         @Override
-        public void opened(Link link) {
-            breaks++;
-            links.put(router, link);
-            ask(link);
+        public void opened(Link opened) {
+            link = opened;
+            linked.put(router, this);
+            ask();
         }
 
         @Override
         public void received(byte[] frame) {
-            Answer answer = Answer.decode(frame, group.routers().size());
-            if (answer.round() == round) {
-                answers.put(router, answer.standing());
-                check();
+            Answer received = Answer.decode(frame, group.routers().size());
+            if (received.round() == round && !closed) {
+                listener.heard(received.standing());
+                answer = received.standing();
+                owes = false;
+                listener.changed();
             }
         }
 
         @Override
         public void closed() {
-            breaks++;
-            links.remove(router);
-            answers.remove(router);
-            check();
+            linked.remove(router);
+            link = null;
+            answer = null;
+            fenced = false;
+            listener.changed();
+        }
+
+        void ask() {
+            if (link != null) {
+                owes = true;
+                link.send(new Question(round, claim, generations.applyAsLong(router)).encode());
+            }
         }
     }
 }

@@ -1,11 +1,14 @@
 package io.crossvenue.replication.recovery;
 
 import io.crossvenue.replication.Group;
+import io.crossvenue.replication.HistoryDoubt;
+import io.crossvenue.replication.NextStep;
 import io.crossvenue.replication.ReplicationEvent;
 import io.crossvenue.replication.copy.CopyClient;
 import io.crossvenue.replication.log.Batch;
 import io.crossvenue.replication.log.Copy;
 import io.crossvenue.replication.log.Doubts;
+import io.crossvenue.replication.log.Generations;
 import io.crossvenue.replication.log.Position;
 import io.crossvenue.replication.log.Promises;
 import io.crossvenue.replication.log.Snapshot;
@@ -13,29 +16,31 @@ import io.crossvenue.replication.log.Stored;
 import io.crossvenue.replication.log.Witness;
 import io.crossvenue.replication.peer.PeerPort;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Brings a replica that may have forgotten to a state that keeps every promise it could have made.
+ * Brings a replica that may have forgotten to a state that keeps every promise it could have made. Each round needs
+ * answers from a working majority, or else from all the others: see {@link Survey}.
  *
  * <ol>
- *   <li>It asks all the others, and claims a generation above any that they know of it.
- *   <li>It asks again, and each shuts out its earlier lives. No commit or election counts their word after that.
+ *   <li>It asks, and claims a generation above any that they know of it.
+ *   <li>It asks again, and each shuts out its earlier lives. No commit or election that one of them then joins counts
+ *       their word.
  *   <li>It asks the same processes once more. Whatever was decided with that word is in one of these answers.
  *   <li>It takes the newest log, the highest term and a spent vote, and syncs them.
  * </ol>
  */
 public final class Recovery implements Informant.Source {
     private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
-    /** A generation is a counter above this many random bits, so that two claimants never choose the same. */
-    private static final int RANDOM_BITS = 18;
 
     private final Group group;
     private final PeerPort port;
@@ -46,12 +51,13 @@ public final class Recovery implements Informant.Source {
     private final Inquiry inquiry;
     private final Stored own;
     private final Witness witness;
-    private final Position witnessed;
-    private final Standing.Phase phase;
+    private final Witness.@Nullable Testimony testimony;
     private Promises promises;
     private long claim;
-    /** The count of broken links at the end of the last round in which all had shut out this replica's earlier lives. */
-    private long breaksWhenFenced = -1;
+    /** False from a verdict until the next round, if there is one. */
+    private boolean asking;
+    /** The serial of the newest loss that was known when the last verdict had an objection. */
+    private long lossWhenObjected = Long.MAX_VALUE;
 
     private String waitingFor = "";
 
@@ -63,13 +69,11 @@ public final class Recovery implements Informant.Source {
         this.copies = copies;
         this.own = own;
         this.witness = witness;
-        Witness.Testimony testimony = witness.read();
+        this.testimony = witness.read();
         this.onChosen = onChosen;
         this.random = group.host().newRandom();
-        this.inquiry = new Inquiry(group, vouched, this::consider);
         this.promises = own.copy().log().promises();
-        this.witnessed = testimony == null ? Position.START : testimony.last();
-        this.phase = testimony == null ? Standing.Phase.UNWITNESSED : Standing.Phase.WITNESSED;
+        this.inquiry = new Inquiry(group, this::generationOf, new Answers());
         if (testimony != null) {
             raiseTerm(testimony.term());
             promises = promises.withGeneration(group.rank(), testimony.generation());
@@ -78,13 +82,13 @@ public final class Recovery implements Informant.Source {
 
     public void start() {
         inquiry.open(port);
-        inquiry.ask(claim, promises);
+        ask();
     }
 
     public void vouchWithout(int router) {
         LOG.warn("Shard {}: an operator has vouched for a recovery without router {}", group.shard(), router);
         vouched.add(router);
-        inquiry.check();
+        consider();
     }
 
     /** All that has been heard, with peers' claims made since the log was chosen. */
@@ -93,11 +97,26 @@ public final class Recovery implements Informant.Source {
     }
 
     public String waitingFor() {
-        List<Integer> awaited = inquiry.awaited();
-        return awaited.stream().allMatch(inquiry::isLinked) && !waitingFor.isEmpty()
-                ? waitingFor
-                : "an answer from " + port.describe(awaited)
-                        + ". If a router is gone for good, replace it or vouch without it";
+        Survey survey = survey(inquiry.answers());
+        List<Integer> unreached = survey.silent().stream()
+                .filter(router -> !inquiry.isLinked(router))
+                .toList();
+        if (holdsAbandonedHistory()) {
+            return NextStep.after(
+                    "an operator; the shard was vouched for without this router, so its folder may hold history that"
+                            + " the others have given up",
+                    NextStep.emptyTheFolder(group.self()));
+        } else if (!asking || survey.isComplete()) {
+            return waitingFor.isEmpty() ? "its peers to confirm" : waitingFor;
+        } else if (!unreached.isEmpty()) {
+            return "an answer from " + port.explain(unreached);
+        } else if (!survey.outdated().isEmpty()) {
+            return NextStep.after(
+                    "routers " + survey.outdated() + " to begin their own recovery",
+                    NextStep.followStatusOf(survey.outdated()));
+        }
+        // Each new round has silent peers for a moment, which must not hide the last verdict.
+        return waitingFor.isEmpty() ? "an answer from " + port.explain(survey.silent()) : waitingFor;
     }
 
     /** A claim is kept only in memory: if this process dies, the next one recovers too, and hears it from the others. */
@@ -110,92 +129,101 @@ public final class Recovery implements Informant.Source {
     private Standing standing() {
         Batch log = own.copy().log();
         long generation = claim > 0 ? claim : log.promises().generation(group.rank());
-        return new Standing(generation, promises, log.last(), own.condition(), witnessed, phase);
+        if (testimony != null && !port.wasReplaced()) {
+            return new Standing(
+                    generation,
+                    promises,
+                    log.last(),
+                    own.condition(),
+                    testimony.last(),
+                    testimony.commitIndex(),
+                    Standing.Phase.WITNESSED);
+        }
+        // What another machine acknowledged under this number is on neither this disk nor this witness.
+        Stored.Condition condition = port.wasReplaced() && own.condition() == Stored.Condition.INTACT
+                ? Stored.Condition.DAMAGED
+                : own.condition();
+        return new Standing(generation, promises, log.last(), condition, Position.START, 0, Standing.Phase.UNWITNESSED);
     }
 
-    private void consider(NavigableMap<Integer, Standing> answers) {
-        answers.values().forEach(this::hear);
-        long newestOwn = promises.generation(group.rank());
-        List<Integer> outdated = answers.entrySet().stream()
-                .filter(answer -> answer.getValue().generation() < promises.generation(group.rankOf(answer.getKey())))
-                .map(Map.Entry::getKey)
-                .toList();
-        if (claim == 0 || newestOwn > claim) {
-            witness.retire(); // Its generation is about to be shut out, even if the right disk is then put back.
-            claim = generationAbove(newestOwn);
-            promises = promises.withGeneration(group.rank(), claim);
-            breaksWhenFenced = -1;
-            inquiry.ask(claim, promises);
-        } else if (!outdated.isEmpty()) {
-            breaksWhenFenced = -1;
-            // Usually they have, a moment after they answered.
-            waitingFor = "routers " + outdated + " to begin their own recovery, or to be replaced";
-            group.loop().schedule(group.beatNs(), () -> inquiry.ask(claim, promises));
-        } else if (breaksWhenFenced != inquiry.breaks()) {
-            breaksWhenFenced = inquiry.breaks();
-            inquiry.ask(claim, promises);
-        } else {
-            answers.put(group.self(), standing());
-            Verdict verdict = Verdict.of(group.self(), group.majority(), answers, vouched);
-            if (verdict.objection().isEmpty()) {
-                doubt(answers, verdict.newest());
+    private void ask() {
+        asking = true;
+        inquiry.nextRound(claim);
+        consider();
+    }
+
+    private void consider() {
+        if (!asking || holdsAbandonedHistory()) {
+            return;
+        }
+        Survey all = survey(inquiry.answers());
+        Survey confirmed = survey(inquiry.confirmations());
+        if (claim == 0 || generationOf(group.self()) > claim) {
+            if (all.allowsAClaim()) {
+                witness.retire(); // Its generation is about to be shut out, even if the right disk is then put back.
+                claim = Generations.claimAbove(generationOf(group.self()), wallMicros(), random);
+                promises = promises.withGeneration(group.rank(), claim);
+                ask();
             }
-            act(verdict);
+        } else if (confirmed.isComplete()) {
+            asking = false;
+            if (!confirmed.missing().isEmpty() && confirmed.hasWorkingMajority()) {
+                group.count(ReplicationEvent.RECOVERED_FROM_A_MAJORITY);
+            }
+            act(new Verdict(confirmed, standing()));
+        } else if (all.isComplete()) {
+            ask();
         }
     }
 
-    /**
-     * The clock puts it above the claim of a process that died before most peers heard of it. If the clock is wrong, such
-     * a claim may surface later, and cost another recovery.
-     */
-    private long generationAbove(long known) {
-        long counter = Math.max((known >> RANDOM_BITS) + 1, group.loop().wallMicros() / 1000);
-        return (counter << RANDOM_BITS) | random.nextLong(1L << RANDOM_BITS);
+    /** Its snapshot and archive may hold entries that were committed and then given up, which no log could undo. */
+    private boolean holdsAbandonedHistory() {
+        return Generations.isWrittenOff(generationOf(group.self())) && own.condition() != Stored.Condition.EMPTY;
     }
 
-    private void doubt(NavigableMap<Integer, Standing> standings, Position newest) {
-        Suspicion suspicion = new Suspicion(group, standings, newest);
-        long serial = Math.max(promises.doubts().highestSerial() + 1, claim);
-        suspicion.ofUnwitnessedStart(serial).ifPresent(doubt -> promises = promises.withDoubts(Doubts.of(doubt)));
-        if (standings.size() < group.routers().size()
-                || Verdict.of(group.self(), group.majority(), standings, Set.of())
-                        .objection()
-                        .isPresent()) {
-            promises = promises.withDoubts(Doubts.of(suspicion.ofLoss(serial, List.copyOf(vouched))));
-        }
-    }
-
-    private void hear(Standing standing) {
-        promises = promises.withDoubts(standing.promises().doubts());
-        raiseTerm(Math.max(standing.promises().term(), standing.last().term()));
-        for (int rank = 0; rank < group.routers().size(); rank++) {
-            promises = promises.withGeneration(rank, standing.promises().generation(rank));
-        }
-    }
-
-    /** It may have voted in any term up to the highest that anyone knows, so its vote there counts as spent. */
-    private void raiseTerm(int term) {
-        promises = promises.withVote(Math.max(term, promises.term()), group.self());
+    private Survey survey(NavigableMap<Integer, Standing> answers) {
+        Set<Integer> excused =
+                vouched.stream().filter(router -> !inquiry.isLinked(router)).collect(Collectors.toSet());
+        return new Survey(group, promises, answers, excused);
     }
 
     private void act(Verdict verdict) {
-        if (verdict.objection().isPresent()) {
-            group.count(verdict.objection().get().event());
-            askLater(verdict.objection().get().waitingFor());
-        } else if (verdict.sources().contains(group.self())) {
-            choose(own.copy(), ReplicationEvent.RECOVERED_OWN_LOG);
-        } else {
-            int source = verdict.sources().get(random.nextInt(verdict.sources().size()));
-            waitingFor = "a copy of the log of router " + source;
-            copies.fetch(source, true, copy -> {
-                if (copy.isPresent()
-                        && !verdict.newest().isAfter(copy.get().log().last())) {
-                    choose(newerSnapshotWith(copy.get()), ReplicationEvent.RECOVERED_PEER_LOG);
-                } else {
-                    askLater(waitingFor);
-                }
-            });
+        // One operator's word serves all the replicas that were waiting for it.
+        boolean acceptedElsewhere = lossSerial() > lossWhenObjected;
+        Optional<Verdict.Objection> objection = verdict.objection(acceptedElsewhere ? Set.of(group.self()) : vouched);
+        if (objection.isPresent()) {
+            lossWhenObjected = lossSerial();
+            group.count(objection.get().event());
+            askLater(objection.get().waitingFor());
+            return;
         }
+        long serial = Math.max(promises.doubts().highestSerial() + 1, claim);
+        verdict.unwitnessedStart(serial).ifPresent(this::doubt);
+        if (!acceptedElsewhere) {
+            verdict.loss(serial).ifPresent(this::doubt);
+        }
+        for (int router : verdict.absent()) {
+            promises = promises.withGeneration(
+                    group.rankOf(router), Generations.writeOff(generationOf(router), wallMicros()));
+        }
+        take(verdict);
+    }
+
+    private void take(Verdict verdict) {
+        List<Integer> sources = verdict.sources();
+        if (sources.contains(group.self())) {
+            choose(own.copy(), ReplicationEvent.RECOVERED_OWN_LOG);
+            return;
+        }
+        int source = sources.get(random.nextInt(sources.size()));
+        waitingFor = "a copy of the log of router " + source;
+        copies.fetch(source, true, copy -> {
+            if (copy.isPresent() && !verdict.newest().isAfter(copy.get().log().last())) {
+                choose(newerSnapshotWith(copy.get()), ReplicationEvent.RECOVERED_PEER_LOG);
+            } else {
+                askLater(waitingFor);
+            }
+        });
     }
 
     private Copy newerSnapshotWith(Copy copy) {
@@ -216,6 +244,43 @@ public final class Recovery implements Informant.Source {
             LOG.warn("Shard {}: recovery waits for {}", group.shard(), reason);
         }
         waitingFor = reason;
-        group.loop().schedule(group.timeoutNs(), () -> inquiry.ask(claim, promises));
+        group.loop().schedule(group.timeoutNs(), this::ask);
+    }
+
+    private void doubt(HistoryDoubt doubt) {
+        promises = promises.withDoubts(Doubts.of(doubt));
+    }
+
+    private long lossSerial() {
+        return promises.doubts().serialOf(HistoryDoubt.Kind.LOSS);
+    }
+
+    /** It may have voted in any term up to the highest that anyone knows, so its vote there counts as spent. */
+    private void raiseTerm(int term) {
+        promises = promises.withVote(Math.max(term, promises.term()), group.self());
+    }
+
+    private long generationOf(int router) {
+        return promises.generation(group.rankOf(router));
+    }
+
+    private long wallMicros() {
+        return group.loop().wallMicros();
+    }
+
+    private final class Answers implements Inquiry.Listener {
+        @Override
+        public void heard(Standing standing) {
+            raiseTerm(Math.max(standing.promises().term(), standing.last().term()));
+            promises = promises.withDoubts(standing.promises().doubts());
+            for (int rank = 0; rank < group.routers().size(); rank++) {
+                promises = promises.withGeneration(rank, standing.promises().generation(rank));
+            }
+        }
+
+        @Override
+        public void changed() {
+            consider();
+        }
     }
 }

@@ -10,6 +10,7 @@ import io.crossvenue.replication.log.Stored;
  *
  * @param generation its own, or the one that it claims if it is recovering
  * @param witnessed where its log once ended, if a witness says so and it has not yet recovered
+ * @param witnessedCommitIndex how far that witness knew the log to be committed
  */
 public record Standing(
         long generation,
@@ -17,6 +18,7 @@ public record Standing(
         Position last,
         Stored.Condition condition,
         Position witnessed,
+        long witnessedCommitIndex,
         Phase phase) {
     /** Whether a replica takes part in Raft, and if it is recovering, whether it has a witness. */
     public enum Phase {
@@ -28,7 +30,7 @@ public record Standing(
     /** That of a replica that takes part in Raft. */
     public static Standing of(DurableLog log) {
         return new Standing(
-                log.generation(), log.promises(), log.last(), Stored.Condition.INTACT, Position.START, Phase.VOTING);
+                log.generation(), log.promises(), log.last(), Stored.Condition.INTACT, Position.START, 0, Phase.VOTING);
     }
 
     /** Whether it is known to have lost something that the newest log may not make good. A witness says how much. */

@@ -24,7 +24,7 @@ class MessageCodecTest {
                 new Message.Vote(true, 6, false),
                 new Message.TakeOver(5, position),
                 new Message.Offer(position),
-                new Message.Doubted(Doubts.of(new HistoryDoubt(HistoryDoubt.Kind.LOSS, 5, "lost"))),
+                new Message.Known(List.of(7L, 8L, 9L), Doubts.of(new HistoryDoubt(HistoryDoubt.Kind.LOSS, 5, "lost"))),
                 new Message.Reclaim());
     }
 

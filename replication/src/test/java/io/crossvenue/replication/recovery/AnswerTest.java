@@ -24,6 +24,7 @@ class AnswerTest {
                         new Position(4, 50),
                         Stored.Condition.DAMAGED,
                         new Position(4, 60),
+                        55,
                         Standing.Phase.WITNESSED));
 
         assertThat(Answer.decode(answer.encode(), 3)).isEqualTo(answer);

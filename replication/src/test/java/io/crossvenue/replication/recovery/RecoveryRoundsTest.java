@@ -100,7 +100,7 @@ class RecoveryRoundsTest {
     }
 
     private static Standing standing(Promises promises, Position last) {
-        return new Standing(0, promises, last, Stored.Condition.INTACT, Position.START, Standing.Phase.VOTING);
+        return new Standing(0, promises, last, Stored.Condition.INTACT, Position.START, 0, Standing.Phase.VOTING);
     }
 
     private VirtualHost peer(int router, Function<Question, Standing> script) {

@@ -135,7 +135,9 @@ public final class Shard implements StateMachine {
 
     @Override
     public void restore(byte[] snapshot) {
-        ledger = new Ledger(ids, Codec.decode(snapshot, LedgerState.class), effects);
+        ledger = snapshot.length == 0
+                ? new Ledger(ids, effects)
+                : new Ledger(ids, Codec.decode(snapshot, LedgerState.class), effects);
         archive.restored(ledger.evictedThrough());
         ledger.orders().finished().forEach(archive::add);
         followDesk();

@@ -1,0 +1,53 @@
+package io.crossvenue.replication;
+
+import java.util.Collection;
+import java.util.stream.Collectors;
+
+/** The one step that ends a status which needs an operator. The runbook has a row for each. */
+public final class NextStep {
+    public static final String RESTORE_A_BACKUP =
+            "stop the routers, restore the newest backup of each data folder, and start them";
+    public static final String FREE_THE_DISK = "make room on this router's disk, or repair it";
+    public static final String MATCH_RELEASES = "stop the routers of the older release, upgrade them, and start them";
+    private static final String ACCEPT_LOSS = " --accept-loss";
+
+    private NextStep() {}
+
+    public static String after(String waitingFor, String step) {
+        return waitingFor + ". Next: " + step;
+    }
+
+    /** The command comes last, so that whoever shows the status can add options to it. */
+    public static String acceptLoss(int self) {
+        return "if there is no newer disk to put back, run: crossvenue admin vouch " + self + ACCEPT_LOSS;
+    }
+
+    public static boolean endsWithVouching(String waitingFor) {
+        return waitingFor.endsWith(ACCEPT_LOSS);
+    }
+
+    public static String start(Collection<Integer> routers) {
+        return "start " + named(routers)
+                + " (on an empty data folder if the old one is lost), or mend the network in between";
+    }
+
+    public static String followStatusOf(Collection<Integer> routers) {
+        return "follow the status of " + named(routers);
+    }
+
+    public static String emptyTheFolder(int self) {
+        return "stop router " + self + ", move its data folder aside, and start it on an empty one";
+    }
+
+    public static String stopOneOfTwo(int self) {
+        return "stop whichever of the two machines should not be router " + self;
+    }
+
+    public static String matchConfigurations(Collection<Integer> routers) {
+        return "give this router and " + named(routers) + " the same cluster's configuration and data folders";
+    }
+
+    private static String named(Collection<Integer> routers) {
+        return routers.stream().map(router -> "router " + router).collect(Collectors.joining(" and "));
+    }
+}
