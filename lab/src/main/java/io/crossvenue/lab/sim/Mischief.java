@@ -217,12 +217,7 @@ final class Mischief {
         world.schedule(
                 random.nextLong((endNs - startNs) / 10),
                 () -> backup.add(router.machine().disk().copy()));
-        return () -> {
-            // That would move a router with its folder, which needs a change to every router's configuration.
-            if (!router.moving()) {
-                tamper(Trouble.OLD_DISK, router, disk -> disk.restore(backup.get(0)));
-            }
-        };
+        return () -> tamper(Trouble.OLD_DISK, router, disk -> disk.restore(backup.get(0)));
     }
 
     private void damageLog(Storage disk) {

@@ -47,7 +47,6 @@ final class Referee {
     private final Scenario scenario;
     private final Set<String> submitted = new HashSet<>();
     private final Set<String> submittedUnderKill = new HashSet<>();
-    private final Set<String> replacedMachines = new HashSet<>();
     private final Map<HoldingAt, Holding> holdings = new HashMap<>();
     private boolean ordersExpire;
     private @Nullable Kill kill;
@@ -65,17 +64,8 @@ final class Referee {
                 return;
             }
         }
-        if (replacedMachines.contains(halt.process().machine().name())
-                && halt.why().contains("has taken the place of router")) {
-            return;
-        }
         halted = true;
         violations.add("halted", halt + whereThrown(halt.cause()));
-    }
-
-    /** If that machine comes back, it is right to halt on hearing of its successor. */
-    void replaced(String machine) {
-        replacedMachines.add(machine);
     }
 
     /** Call it once every archive has been inspected whole. From then on they may lack orders. */

@@ -38,7 +38,6 @@ final class SimRouter {
     private int holds;
     private long skewMillis;
     private boolean forgetful;
-    private boolean moving;
     private boolean archiveDamaged;
 
     SimRouter(World world, Machine machine, RouterSettings settings, Policy policy, Referee referee) {
@@ -67,11 +66,6 @@ final class SimRouter {
     /** Whether it has lost data that it has not yet recovered. */
     boolean forgetful() {
         return forgetful;
-    }
-
-    /** Whether it is on a new machine, whose address the others may not have learned yet. */
-    boolean moving() {
-        return moving;
     }
 
     /** Hears of each new process before that has done anything. */
@@ -134,11 +128,9 @@ final class SimRouter {
     /** Puts a router that is down on an empty machine. Returns the old one, which stays down until it is started. */
     SimRouter moveTo(Machine fresh, Membership membership) {
         SimRouter old = new SimRouter(world, machine, settings, policy, referee);
-        referee.replaced(machine.name());
         machine = fresh;
         configure(membership, settings.archive());
         forgetful = true;
-        moving = true;
         return old;
     }
 
@@ -179,10 +171,7 @@ final class SimRouter {
 
     private void awaitRecovery(Incarnation started) {
         if (forgetful && started.host.alive()) {
-            askReady(ready -> {
-                forgetful &= !(ready && started.host.alive());
-                moving &= forgetful;
-            });
+            askReady(ready -> forgetful &= !(ready && started.host.alive()));
             world.schedule(READY_POLL_NS, () -> awaitRecovery(started));
         }
     }

@@ -89,13 +89,11 @@ final class Upheavals {
         if (!cluster.mayForget(router)) {
             return;
         }
-        // If it came back empty, it would be a later replacement, and rightly keep the number.
-        boolean mayReturn = !router.forgetful();
         Runnable restart = random.nextBoolean() ? router.kill() : router.powerOff();
         SimRouter old = cluster.replaceMachine(router);
         tell(Upheaval.MACHINE_REPLACED, old.machine() + " by " + router.machine());
         world.schedule(withinNs(1_000), restart);
-        if (random.nextBoolean() && mayReturn) {
+        if (random.nextBoolean()) {
             world.schedule(withinNs(2_000), () -> visit(Upheaval.OLD_MACHINE_BACK, old));
         }
     }
