@@ -71,6 +71,10 @@ public final class Crossvenue implements Supplier<CommandLine> {
                 .setExpandAtFiles(false)
                 .setOut(new PrintWriter(System.out, true, StandardCharsets.UTF_8))
                 .setUsageHelpWidth(100)
+                .setExecutionStrategy(parsed -> {
+                    Arguments.check(parsed);
+                    return new CommandLine.RunLast().execute(parsed);
+                })
                 .setParameterExceptionHandler(Crossvenue::misused)
                 .setExecutionExceptionHandler(Crossvenue::failed);
     }

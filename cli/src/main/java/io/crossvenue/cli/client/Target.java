@@ -2,10 +2,14 @@ package io.crossvenue.cli.client;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
+import io.crossvenue.core.Refusal;
+import io.crossvenue.router.config.Text;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -81,10 +85,13 @@ final class Target {
 
     private String key(JsonNode described, boolean operator) throws IOException {
         String fromEnvironment = System.getenv("CROSSVENUE_KEY");
+        Refusal.require(
+                Stream.of(key, keyFile, trader).filter(Objects::nonNull).count() <= 1,
+                "give only one of --key, --key-file and --as");
         if (key != null) {
             return key;
         } else if (keyFile != null) {
-            return Files.readString(keyFile).strip();
+            return Text.read(keyFile).strip();
         } else if (trader == null && fromEnvironment != null) {
             return fromEnvironment;
         } else if ((trader == null ? operator : trader.equals("operator")) && described.has("operatorKey")) {

@@ -2,14 +2,13 @@ package io.crossvenue.lab.scenario;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.exc.ValueInstantiationException;
-import com.fasterxml.jackson.databind.json.JsonMapper;
+import io.crossvenue.router.config.YamlTree;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
@@ -19,10 +18,7 @@ import java.util.stream.Collectors;
 
 /** Turns a tree into records, and Jackson's failures into complaints that name the key and its line. */
 final class Binder {
-    private static final ObjectMapper MAPPER = JsonMapper.builder()
-            .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
-            .enable(DeserializationFeature.FAIL_ON_NUMBERS_FOR_ENUMS)
-            .build();
+    private static final ObjectMapper MAPPER = YamlTree.strictMapper().build();
 
     private final Outline outline;
 

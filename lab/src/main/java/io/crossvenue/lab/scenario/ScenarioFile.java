@@ -4,9 +4,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.crossvenue.lab.Packaged;
+import io.crossvenue.router.config.Text;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -28,7 +28,7 @@ public final class ScenarioFile {
         try {
             Bounds.require(Files.isRegularFile(file), "there is no scenario file " + file);
             Bounds.require(Files.size(file) <= BYTES_MAX, file + " is too large for a scenario: over 1 MB");
-            return parse(new String(Files.readAllBytes(file), StandardCharsets.UTF_8), file.toString(), sets);
+            return parse(Text.read(file), file.toString(), sets);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -38,10 +38,10 @@ public final class ScenarioFile {
     public static Scenario parse(String text, String name, List<String> sets) {
         Outline outline = new Outline();
         JsonNode written = outline.read(text, "", line -> name + ":" + line);
-        if (!written.isObject() && !written.isNull()) {
+        if (!written.isObject() && !written.isMissingNode()) {
             throw outline.complaint("", "a scenario must be a map of keys, such as 'durationSec: 30'");
         }
-        ObjectNode source = written.isNull() ? JsonNodeFactory.instance.objectNode() : (ObjectNode) written;
+        ObjectNode source = written.isMissingNode() ? JsonNodeFactory.instance.objectNode() : (ObjectNode) written;
         sets.forEach(set -> merge(source, assignment(set, outline), true));
         if (source.has(SOURCE)) {
             throw outline.complaint(SOURCE, "unknown key " + SOURCE);
@@ -71,7 +71,9 @@ public final class ScenarioFile {
         for (int i = 0; i < keys.length - 1; i++) {
             inner = inner.putObject(keys[i]);
         }
-        inner.set(keys[keys.length - 1], outline.read(parts[1], parts[0], line -> "--set " + set));
+        JsonNode value = outline.read(parts[1], parts[0], line -> "--set " + set);
+        Bounds.require(!value.isMissingNode(), "--set " + set + " has no value; null removes a key");
+        inner.set(keys[keys.length - 1], value);
         return root;
     }
 

@@ -8,12 +8,14 @@ import io.crossvenue.core.desk.Trader;
 import io.crossvenue.core.order.Outcome;
 import java.math.BigDecimal;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +35,13 @@ public final class DeskCsv {
             "position",
             "messagesPerSec",
             "children");
+
+    /** A spreadsheet takes a long run of digits for a number, and saves only its first 15 at most. */
+    private static final Pattern ROUNDED = Pattern.compile("\\d([.,]\\d+)?[Ee]\\+\\d+|[1-9]\\d{14}0{5,}");
+
+    /** What spreadsheets, databases and people put in a cell that has no value. */
+    private static final Pattern NO_VALUE =
+            Pattern.compile("#N/A|#[A-Z/0]+[!?]|#+|\\\\N|-+|n/a|null|none|nan", Pattern.CASE_INSENSITIVE);
 
     private DeskCsv() {}
 
@@ -58,6 +67,16 @@ public final class DeskCsv {
         return new Sheet(csv, TRADER_COLUMNS).map(row -> trader(row, desk.trader(name(row))));
     }
 
+    /** The keys in a file of traders, by name, for a program that acts as those traders. */
+    public static Map<String, String> keys(byte[] csv) {
+        Map<String, String> keys = new HashMap<>();
+        new Sheet(csv, TRADER_COLUMNS)
+                .map(row -> Map.entry(name(row), text(row, "key"))).stream()
+                        .filter(each -> !each.getValue().isEmpty())
+                        .forEach(each -> keys.put(each.getKey(), each.getValue()));
+        return keys;
+    }
+
     private static Contract contract(Sheet.Row row, Collection<String> venues, @Nullable Contract old) {
         List<String> mentioned = venues.stream().filter(row::has).toList();
         Map<String, String> symbols = new LinkedHashMap<>();
@@ -65,6 +84,9 @@ public final class DeskCsv {
         for (String venue : mentioned) {
             String symbol = identifier(row, venue);
             if (symbol != null) {
+                Refusal.require(
+                        !NO_VALUE.matcher(symbol).matches(),
+                        venue + " '" + symbol + "' is not a symbol; leave the cell empty if it is not listed there");
                 symbols.put(venue, symbol);
             } else {
                 removed.add(venue);
@@ -135,11 +157,10 @@ public final class DeskCsv {
         return Objects.requireNonNullElse(row.text(column), "");
     }
 
-    /** A spreadsheet takes a long run of digits for a number, and saves only its first few. */
     private static @Nullable String identifier(Sheet.Row row, String column) {
         String cell = row.text(column);
         Refusal.require(
-                cell == null || !cell.matches("\\d([.,]\\d+)?E\\+\\d+"),
+                cell == null || !ROUNDED.matcher(cell).matches(),
                 column + " '" + cell
                         + "' lost its digits in a spreadsheet; format the column as text and enter it again");
         return cell != null && cell.matches("=\".+\"") ? cell.substring(2, cell.length() - 1) : cell;

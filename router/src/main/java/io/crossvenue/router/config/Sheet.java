@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
@@ -45,7 +46,9 @@ final class Sheet {
                 .findFirst()
                 .orElse(',');
         read(text.substring(heading.start()), columns);
+        checkTitle(text.substring(0, heading.start()));
         Refusal.require(!rows.isEmpty(), "there are no rows under the headings");
+        checkWidths();
         Row last = rows.get(rows.size() - 1);
         if (rows.size() > 1 && String.valueOf(last.text("name")).matches("(?i)totals?|sum")) {
             throw at(last.line, "this looks like a row of totals; delete it, or move it up if that is its name");
@@ -93,6 +96,43 @@ final class Sheet {
             }
         } catch (IOException | UncheckedIOException e) {
             throw at(line, "a quoted cell is not closed properly");
+        }
+    }
+
+    /** Sorting a sheet can leave its headings among the rows, and those above would pass for a title. */
+    private void checkTitle(String above) {
+        int nameAt = headings.indexOf("name");
+        long cellsMin = Math.min(
+                2, headings.stream().filter(heading -> !heading.isEmpty()).count());
+        long line = 0;
+        for (String title : above.lines().toList()) {
+            line++;
+            List<String> cells = Stream.of(title.replace("\"", "").split(Pattern.quote(String.valueOf(separator))))
+                    .map(Sheet::trimmed)
+                    .toList();
+            if (nameAt >= 0
+                    && nameAt < cells.size()
+                    && cells.get(nameAt).matches("[\\w.:@+-]+")
+                    && cells.stream().filter(cell -> !cell.isEmpty()).count() >= cellsMin) {
+                throw at(
+                        line,
+                        "this looks like a row, but the headings are on line " + headingLine
+                                + "; move it or delete it");
+            }
+        }
+    }
+
+    /** A separator in a cell without quotes moves the cells after it, which shows only in the row's width. */
+    private void checkWidths() {
+        int usual = Math.max(
+                headings.size(),
+                rows.stream().mapToInt(row -> row.cells.size()).min().orElse(0));
+        for (Row row : rows) {
+            if (row.cells.size() > usual) {
+                throw at(
+                        row.line,
+                        "this row has more cells than the others; quote a cell that holds a '" + separator + "'");
+            }
         }
     }
 

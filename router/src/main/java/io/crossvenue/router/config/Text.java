@@ -10,14 +10,29 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Objects;
+import java.util.function.Function;
 import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.input.BOMInputStream;
 
 /** The text of files that people save. */
-final class Text {
+public final class Text {
     static final int BYTES_MAX = 64 << 20;
 
     private Text() {}
+
+    /** A mistake is an {@link IllegalArgumentException} that names the file. */
+    public static String read(Path file) {
+        return parse(file, Text::decode);
+    }
+
+    /** Reads a file with a reader whose {@link Refusal} names a line, and adds the file's name to it. */
+    public static <T> T parse(Path file, Function<byte[], T> reader) {
+        try {
+            return reader.apply(bytesOf(file));
+        } catch (Refusal e) {
+            throw new IllegalArgumentException(file + " " + e.detail(), e);
+        }
+    }
 
     static byte[] bytesOf(Path file) {
         try {

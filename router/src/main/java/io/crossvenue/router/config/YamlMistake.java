@@ -1,52 +1,33 @@
 package io.crossvenue.router.config;
 
-import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.exc.InvalidNullException;
 import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.exc.ValueInstantiationException;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.lang.reflect.RecordComponent;
 import java.util.Collection;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.yaml.snakeyaml.error.MarkedYAMLException;
 
 /** Says what is wrong with a YAML text, and where, in the words of someone who edits it. */
 final class YamlMistake {
     /** The line of each value, by its JSON pointer. */
-    private final Map<String, Integer> lines = new LinkedHashMap<>();
+    private final Map<String, Integer> lines;
 
-    private String syntax = "";
-
-    YamlMistake(ObjectMapper yaml, String text) {
-        try (JsonParser parser = yaml.createParser(text)) {
-            while (parser.nextToken() != null) {
-                lines.putIfAbsent(
-                        parser.getParsingContext().pathAsPointer().toString(),
-                        parser.currentTokenLocation().getLineNr());
-            }
-        } catch (JsonProcessingException e) {
-            syntax = e.getCause() instanceof MarkedYAMLException marked
-                    ? " line " + (marked.getProblemMark().getLine() + 1) + ": not YAML: " + marked.getProblem()
-                    : " line " + e.getLocation().getLineNr() + ": " + e.getOriginalMessage();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+    YamlMistake(Map<String, Integer> lines) {
+        this.lines = lines;
     }
 
     /** To follow the file's name. */
     String explain(JsonProcessingException failure) {
-        if (!syntax.isEmpty() || !(failure instanceof JsonMappingException e)) {
-            return syntax.isEmpty() ? ": " + failure.getOriginalMessage() : syntax;
+        if (!(failure instanceof JsonMappingException e)) {
+            return ": " + failure.getOriginalMessage();
         }
         String pointer = e.getPath().stream()
                 .map(step -> "/" + (step.getFieldName() == null ? step.getIndex() : step.getFieldName()))
@@ -80,9 +61,6 @@ final class YamlMistake {
         if (e instanceof UnrecognizedPropertyException unknown) {
             return unknownKey(unknown.getKnownPropertyIds());
         }
-        if (e instanceof InvalidNullException) {
-            return "must not be empty";
-        }
         if (e instanceof MismatchedInputException mismatch && mismatch.getTargetType() != null) {
             return "must be " + describe(mismatch.getTargetType());
         }
@@ -100,11 +78,19 @@ final class YamlMistake {
         if (Collection.class.isAssignableFrom(type)) {
             return "a list";
         }
+        if (type.isEnum()) {
+            return "one of "
+                    + new ObjectMapper()
+                            .valueToTree(type.getEnumConstants())
+                            .valueStream()
+                            .map(JsonNode::asText)
+                            .collect(Collectors.joining(", "));
+        }
         return switch (type.getSimpleName().toLowerCase(Locale.ROOT)) {
             case "int", "integer", "long" -> "a whole number";
             case "bigdecimal", "double" -> "a number";
             case "boolean" -> "true or false";
-            case "string" -> "text";
+            case "string", "path", "uri" -> "text";
             default -> "a set of keys and values";
         };
     }

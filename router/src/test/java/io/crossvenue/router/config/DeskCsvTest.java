@@ -41,6 +41,20 @@ class DeskCsvTest {
                 .containsExactly(RAIN);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            A,a/name,alder/Z,z                      | line 1: this looks like a row, but the headings are on line 2
+            name,title,alder/A,Yes, or no,/B,Fine,b | line 2: this row has more cells than the others
+            name,alder/A,#REF!                      | line 2: alder '#REF!' is not a symbol
+            name,alder/A,NULL                       | line 2: alder 'NULL' is not a symbol
+            name,alder/A,2.17e+76                   | line 2: alder '2.17e+76' lost its digits
+            name,alder/A,21742633143463900000000000 | lost its digits
+            """)
+    void whatASpreadsheetSpoiltIsNotTakenForASymbolOrATitle(String lines, String complaint) {
+        assertThatThrownBy(() -> DeskCsv.contracts(lines.replace('/', '\n').getBytes(UTF_8), VENUES))
+                .hasMessageContaining(complaint);
+    }
+
     @Test
     void unicodeTextIsReadAndAnotherEncodingIsRefusedByItsLine() {
         String csv = "name\ttitle\talder\tbirch\topposite\r\nRAIN\t" + TITLE + "\t0042\tDRY\tbirch\r\n";

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.Finality;
+import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.desk.Revision;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.money.FeeRates;
@@ -131,7 +132,7 @@ class RouterConfigTest {
             shards: 2          | shards: 0          | line 5: shards must be from 1
             shards: 2          | shards: 9999999999 | line 5: shards:
             shards: 2          | replicas: 2        | line 5: replicas must be odd
-            shards: 2          | traders: []        | line 17: Duplicate field 'traders'
+            shards: 2          | traders: []        | line 17: traders is given twice
             shards: 2          | shards: [2         | not YAML
             shards: 2          | limits: {position: -1} | line 5: limits: a limit must not be negative
             127.0.0.1:8101     | 127.0.0.1          | line 3: routers.1.http: '127.0.0.1' is not host:port
@@ -144,8 +145,18 @@ class RouterConfigTest {
             "0.001"            | "0.00001"          | line 11: venues.alder: tick may have at most 4 decimals
             half-even          | nearest            | line 12: venues.alder.fee: rounding must be one of
             Sec: 3000          | Sec: 0             | line 7: venues.alder: messagesPerSec must be at least 1
-            - 007              | -                  | line 15: contracts.0: contract '' must be
+            - 007              | -                  | line 15: contracts.0 has no value
             - 007              | - a b              | line 15: contracts.0: contract 'a b' must be
+            shards: 2          | ---                | line 6: a second document starts here
+            "0.07"             | ``                 | line 12: venues.alder.fee.taker.quadratic has no value
+            "0.07"             | ""                 | line 12: venues.alder.fee.taker.quadratic: must be a number
+            "2500.50"          | " "                | line 18: traders.0.limits.orderValue: must be a number
+            "2500.50"          | ~                  | line 18: '~' is not a value
+            Sec: 3000          | Sec:               | line 13: venues.alder.messagesPerSec has no value
+            Sec: 3000          | Sec: ""            | line 13: venues.alder.messagesPerSec: must be a whole number
+            Sec: 3000          | Sec: 0x10          | line 13: venues.alder.messagesPerSec: must be a whole number
+            alder: DRY         | alder: *s          | line 16: not YAML: found undefined alias s
+            alder: DRY         | alder: !NO DRY     | line 16: contracts.1.symbols.alder has the tag !NO
             name: no           | name: a, key: b    | line 18: traders.0.key: unknown key
             """)
     void aMistakeIsNamedWithItsLineAndKey(String right, String wrong, String complaint) {
@@ -153,6 +164,19 @@ class RouterConfigTest {
                 .isInstanceOf(IllegalArgumentException.class)
                 .hasMessageContaining("cluster.yaml")
                 .hasMessageContaining(complaint);
+    }
+
+    @Test
+    void aliasesAreResolvedAndDigitsAreDecimal() throws IOException {
+        String yaml = LOCAL.replace("- 007", "- {name: 007, title: &s 0042}")
+                .replace("alder: DRY", "alder: *s")
+                .replace("limits: {", "limits: &l {");
+
+        ClusterFile file = read("---\n" + yaml + "limits: {<<: *l, orderSize: 0100000, position: 250_000}\n---\n")
+                .file();
+
+        assertThat(file.contracts().get(1).symbols()).isEqualTo(Map.of("alder", "0042"));
+        assertThat(file.deskLimits()).isEqualTo(new Limits(100_000, 2_500_500_000L, 500, 250_000, 2_000, 500));
     }
 
     @Test

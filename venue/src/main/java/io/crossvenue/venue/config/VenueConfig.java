@@ -61,8 +61,8 @@ public record VenueConfig(
         if (contractNames != null) {
             contracts = contractNames.size();
             Checks.require(
-                    contractNames.stream().allMatch(symbol -> symbol != null && symbol.matches("[ -~]{1,64}")),
-                    "each of contractNames must be 1 to 64 printable ASCII characters");
+                    contractNames.stream().allMatch(symbol -> symbol != null && symbol.matches("[ -~]{1,254}")),
+                    "each of contractNames must be 1 to 254 printable ASCII characters");
             Checks.require(new HashSet<>(contractNames).size() == contracts, "contractNames has a name twice");
         }
         Checks.within("contracts", contracts, 1, 1_000_000);
