@@ -13,4 +13,10 @@ public interface Answer {
 
     /** It may have been saved. */
     void unknown(String reason);
+
+    /** The request never left, because no connection could be made. */
+    void unsent(String reason);
+
+    /** A submit's {@code enterBy} has passed, and no attempt at it has become an order or ever will. */
+    void neverEntered(String reason);
 }

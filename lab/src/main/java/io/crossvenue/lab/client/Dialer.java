@@ -16,6 +16,6 @@ public interface Dialer {
     /** Looks an order up on any router, apart from the trader's own line. */
     void readAside(int router, PlannedOrder order, String orderId, Answer answer);
 
-    /** Asks whether a router can take orders. A dead one gives false, and a paused one may never answer. */
-    void probe(int router, Consumer<Boolean> ready);
+    /** Asks whether a router can take orders. A paused one may never answer. */
+    void probe(int router, Consumer<Probed> answer);
 }

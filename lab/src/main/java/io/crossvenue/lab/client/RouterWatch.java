@@ -2,6 +2,7 @@ package io.crossvenue.lab.client;
 
 import io.crossvenue.platform.Loop;
 import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 
 /**
  * Which routers are worth using. A paused router closes no connection, so each is probed all the time, and one verdict
@@ -74,21 +75,36 @@ final class RouterWatch {
         return routers[router].ready && fit(router);
     }
 
-    /** A fit router other than {@code not} if there is one, spread evenly by {@code turn}; or else any other. */
+    /**
+     * A fit router, or else one that answers, or else any. It is {@code not} only if no other is as good, and the others
+     * are spread evenly by {@code turn}. Without a quorum no router becomes fit again, and one that answers can refuse.
+     */
     int another(int not, int turn) {
+        int router = find(not, turn, this::fit);
+        if (router < 0) {
+            router = find(not, turn, this::answers);
+        }
+        return router < 0 ? (not + 1) % routers.length : router;
+    }
+
+    private int find(int last, int turn, IntPredicate good) {
         int others = routers.length - 1;
         for (int i = 0; i < others; i++) {
-            int router = (not + 1 + (turn + i) % others) % routers.length;
-            if (fit(router)) {
+            int router = (last + 1 + (turn + i) % others) % routers.length;
+            if (good.test(router)) {
                 return router;
             }
         }
-        return others == 0 || fit(not) ? not : (not + 1) % routers.length;
+        return good.test(last) ? last : -1;
+    }
+
+    private boolean answers(int router) {
+        return !routers[router].down && routers[router].silentTicks < patienceTicks;
     }
 
     boolean fit(int router) {
         Watched watched = routers[router];
-        return !watched.suspected && watched.silentTicks < patienceTicks && watched.unreadyTicks < UNREADY_TICKS;
+        return !watched.suspected && answers(router) && watched.unreadyTicks < UNREADY_TICKS;
     }
 
     private void probe(int router) {
@@ -97,10 +113,12 @@ final class RouterWatch {
             return;
         }
         watched.asking = true;
-        dialer.probe(router, ready -> {
+        dialer.probe(router, found -> {
+            boolean ready = found == Probed.READY;
             boolean returned = ready && watched.suspected;
             watched.asking = false;
             watched.ready = ready;
+            watched.down = found == Probed.DOWN;
             watched.suspected = !ready && (watched.suspected || watched.silentTicks >= patienceTicks);
             if (watched.silentTicks >= patienceTicks && watched.silentTicks < SLOW_TICKS) {
                 patienceTicks = Math.min(SLOW_TICKS, 2 * patienceTicks);
@@ -116,6 +134,7 @@ final class RouterWatch {
     private static final class Watched {
         boolean asking;
         boolean ready;
+        boolean down;
         boolean suspected;
         int silentTicks;
         int unreadyTicks;

@@ -21,7 +21,10 @@ final class Ticket {
     private int submits;
     /** Submits that got no definite refusal. While there is one, the order may have been saved. */
     private int inDoubt;
+    /** Submits that reached no router, and so say nothing about the cluster. */
+    private int unsent;
 
+    private boolean refusalRecorded;
     private boolean givenUp;
     private boolean cancelWanted;
     private int cancels;
@@ -164,20 +167,35 @@ final class Ticket {
         @Override
         public void refused(String reason) {
             inDoubt--;
-            if (submitting()) {
-                givenUp = true;
-                floor.tally().gaveUp(1);
-            }
+            giveUp();
             if (orderId == null && inDoubt == 0) {
-                floor.record().refused(floor.now(), order, reason);
-                trader.forget(order);
+                recordRefusal(reason);
+            }
+        }
+
+        /** It is recorded even after an acknowledgement, for the audit to condemn. */
+        @Override
+        public void neverEntered(String reason) {
+            inDoubt--;
+            giveUp();
+            recordRefusal(reason);
+        }
+
+        @Override
+        public void unsent(String reason) {
+            unsent++;
+            if (givenUp) {
+                refused(reason);
+            } else {
+                inDoubt--;
+                retry(reason);
             }
         }
 
         /** Before it counts as a refusal, it is tried as many times as there are routers. */
         @Override
         public void unavailable(String reason) {
-            if (givenUp || (inDoubt == 1 && submits >= floor.routers())) {
+            if (givenUp || (inDoubt == 1 && submits - unsent >= floor.routers())) {
                 refused(reason);
             } else {
                 inDoubt--;
@@ -188,6 +206,21 @@ final class Ticket {
         @Override
         public void unknown(String reason) {
             retry(reason);
+        }
+
+        private void giveUp() {
+            if (submitting()) {
+                givenUp = true;
+                floor.tally().gaveUp(1);
+            }
+        }
+
+        private void recordRefusal(String reason) {
+            if (!refusalRecorded) {
+                refusalRecorded = true;
+                floor.record().refused(floor.now(), order, reason);
+                trader.forget(order);
+            }
         }
 
         private void retry(String reason) {
@@ -221,7 +254,17 @@ final class Ticket {
         }
 
         @Override
+        public void neverEntered(String reason) {
+            refused(reason);
+        }
+
+        @Override
         public void unavailable(String reason) {
+            unknown(reason);
+        }
+
+        @Override
+        public void unsent(String reason) {
             unknown(reason);
         }
 

@@ -1,6 +1,7 @@
 package io.crossvenue.lab.load;
 
 import io.crossvenue.lab.client.Answer;
+import io.crossvenue.lab.client.Probed;
 import io.crossvenue.lab.traffic.PlannedOrder;
 import io.crossvenue.platform.Loop;
 import io.vertx.core.Future;
@@ -37,8 +38,14 @@ final class HttpCalls {
         call(HttpMethod.GET, ORDERS + "/" + orderId, key, null, reply -> tell(reply, answer));
     }
 
-    void probe(Consumer<Boolean> ready) {
-        call(HttpMethod.GET, "/v1/ready", null, null, reply -> ready.accept(reply.status == 200));
+    void probe(Consumer<Probed> answer) {
+        call(
+                HttpMethod.GET,
+                "/v1/ready",
+                null,
+                null,
+                reply -> answer.accept(
+                        reply.status == 200 ? Probed.READY : reply.status > 0 ? Probed.UNREADY : Probed.DOWN));
     }
 
     /** Calls in progress are never answered. */
@@ -59,8 +66,9 @@ final class HttpCalls {
         Future<Reply> replied = pool.request(options)
                 .compose(request -> (body == null ? request.send() : request.send(body))
                         .compose(response ->
-                                response.body().map(text -> new Reply(response.statusCode(), text.toString()))))
-                .otherwise(failure -> new Reply(0, String.valueOf(failure.getMessage())));
+                                response.body().map(text -> new Reply(response.statusCode(), text.toString())))
+                        .otherwise(failure -> new Reply(Reply.BROKEN, String.valueOf(failure.getMessage()))))
+                .otherwise(failure -> new Reply(Reply.UNSENT, String.valueOf(failure.getMessage())));
         // Through the loop, so that no answer comes during a call, and a bug in handling one stops the load.
         replied.onSuccess(reply -> loop.execute(() -> {
             if (!closed) {
@@ -76,8 +84,12 @@ final class HttpCalls {
             answer.order(body.order());
             return;
         }
-        String reason = reply.status == 0 ? body.detail() : reply.status + " " + body.detail();
-        if (reply.status == 503) {
+        String reason = reply.status <= 0 ? body.detail() : reply.status + " " + body.detail();
+        if (reply.status == Reply.UNSENT) {
+            answer.unsent(reason);
+        } else if (reply.status == 410) {
+            answer.neverEntered(reason);
+        } else if (reply.status == 503) {
             answer.unavailable(reason);
         } else if (reply.status / 100 == 4) {
             answer.refused(reason);
@@ -86,6 +98,11 @@ final class HttpCalls {
         }
     }
 
-    /** The status is 0 if the connection failed. */
-    private record Reply(int status, String text) {}
+    private record Reply(int status, String text) {
+        /** In place of a status: the connection failed once the request may have left. */
+        static final int BROKEN = 0;
+
+        /** In place of a status: no connection could be made. */
+        static final int UNSENT = -1;
+    }
 }

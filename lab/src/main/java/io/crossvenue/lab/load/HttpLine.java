@@ -65,7 +65,7 @@ final class HttpLine implements TraderLine {
         }
         if (message.live()) {
             // Opens the first HTTP connection, so that the first order does not pay for it.
-            calls.probe(ready -> listener.up());
+            calls.probe(found -> listener.up());
         }
     }
 

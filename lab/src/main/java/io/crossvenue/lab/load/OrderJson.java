@@ -2,6 +2,7 @@ package io.crossvenue.lab.load;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
+import io.crossvenue.api.json.Words;
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.order.Status;
 import io.crossvenue.core.order.Terms;
@@ -11,8 +12,6 @@ import io.vertx.core.buffer.Buffer;
 import io.vertx.core.json.JsonObject;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
@@ -36,11 +35,10 @@ record OrderJson(@Nullable Heard order, String cursor, boolean live, String deta
                 .put("limit", Dollars.priceText(terms.limit()))
                 .put("timeInForce", terms.timeInForce().name().toLowerCase(Locale.ROOT));
         if (terms.expireAtMicros() != 0) {
-            body.put(
-                    "expireAt",
-                    Instant.EPOCH
-                            .plus(terms.expireAtMicros(), ChronoUnit.MICROS)
-                            .toString());
+            body.put("expireAt", Words.time(terms.expireAtMicros()));
+        }
+        if (terms.options().enterByMicros() != 0) {
+            body.put("enterBy", Words.time(terms.options().enterByMicros()));
         }
         return body.toBuffer();
     }

@@ -2,6 +2,7 @@ package io.crossvenue.lab.load;
 
 import io.crossvenue.lab.client.Answer;
 import io.crossvenue.lab.client.Dialer;
+import io.crossvenue.lab.client.Probed;
 import io.crossvenue.lab.client.TraderLine;
 import io.crossvenue.lab.scenario.Scenario;
 import io.crossvenue.lab.traffic.PlannedOrder;
@@ -95,8 +96,8 @@ final class RealDialer implements Dialer {
     }
 
     @Override
-    public void probe(int router, Consumer<Boolean> ready) {
-        routers.get(router).probes.probe(ready);
+    public void probe(int router, Consumer<Probed> answer) {
+        routers.get(router).probes.probe(answer);
     }
 
     /** A third of each router's traders. */

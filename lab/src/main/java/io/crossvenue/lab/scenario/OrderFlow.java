@@ -4,6 +4,7 @@ import io.crossvenue.core.order.Terms;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** A scenario's {@code orders}: how the desk's traders behave. Each list is the two ends of a uniform draw. */
 public record OrderFlow(
@@ -17,7 +18,8 @@ public record OrderFlow(
         List<BigDecimal> gtdReach,
         List<Double> gtdLifeMs,
         double cancelShare,
-        double repeatShare) {
+        double repeatShare,
+        @Nullable Double enterWithinMs) {
 
     static final double PER_SEC_MAX = 1e6;
 
@@ -33,6 +35,7 @@ public record OrderFlow(
         Bounds.range("gtdLifeMs", gtdLifeMs, 1, 86_400_000);
         Bounds.within("cancelShare", cancelShare, 0, 1);
         Bounds.within("repeatShare", repeatShare, 0, 1);
+        Bounds.within("enterWithinMs", enterWithinMs, 0, 86_400_000);
     }
 
     /** How a burst's orders behave: like these, except where the burst says. */
@@ -48,7 +51,8 @@ public record OrderFlow(
                 Objects.requireNonNullElse(burst.reach(), gtdReach),
                 gtdLifeMs,
                 cancelShare,
-                repeatShare);
+                repeatShare,
+                enterWithinMs);
     }
 
     /** Log-normal, in contracts. Without a {@code p99} every order has the median size. */

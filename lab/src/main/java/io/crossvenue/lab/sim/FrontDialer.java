@@ -7,6 +7,7 @@ import io.crossvenue.core.order.Terms;
 import io.crossvenue.lab.client.Answer;
 import io.crossvenue.lab.client.Dialer;
 import io.crossvenue.lab.client.Heard;
+import io.crossvenue.lab.client.Probed;
 import io.crossvenue.lab.client.TraderLine;
 import io.crossvenue.lab.scenario.Scenario;
 import io.crossvenue.lab.traffic.PlannedOrder;
@@ -52,7 +53,8 @@ final class FrontDialer implements Dialer {
 
     @Override
     public void submitAside(int router, PlannedOrder order, Answer answer) {
-        Channel channel = new Channel(loop, routers.get(router), answer::unknown);
+        SimRouter far = routers.get(router);
+        Channel channel = new Channel(loop, far, far.running() == null ? answer::unsent : answer::unknown);
         ask(channel, submitting(order), answer, channel::close);
     }
 
@@ -63,13 +65,13 @@ final class FrontDialer implements Dialer {
     }
 
     @Override
-    public void probe(int router, Consumer<Boolean> answer) {
-        Channel channel = new Channel(loop, routers.get(router), why -> answer.accept(false));
+    public void probe(int router, Consumer<Probed> answer) {
+        Channel channel = new Channel(loop, routers.get(router), why -> answer.accept(Probed.DOWN));
         channel.send(front -> {
             boolean ready = front.ready();
             channel.reply(() -> {
                 channel.close();
-                answer.accept(ready);
+                answer.accept(ready ? Probed.READY : Probed.UNREADY);
             });
         });
     }
@@ -92,9 +94,9 @@ final class FrontDialer implements Dialer {
                     first.run();
                     switch (refusal.kind()) {
                         case OUTCOME_UNKNOWN, FORGOTTEN -> answer.unknown(refusal.detail());
+                        case NEVER_ENTERED -> answer.neverEntered(refusal.detail());
                         case UNAVAILABLE -> answer.unavailable(refusal.detail());
-                        case INVALID, NOT_FOUND, CONFLICT, NOT_ALLOWED, TOO_FAST, NEVER_ENTERED ->
-                            answer.refused(refusal.detail());
+                        case INVALID, NOT_FOUND, CONFLICT, NOT_ALLOWED, TOO_FAST -> answer.refused(refusal.detail());
                     }
                 });
     }

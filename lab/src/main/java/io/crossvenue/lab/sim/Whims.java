@@ -71,7 +71,8 @@ final class Whims implements FrontDialer.Habits {
                 yes.size(),
                 Outcome.YES.price(yes.limit(), Outcome.NO),
                 yes.timeInForce(),
-                yes.expireAtMicros());
+                yes.expireAtMicros(),
+                yes.options());
     }
 
     @Override

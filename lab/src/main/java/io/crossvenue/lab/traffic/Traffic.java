@@ -1,5 +1,6 @@
 package io.crossvenue.lab.traffic;
 
+import io.crossvenue.core.order.OrderOptions;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Terms;
@@ -74,8 +75,9 @@ public final class Traffic {
         long life = (long) (uniform(flow.gtdLifeMs(), random) * 1000);
         long cancelAt = perhapsWithin(flow.cancelShare(), due, life, random);
         long readAt = perhapsWithin(READ_SHARE, due, ioc ? IOC_READ_WITHIN_MICROS : life, random);
-        // FIX carries an expiry in milliseconds, and a repeat over HTTP must have the very same terms.
-        long expireAt = ioc ? 0 : (due + life + 999) / 1000 * 1000;
+        long expireAt = ioc ? 0 : wholeMillis(due + life);
+        Double enterWithinMs = flow.enterWithinMs();
+        long enterBy = enterWithinMs == null ? 0 : wholeMillis(due + (long) (enterWithinMs * 1000));
 
         return new PlannedOrder(
                 due,
@@ -88,12 +90,18 @@ public final class Traffic {
                         size,
                         (int) Math.max(LIMIT_LEAST, Math.min(LIMIT_MOST, limit)),
                         ioc ? TimeInForce.IOC : TimeInForce.GTD,
-                        expireAt),
+                        expireAt,
+                        OrderOptions.NONE.withEnterByMicros(enterBy)),
                 ioc ? 0 : cancelAt,
                 readAt,
                 random.nextDouble() < flow.repeatShare(),
                 arrival.atMicros() >= scenario.sinceStartMicros(0),
                 arrival.burst());
+    }
+
+    /** FIX carries times in milliseconds, and a repeat over HTTP must have the very same terms. */
+    private static long wholeMillis(long micros) {
+        return (micros + 999) / 1000 * 1000;
     }
 
     private int fairPrice(Arrivals.Arrival arrival) {

@@ -64,6 +64,29 @@ class FloorTest implements Dialer {
     }
 
     @Test
+    void anAttemptThatNeverLeftNeitherRaisesDoubtNorCountsAsARefusal() {
+        start("iocShare=1");
+
+        step(() -> last().answer.unsent("connection refused"));
+        step(() -> last().answer.unavailable("503"));
+        step(() -> last().answer.unavailable("503"));
+        assertThat(events()).doesNotContain("refused");
+
+        step(() -> last().answer.unavailable("503"));
+        assertThat(events()).endsWith("refused");
+    }
+
+    @Test
+    void neverEnteredEndsTheDoubtOfEarlierAttempts() {
+        start("iocShare=1");
+
+        step(() -> last().answer.unknown("504"));
+        step(() -> last().answer.neverEntered("410"));
+
+        assertThat(events()).containsExactly("submit", "retry", "refused");
+    }
+
+    @Test
     void aSilentRouterIsLeftWithinAFifthOfASecondAndTheStreamResumesFromItsCursor() {
         start("iocShare=1");
         step(() -> dials.get(0).listener.reached("c7"));
@@ -169,9 +192,9 @@ class FloorTest implements Dialer {
     public void readAside(int router, PlannedOrder order, String orderId, Answer answer) {}
 
     @Override
-    public void probe(int router, Consumer<Boolean> ready) {
+    public void probe(int router, Consumer<Probed> answer) {
         if (router != pausedRouter) {
-            loop.execute(() -> ready.accept(true));
+            loop.execute(() -> answer.accept(Probed.READY));
         }
     }
 
