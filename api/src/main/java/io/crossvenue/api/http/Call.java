@@ -1,6 +1,7 @@
 package io.crossvenue.api.http;
 
 import io.crossvenue.api.json.Fields;
+import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.Trader;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerRequest;
@@ -34,8 +35,10 @@ final class Call {
         return Objects.requireNonNull(trader, "a public call has no trader");
     }
 
-    String keyHash() {
-        return keyHash;
+    /** For a call that goes on for long: whether the key that it came with is still its trader's. */
+    boolean keyValidIn(Desk desk) {
+        Trader owner = desk.traderWithKeyHash(keyHash);
+        return owner != null && owner.name().equals(trader().name()) && (owner.operator() || !trader().operator());
     }
 
     String path(String name) {

@@ -2,20 +2,33 @@ package io.crossvenue.api.http;
 
 import io.crossvenue.api.metrics.Metrics;
 import io.crossvenue.core.Refusal;
+import io.crossvenue.core.desk.Trader;
+import io.crossvenue.platform.real.Lobby;
+import io.netty.channel.Channel;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** What a router takes on at once, over all of its loops. Past a limit it refuses at once, and queues nothing. */
 public final class Capacity {
-    private final int connectionsMax;
-    private final AtomicInteger connections = new AtomicInteger();
+    /** Of the connections, one in this many is kept for operators, and as many again for newcomers. */
+    private static final int KEPT = 10;
+
+    private final Pool traders;
+    private final Pool operators;
+    private final Lobby lobby;
+    private final ConnectionWatch.Patience patience;
     private final Pool requests;
     private final Pool streams;
     private final Pool exports;
 
-    public Capacity(int connectionsMax, Pool requests, Pool streams, Pool exports) {
-        this.connectionsMax = connectionsMax;
+    Capacity(int connectionsMax, ConnectionWatch.Patience patience, Pool requests, Pool streams, Pool exports) {
+        int kept = Math.max(1, connectionsMax / KEPT);
+        int shared = connectionsMax - 2 * kept;
+        traders = new Pool("connections", shared, Math.max(1, shared / 2));
+        operators = new Pool("operators' connections", kept, kept);
+        lobby = new Lobby(() -> Math.max(kept, connectionsMax - seated()));
+        this.patience = patience;
         this.requests = requests;
         this.streams = streams;
         this.exports = exports;
@@ -24,18 +37,30 @@ public final class Capacity {
     public static Capacity standard(int connectionsMax) {
         return new Capacity(
                 connectionsMax,
+                ConnectionWatch.Patience.STANDARD,
                 new Pool("requests in flight", 8_192, 2_048),
                 new Pool("streams", 20_000, 64),
                 new Pool("exports", 16, 2));
     }
 
-    /** Every call, whatever its answer, must be followed by {@link #disconnected}. */
-    boolean connected() {
-        return connections.incrementAndGet() <= connectionsMax;
+    /** Connections that have shown no key. They have whatever room the others leave. */
+    Lobby lobby() {
+        return lobby;
     }
 
-    void disconnected() {
-        connections.decrementAndGet();
+    ConnectionWatch.Patience patience() {
+        return patience;
+    }
+
+    /** Returns what gives the place back, or throws a {@link Refusal}. */
+    Runnable seat(Channel connection, Trader trader) {
+        Runnable giveBack = (trader.operator() ? operators : traders).take(trader.name());
+        lobby.leave(connection);
+        return giveBack;
+    }
+
+    private int seated() {
+        return traders.taken.get() + operators.taken.get();
     }
 
     Pool requests() {
@@ -51,7 +76,7 @@ public final class Capacity {
     }
 
     void report(Metrics metrics) {
-        metrics.gauge("http.connections", "Open HTTP and WebSocket connections", connections::get);
+        metrics.gauge("http.connections", "Open HTTP and WebSocket connections", () -> seated() + lobby.size());
         metrics.gauge("http.in.flight", "Requests that count against the limit", requests.taken::get);
         metrics.gauge("http.streams", "Open order streams", streams.taken::get);
     }

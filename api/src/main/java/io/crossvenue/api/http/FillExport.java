@@ -108,6 +108,9 @@ final class FillExport {
 
     /** Completes when the page's rows are in the socket, or the socket has closed. */
     private CompletableFuture<Front.Page> write(Front.Page page) {
+        if (!call.keyValidIn(lane.front().desk())) {
+            throw new Problem(401, "the key has been revoked");
+        }
         return call.offLoop(() -> rows(page)).thenCompose(rows -> {
             if (response.closed()) {
                 return CompletableFuture.completedFuture(page);

@@ -2,6 +2,7 @@ package io.crossvenue.api.http;
 
 import io.crossvenue.api.Lane;
 import io.crossvenue.api.metrics.Metrics;
+import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.desk.Trader;
@@ -9,12 +10,15 @@ import io.crossvenue.router.config.Keys;
 import io.micrometer.core.instrument.Timer;
 import io.vertx.core.Handler;
 import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.ext.web.RoutingContext;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -23,6 +27,8 @@ import org.slf4j.LoggerFactory;
 /** What every request passes, in order: its key, its role, the size of its body, and the router's capacity. */
 final class Gate implements Handler<RoutingContext> {
     private static final Logger LOG = LoggerFactory.getLogger(Gate.class);
+
+    private static final int MIB = 1 << 20;
 
     private final Operation operation;
     private final Lane lane;
@@ -50,27 +56,44 @@ final class Gate implements Handler<RoutingContext> {
     /** One request on its way through. */
     private final class Passage {
         private final RoutingContext context;
+        private final ConnectionWatch watch;
         private final long startNs = lane.loop().nowNs();
         private final Buffer body = Buffer.buffer(0);
         private String keyHash = "";
         private Runnable giveBack = () -> {};
+        private boolean working;
         private boolean answered;
 
         Passage(RoutingContext context) {
             this.context = context;
+            watch = ConnectionWatch.of(context.request());
         }
 
         void begin() {
             HttpServerRequest request = context.request();
             if (operation.access() != Operation.Access.ANYONE) {
                 keyHash = Keys.hash(BearerKey.of(request));
-                authorize();
+                seat(Objects.requireNonNull(authorize()));
             }
             // A WebSocket's upgrade needs a request that has not been read yet, and no GET has a use for a body.
             if (request.method().equals(HttpMethod.GET)) {
                 work();
             } else {
+                watch.reading();
                 request.handler(this::read).endHandler(unused -> work());
+            }
+        }
+
+        /** A call that is never turned away is served from the lobby. Any other is refused, and its connection closed. */
+        @SuppressWarnings("FutureReturnValueIgnored")
+        private void seat(Trader trader) {
+            try {
+                watch.seat(trader);
+            } catch (Refusal full) {
+                if (operation.pool() != null && !trader.operator()) {
+                    context.response().putHeader(HttpHeaders.CONNECTION, HttpHeaders.CLOSE);
+                    throw full;
+                }
             }
         }
 
@@ -114,6 +137,9 @@ final class Gate implements Handler<RoutingContext> {
             if (body.length() + chunk.length() > operation.bodyBytesMax()) {
                 fail(new Problem(413, "the body is too large: the limit is " + operation.bodyBytesMax() + " bytes"));
             } else {
+                if (body.length() / MIB != (body.length() + chunk.length()) / MIB) {
+                    watch.reading();
+                }
                 body.appendBuffer(chunk);
             }
         }
@@ -123,6 +149,8 @@ final class Gate implements Handler<RoutingContext> {
             if (answered) {
                 return;
             }
+            working = true;
+            watch.working();
             try {
                 // Again, since the key may have been revoked while a slow body arrived.
                 Trader trader = authorize();
@@ -130,19 +158,41 @@ final class Gate implements Handler<RoutingContext> {
                 if (pool != null) {
                     giveBack = pool.take(trader == null ? "" : trader.name());
                 }
-                operation
-                        .work()
-                        .answer(new Call(context, keyHash, trader, body))
-                        .whenComplete((answer, failure) -> {
-                            if (failure == null) {
-                                finish(answer, trader);
-                            } else {
-                                finish(Problem.of(failure).answer(), trader);
-                            }
-                        });
+                (operation.confirmsKey() ? confirmThenAnswer() : answer(trader)).whenComplete((answer, failure) -> {
+                    if (failure == null) {
+                        finish(answer, trader);
+                    } else {
+                        finish(Problem.of(failure).answer(), trader);
+                    }
+                });
             } catch (RuntimeException e) {
                 fail(e);
             }
+        }
+
+        private CompletableFuture<Answer> confirmThenAnswer() {
+            HttpServerRequest request = context.request();
+            boolean upgrade = request.canUpgradeToWebSocket();
+            if (upgrade) {
+                request.pause(); // Or it would have been read by the time of its upgrade.
+            }
+            return lane.front()
+                    .confirmDesk()
+                    .thenCompose(desk -> {
+                        if (context.response().closed()) {
+                            throw new Problem(503, "the client has gone");
+                        }
+                        return answer(authorize());
+                    })
+                    .whenComplete((answer, failure) -> {
+                        if (upgrade && (failure != null || answer.status() != OrderStreams.UPGRADED)) {
+                            request.resume();
+                        }
+                    });
+        }
+
+        private CompletableFuture<Answer> answer(@Nullable Trader trader) {
+            return operation.work().answer(new Call(context, keyHash, trader, body));
         }
 
         void fail(RuntimeException failure) {
@@ -152,6 +202,11 @@ final class Gate implements Handler<RoutingContext> {
         private void finish(Answer answer, @Nullable Trader trader) {
             answered = true;
             giveBack.run();
+            if (working) {
+                watch.answered();
+            } else {
+                watch.requested();
+            }
             // An upgraded connection has no response left, and its length is no latency.
             if (answer.status() == OrderStreams.UPGRADED) {
                 return;

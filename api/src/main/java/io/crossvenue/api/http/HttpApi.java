@@ -10,6 +10,7 @@ import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.handler.codec.http.TooLongHttpLineException;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
+import io.vertx.core.Handler;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
 import io.vertx.core.file.FileSystemOptions;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -33,7 +35,9 @@ import org.slf4j.LoggerFactory;
 /** The HTTP server: a few Vert.x event loops on one port, each a {@link Lane}. Start and close it from no loop. */
 public final class HttpApi implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(HttpApi.class);
+    /** For a client that reads nothing. {@link ConnectionWatch} has the limits on what it sends. */
     private static final int IDLE_SECONDS = 300;
+
     private static final int BACKLOG = 4_096;
     private static final int WORKERS = 2;
     private static final Duration DRAIN = Duration.ofSeconds(1);
@@ -51,17 +55,20 @@ public final class HttpApi implements AutoCloseable {
 
     /** Binds before it returns. Port 0 picks a free one, and suits only a single loop. */
     public HttpApi(Address address, @Nullable Tls tls, int loops, Parts parts) {
-        vertx = Vertx.vertx(new VertxOptions()
-                .setEventLoopPoolSize(loops)
-                .setWorkerPoolSize(WORKERS)
-                .setPreferNativeTransport(true)
-                .setFileSystemOptions(new FileSystemOptions()
-                        .setClassPathResolvingEnabled(false)
-                        .setFileCachingEnabled(false)));
+        vertx = Vertx.builder()
+                .withTransport(LobbyTransport.of(parts.capacity().lobby()))
+                .with(new VertxOptions()
+                        .setEventLoopPoolSize(loops)
+                        .setWorkerPoolSize(WORKERS)
+                        .setFileSystemOptions(new FileSystemOptions()
+                                .setClassPathResolvingEnabled(false)
+                                .setFileCachingEnabled(false)))
+                .build();
         parts.capacity().report(parts.metrics());
         try {
             for (int i = 0; i < loops; i++) {
-                vertx.deployVerticle(context -> listen(context, options(address, tls), parts))
+                vertx.deployVerticle(context -> listen(
+                                context, options(address, tls, parts.capacity().patience()), parts))
                         .toCompletionStage()
                         .toCompletableFuture()
                         .join();
@@ -85,16 +92,20 @@ public final class HttpApi implements AutoCloseable {
         lanes.add(lane);
         Origins origins = new Origins(parts.local().urls().values());
         Routes routes = new Routes(vertx, lane, parts.local(), parts.capacity(), parts.metrics());
+        Handler<HttpServerRequest> handler = routes.build(new StaticFiles(origins.contentSecurityPolicy()), origins);
         return vertx.createHttpServer(options)
-                .connectionHandler(connection -> admit(connection, parts.capacity()))
+                .connectionHandler(connection -> admit(connection, lane, parts.capacity()))
                 .invalidRequestHandler(HttpApi::refuseMalformed)
                 .exceptionHandler(HttpApi::connectionFailed)
-                .requestHandler(routes.build(new StaticFiles(origins.contentSecurityPolicy()), origins))
+                .requestHandler(request -> {
+                    ConnectionWatch.of(request).requested();
+                    handler.handle(request);
+                })
                 .listen()
                 .onSuccess(servers::add);
     }
 
-    private static HttpServerOptions options(Address address, @Nullable Tls tls) {
+    private static HttpServerOptions options(Address address, @Nullable Tls tls, ConnectionWatch.Patience patience) {
         HttpServerOptions options = new HttpServerOptions()
                 .setHost(address.host())
                 .setPort(address.port())
@@ -108,6 +119,8 @@ public final class HttpApi implements AutoCloseable {
                 .setWebSocketSubProtocols(List.of(BearerKey.SUBPROTOCOL));
         if (tls != null) {
             options.setSsl(true)
+                    .setSslHandshakeTimeout(patience.first().toMillis())
+                    .setSslHandshakeTimeoutUnit(TimeUnit.MILLISECONDS)
                     .setEnabledSecureTransportProtocols(Set.of("TLSv1.3", "TLSv1.2"))
                     .setKeyCertOptions(new PemKeyCertOptions()
                             .setCertPath(String.valueOf(tls.certificate()))
@@ -121,12 +134,9 @@ public final class HttpApi implements AutoCloseable {
         return ((ConnectionBase) connection).channel();
     }
 
-    private static void admit(HttpConnection connection, Capacity capacity) {
+    private static void admit(HttpConnection connection, Lane lane, Capacity capacity) {
         connection.exceptionHandler(HttpApi::connectionFailed);
-        channel(connection).closeFuture().addListener(closed -> capacity.disconnected());
-        if (!capacity.connected()) {
-            connection.close();
-        }
+        ConnectionWatch.start(channel(connection), lane.loop(), capacity);
     }
 
     private static void connectionFailed(Throwable failure) {

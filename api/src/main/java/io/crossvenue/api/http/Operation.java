@@ -1,5 +1,6 @@
 package io.crossvenue.api.http;
 
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +11,21 @@ import org.jspecify.annotations.Nullable;
  * @param pool what it counts against until it has been answered; null if it is never turned away
  */
 record Operation(String id, Access access, Capacity.@Nullable Pool pool, int bodyBytesMax, Work work) {
+    /** These carry their caller's name to a leader, which checks the key itself. */
+    private static final Set<String> CHECKED_BY_LEADER =
+            Set.of("submitOrder", "cancelOrder", "amendOrder", "getOrder", "listOrders", "explainOrder", "setKill");
+
+    /** Operators need these most when there is no leader. They tell of no order, and change nothing in the log. */
+    private static final Set<String> FOR_OUTAGES = Set.of("getHealth", "isolate", "isolateFromVenues", "skewClock");
+
+    /** Whether the router must first make sure that it has not missed the key's revocation. */
+    boolean confirmsKey() {
+        return access != Access.ANYONE
+                && access != Access.RESCUER
+                && !CHECKED_BY_LEADER.contains(id)
+                && !FOR_OUTAGES.contains(id);
+    }
+
     /** Who may make a call. */
     enum Access {
         ANYONE,

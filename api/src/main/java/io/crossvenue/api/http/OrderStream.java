@@ -4,12 +4,11 @@ import io.crossvenue.api.CutOff;
 import io.crossvenue.api.Lane;
 import io.crossvenue.api.json.JsonOut;
 import io.crossvenue.api.json.OrderJson;
-import io.crossvenue.core.desk.Trader;
 import io.crossvenue.core.order.Order;
+import io.crossvenue.platform.real.Lobby;
 import io.crossvenue.router.front.Cursor;
 import io.crossvenue.router.front.Front;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandlerContext;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.ServerWebSocket;
 import java.util.Iterator;
@@ -29,19 +28,20 @@ final class OrderStream implements Front.StreamListener {
     private static final short BROKEN = 1002;
     private static final short TRY_ELSEWHERE = 1013;
     private static final short KEY_REVOKED = 4401;
+    private static final short SILENT = 4408;
     private static final short TOO_SLOW = 4429;
     private static final int SOCKET_BYTES_MAX = 256 << 10;
     private static final int WAITING_MAX = 20_000;
     private static final int STALLED_SECONDS_MAX = 10;
     private static final int PING_SECONDS = 20;
+    private static final int UNANSWERED_PINGS_MAX = 3;
     private static final long CLOSING_NS = TimeUnit.SECONDS.toNanos(2);
     /** The place in the queue of the one message that is no order. */
     private static final String LIVE = "";
 
     private final Lane lane;
     private final Channel channel;
-    private final String trader;
-    private final String keyHash;
+    private final Call call;
     private final boolean wantsLive;
     private final boolean wantsHeartbeat;
     private final Map<String, Supplier<Buffer>> waiting = new LinkedHashMap<>();
@@ -51,15 +51,15 @@ final class OrderStream implements Front.StreamListener {
     private boolean stopped;
     private int seconds;
     private int stalledSeconds;
+    private int unansweredPings;
 
     OrderStream(Lane lane, Call call, Query query) {
         this.lane = lane;
         this.channel = HttpApi.channel(call.request().connection());
-        this.trader = call.trader().name();
-        this.keyHash = call.keyHash();
+        this.call = call;
         this.wantsLive = query.flag("live");
         this.wantsHeartbeat = query.flag("heartbeat");
-        this.subscription = lane.front().stream(trader, query.cursor(), this);
+        this.subscription = lane.front().stream(call.trader().name(), query.cursor(), this);
     }
 
     CompletableFuture<Answer> ended() {
@@ -77,6 +77,7 @@ final class OrderStream implements Front.StreamListener {
                     stalledSeconds = 0;
                     flush();
                 })
+                .pongHandler(pong -> unansweredPings = 0)
                 .exceptionHandler(failure -> close(BROKEN, "the connection failed"))
                 .closeHandler(unused -> end(Answer.empty(OrderStreams.UPGRADED)));
         checkKey();
@@ -108,8 +109,7 @@ final class OrderStream implements Front.StreamListener {
     }
 
     void checkKey() {
-        Trader owner = lane.front().desk().traderWithKeyHash(keyHash);
-        if (owner == null || !owner.name().equals(trader)) {
+        if (!call.keyValidIn(lane.front().desk())) {
             close(KEY_REVOKED, "the key has been revoked");
         }
     }
@@ -124,13 +124,21 @@ final class OrderStream implements Front.StreamListener {
             if (++stalledSeconds >= STALLED_SECONDS_MAX) {
                 close(TOO_SLOW, "nothing was read for " + STALLED_SECONDS_MAX + " s; resume from your last cursor");
             }
-        } else if (wantsHeartbeat) {
+            return;
+        }
+        if (wantsHeartbeat) {
             writable.writeTextMessage(JsonOut.render(
                             lane.front(),
                             (out, front) -> out.flag("heartbeat", true).flag("serving", front.ready()))
                     .toString());
-        } else if (++seconds % PING_SECONDS == 0) {
+        }
+        if (++seconds % PING_SECONDS != 0) {
+            return;
+        }
+        if (unansweredPings++ < UNANSWERED_PINGS_MAX) {
             writable.writePing(Buffer.buffer(0));
+        } else {
+            close(SILENT, UNANSWERED_PINGS_MAX + " pings were not answered; resume from your last cursor");
         }
     }
 
@@ -165,16 +173,7 @@ final class OrderStream implements Front.StreamListener {
         if (closing != null && !stopped) {
             stop();
             closing.close(code, reason);
-            lane.loop().schedule(CLOSING_NS, this::cutOff);
-        }
-    }
-
-    /** Vert.x waits until its close frame has left, which for a client that reads nothing is never. */
-    @SuppressWarnings("FutureReturnValueIgnored")
-    private void cutOff() {
-        ChannelHandlerContext belowVertx = channel.pipeline().firstContext();
-        if (belowVertx != null) {
-            belowVertx.close();
+            lane.loop().schedule(CLOSING_NS, () -> Lobby.drop(channel));
         }
     }
 

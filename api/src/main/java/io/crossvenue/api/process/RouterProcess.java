@@ -81,7 +81,8 @@ public final class RouterProcess implements AutoCloseable {
             }
         });
 
-        Connections connections = Connections.ofThisProcess();
+        Connections connections =
+                Connections.ofThisProcess(config.membership(id).shards());
         int lanes = Math.max(1, Math.min(LANES_MAX, Runtime.getRuntime().availableProcessors() / 2));
         HttpApi http = new HttpApi(
                 entry.http(),

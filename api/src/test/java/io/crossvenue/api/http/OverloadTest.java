@@ -8,8 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.core.Refusal;
 import io.crossvenue.router.front.Front;
-import java.io.IOException;
-import java.net.Socket;
 import java.net.http.HttpResponse;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,6 +22,7 @@ class OverloadTest {
     private static TestServer server(int connections) {
         return new TestServer(new Capacity(
                 connections,
+                ConnectionWatch.Patience.STANDARD,
                 new Capacity.Pool("requests in flight", 3, 2),
                 new Capacity.Pool("streams", 1, 1),
                 new Capacity.Pool("exports", 1, 1)));
@@ -59,17 +58,6 @@ class OverloadTest {
             assertThat(held).extracting(answer -> answer.join().statusCode()).containsOnly(201);
             assertThat(server.call("POST", "/v1/orders", ALICE, ORDER).statusCode())
                     .isEqualTo(201);
-        }
-    }
-
-    @Test
-    void aConnectionPastTheLimitIsClosed() throws IOException {
-        try (TestServer server = server(1);
-                Socket first = server.raw("GET /v1/health HTTP/1.1\r\nHost: a\r\n\r\n")) {
-            assertThat(first.getInputStream().read()).isEqualTo('H');
-            try (Socket second = server.raw("")) {
-                assertThat(second.getInputStream().read()).isEqualTo(-1);
-            }
         }
     }
 

@@ -12,6 +12,7 @@ import io.crossvenue.lab.audit.Violations;
 import io.crossvenue.lab.scenario.Scenario;
 import io.crossvenue.platform.Host;
 import io.crossvenue.replication.ReplicationEvent;
+import io.crossvenue.router.RouterEvent;
 import io.crossvenue.router.archive.OrderStore;
 import io.crossvenue.router.front.Front;
 import io.crossvenue.venue.config.VenueSettings;
@@ -37,7 +38,10 @@ import org.jspecify.annotations.Nullable;
 final class Referee {
     /** Simulated venues never lie, so the router can only reach these branches by a mistake of its own. */
     static final List<Enum<?>> BUGS = List.of(
-            RoutingEvent.INTENT_REFUSED, RoutingEvent.VENUE_CONTRADICTED_ITSELF, ReplicationEvent.MALFORMED_MESSAGE);
+            RouterEvent.CALL_FAILED,
+            RoutingEvent.INTENT_REFUSED,
+            RoutingEvent.VENUE_CONTRADICTED_ITSELF,
+            ReplicationEvent.MALFORMED_MESSAGE);
 
     private final Violations violations = new Violations();
     /** By the folder of a shard's archive: the longest history of finished orders that any replica has stored. */

@@ -9,8 +9,11 @@ import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
 import io.netty.channel.RecvByteBufAllocator;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
@@ -34,10 +37,13 @@ record NettyNetwork(@Nullable TlsContexts tls, Executor resolver) implements Net
     public Listener listen(Loop loop, Address address, Supplier<Connection.Handler> handlers) {
         NettyLoop owner = (NettyLoop) loop;
         SslContext secure = tls == null ? null : tls.server();
+        int places = OpenFiles.lobbyPlaces(OpenFiles.max());
+        Lobby lobby = new Lobby(() -> places);
         ChannelFuture bound = new ServerBootstrap()
                 .group(owner.eventLoop())
                 .channel(owner.usesEpoll() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true)
+                .handler(lobby)
                 .childOption(ChannelOption.TCP_NODELAY, true)
                 .childOption(ChannelOption.SO_KEEPALIVE, true)
                 .childOption(ChannelOption.RECVBUF_ALLOCATOR, oneReadEachTurn())
@@ -47,7 +53,7 @@ record NettyNetwork(@Nullable TlsContexts tls, Executor resolver) implements Net
                         if (secure != null) {
                             channel.pipeline().addLast(secure.newHandler(channel.alloc()));
                         }
-                        channel.pipeline().addLast(new Opening(owner, handlers, why -> {}));
+                        channel.pipeline().addLast(new LobbyExit(lobby), new Opening(owner, handlers, why -> {}));
                     }
                 })
                 .bind(address.host(), address.port())
@@ -106,6 +112,32 @@ record NettyNetwork(@Nullable TlsContexts tls, Executor resolver) implements Net
     /** At most 64 KiB. Netty would take 16 such reads from one busy socket before it turned to the next. */
     private static RecvByteBufAllocator oneReadEachTurn() {
         return new AdaptiveRecvByteBufAllocator().maxMessagesPerRead(1);
+    }
+
+    /** A connection leaves the lobby once its handler answers it or passes it on, and is then the handler's to bound. */
+    private static final class LobbyExit extends ChannelOutboundHandlerAdapter {
+        private final Lobby lobby;
+
+        LobbyExit(Lobby lobby) {
+            this.lobby = lobby;
+        }
+
+        @Override
+        public void write(ChannelHandlerContext context, Object bytes, ChannelPromise promise) {
+            context.write(bytes, promise);
+            leave(context);
+        }
+
+        @Override
+        public void deregister(ChannelHandlerContext context, ChannelPromise promise) {
+            leave(context);
+            context.deregister(promise);
+        }
+
+        private void leave(ChannelHandlerContext context) {
+            lobby.leave(context.channel());
+            context.pipeline().remove(this);
+        }
     }
 
     private record Port(Address address, Channel channel) implements Listener {

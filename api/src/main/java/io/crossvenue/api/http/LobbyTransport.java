@@ -1,0 +1,76 @@
+package io.crossvenue.api.http;
+
+import io.crossvenue.platform.real.Lobby;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.ServerChannel;
+import io.netty.channel.socket.DatagramChannel;
+import io.vertx.core.net.TcpConfig;
+import io.vertx.core.spi.transport.Transport;
+import org.jspecify.annotations.Nullable;
+
+/** Vert.x's own transport, with a {@link Lobby} on its port. Vert.x itself tells of a connection only after TLS. */
+record LobbyTransport(Transport own, Lobby lobby) implements Transport, io.vertx.core.transport.Transport {
+    static LobbyTransport of(Lobby lobby) {
+        io.vertx.core.transport.Transport preferred = io.vertx.core.transport.Transport.nativeTransport();
+        return new LobbyTransport(
+                (preferred != null && preferred.available() ? preferred : NIO).implementation(), lobby);
+    }
+
+    @Override
+    public ChannelFactory<? extends ServerChannel> serverChannelFactory(boolean domainSocket) {
+        return () -> {
+            ServerChannel port = own.serverChannelFactory(domainSocket).newChannel();
+            port.pipeline().addFirst(lobby);
+            return port;
+        };
+    }
+
+    @Override
+    public void configure(TcpConfig config, boolean domainSocket, ServerBootstrap bootstrap) {
+        own.configure(config, domainSocket, bootstrap);
+    }
+
+    @Override
+    public IoHandlerFactory ioHandlerFactory() {
+        return own.ioHandlerFactory();
+    }
+
+    @Override
+    public ChannelFactory<? extends Channel> channelFactory(boolean domainSocket) {
+        return own.channelFactory(domainSocket);
+    }
+
+    @Override
+    @SuppressWarnings("deprecation") // The interface names the type.
+    public DatagramChannel datagramChannel(io.netty.channel.socket.InternetProtocolFamily family) {
+        return own.datagramChannel(family);
+    }
+
+    @Override
+    public ChannelFactory<? extends DatagramChannel> datagramChannelFactory() {
+        return own.datagramChannelFactory();
+    }
+
+    @Override
+    public String name() {
+        return "lobby";
+    }
+
+    @Override
+    public boolean available() {
+        return true;
+    }
+
+    @Override
+    public @Nullable Throwable unavailabilityCause() {
+        return null;
+    }
+
+    @Override
+    public Transport implementation() {
+        return this;
+    }
+}

@@ -1,0 +1,122 @@
+package io.crossvenue.api.http;
+
+import static io.crossvenue.api.http.ScriptedFront.ALICE;
+import static io.crossvenue.api.http.ScriptedFront.BOB;
+import static io.crossvenue.api.http.ScriptedFront.OPERATOR;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.Socket;
+import java.net.SocketException;
+import java.net.SocketTimeoutException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ConnectionRoomTest {
+    private static final Duration FOR_EVER = Duration.ofHours(1);
+    private static final ConnectionWatch.Patience ENDLESS = new ConnectionWatch.Patience(FOR_EVER, FOR_EVER, FOR_EVER);
+
+    private final List<Socket> sockets = new ArrayList<>();
+    private TestServer server;
+
+    @AfterEach
+    void close() throws IOException {
+        for (Socket socket : sockets) {
+            socket.close();
+        }
+        server.close();
+    }
+
+    @Test
+    void silentConnectionsGiveWayToAnOperatorAndDisplaceNoTrader() throws IOException {
+        start(ENDLESS);
+        Socket trader = open("");
+        assertThat(status(trader, "GET /v1/me", ALICE)).isEqualTo(200);
+        Socket oldest = open("");
+        for (int i = 0; i < 60; i++) {
+            open(i % 2 == 0 ? "" : "GET /v1/sta");
+        }
+
+        assertThat(killSwitch()).isEqualTo(200);
+        assertThat(oldest.getInputStream().read()).isEqualTo(-1);
+        assertThat(status(trader, "GET /v1/me", ALICE)).isEqualTo(200);
+    }
+
+    @Test
+    void tradersCannotTakeTheOperatorsRoomNorOneTraderAllOfTheirs() throws IOException {
+        start(ENDLESS);
+        List<Integer> answers = new ArrayList<>();
+        for (int i = 0; i < 30; i++) {
+            answers.add(status(open(""), "GET /v1/me", i < 15 ? ALICE : BOB));
+        }
+
+        assertThat(answers.subList(0, 15)).filteredOn(status -> status == 200).hasSize(8);
+        assertThat(answers.subList(15, 30)).filteredOn(status -> status == 200).hasSize(8);
+        assertThat(answers).containsOnly(200, 429);
+        assertThat(killSwitch()).isEqualTo(200);
+        assertThat(status(open(""), "DELETE /v1/orders/K1", ALICE)).isEqualTo(202);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "GET /v1/status HTTP/1.1\r\nX-Slow: ",
+                "GET /v1/health HTTP/1.1\r\nHost: a\r\n\r\nGET /v1/status HTTP/1.1\r\nX-Slow: ",
+                "POST /v1/orders HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer alice-key\r\nContent-Length: 60000\r\n\r\n"
+            })
+    void aRequestThatComesAByteAtATimeIsCutOff(String start) throws IOException {
+        Duration brief = Duration.ofMillis(200);
+        start(new ConnectionWatch.Patience(brief, brief, brief));
+        Socket slow = open(start);
+        slow.setSoTimeout(20);
+
+        boolean closed = false;
+        for (int sent = 0; sent < 2_000 && !closed; sent++) {
+            try {
+                slow.getOutputStream().write('a');
+                closed = slow.getInputStream().read(new byte[4_096]) == -1;
+            } catch (SocketTimeoutException stillOpen) {
+                closed = false;
+            } catch (SocketException reset) {
+                closed = true;
+            }
+        }
+        assertThat(closed).isTrue();
+    }
+
+    private void start(ConnectionWatch.Patience patience) {
+        Capacity.Pool plenty = new Capacity.Pool("calls", 100, 100);
+        server = new TestServer(new Capacity(20, patience, plenty, plenty, plenty));
+    }
+
+    private Socket open(String sent) throws IOException {
+        sockets.add(server.raw(sent));
+        return sockets.get(sockets.size() - 1);
+    }
+
+    private int killSwitch() {
+        return server.call("PUT", "/v1/admin/kills", OPERATOR, "{\"scope\":\"desk\",\"on\":true}")
+                .statusCode();
+    }
+
+    /** Reads one whole answer. */
+    private static int status(Socket socket, String call, String key) throws IOException {
+        socket.getOutputStream()
+                .write((call + " HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer " + key + "\r\n\r\n").getBytes(US_ASCII));
+        StringBuilder head = new StringBuilder();
+        while (head.indexOf("\r\n\r\n") < 0) {
+            int next = socket.getInputStream().read();
+            assertThat(next).isNotNegative();
+            head.append((char) next);
+        }
+        socket.getInputStream()
+                .readNBytes(Integer.parseInt(head.toString().replaceAll("(?s).*content-length: (\\d+).*", "$1")));
+        return Integer.parseInt(head.substring(9, 12));
+    }
+}
