@@ -17,8 +17,11 @@ public interface Replica {
      */
     void confirmLeader(long term, Runnable task);
 
-    /** Asks a caught-up follower to take over, if this replica leads. */
+    /** Asks the {@linkplain StateMachine#fitness fittest} caught-up follower to take over, if this replica leads. */
     void handOver();
+
+    /** The same, but only to a follower that is fitter than this replica. Returns whether a handover has begun. */
+    boolean handOverToFitter();
 
     /** Ends the term at once, if this replica still leads in it. {@link StateMachine#stopLeading} follows. */
     void stepDown(long term);

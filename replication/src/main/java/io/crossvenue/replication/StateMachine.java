@@ -28,6 +28,11 @@ public interface StateMachine {
     /** While this replica leads, {@link Replica#doubts} has gained a newer one. */
     default void doubtsChanged() {}
 
+    /** How well a router could serve as leader; higher is better. It guides handovers, and has no say in votes. */
+    default int fitness(int router) {
+        return 0;
+    }
+
     /** Comes before any entry of a later term is applied. Proposals not yet applied may or may not commit. */
     void stopLeading();
 }

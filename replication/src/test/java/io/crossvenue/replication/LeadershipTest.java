@@ -169,6 +169,21 @@ class LeadershipTest {
         assertThat(leaders.get()).containsExactly(0, 1, 2, 3);
     }
 
+    @Test
+    void aFirstChoiceThatIsLessFitGivesUpTheLeadAndAsksForItOnlyOnceItIsFitAgain() {
+        Cluster cluster = new Cluster(1, 3, 2, 3, Cluster.SMALL).startAll().awaitReady();
+        Ledger first = cluster.ledger(0);
+        first.onLoop(first.replica::handOverToFitter);
+        assertThat(cluster.warm().leader(0)).as("when no other is fitter").isZero();
+
+        first.unfitRouter = 0;
+        first.onLoop(first.replica::handOverToFitter);
+        assertThat(cluster.warm().warm().warm().leader(0)).isEqualTo(1);
+
+        first.unfitRouter = -1;
+        assertThat(cluster.warm().warm().leader(0)).isZero();
+    }
+
     private static Duration failover(int seed, int routers, Consumer<Cluster> fault) {
         Cluster cluster = new Cluster(seed, routers, 1, routers, Cluster.SMALL)
                 .startAll()

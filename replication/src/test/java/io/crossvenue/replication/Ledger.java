@@ -19,6 +19,7 @@ final class Ledger implements StateMachine {
     long hash;
     long leadingTerm = -1;
     List<HistoryDoubt> doubtsAtTermStart = List.of();
+    int unfitRouter = -1;
     int restores;
     long recoveryNs;
     private long lastTerm;
@@ -115,6 +116,11 @@ final class Ledger implements StateMachine {
         leadingTerm = term;
         doubtsAtTermStart = replica.doubts();
         proposed = 0;
+    }
+
+    @Override
+    public int fitness(int of) {
+        return of == unfitRouter ? 0 : 1;
     }
 
     @Override

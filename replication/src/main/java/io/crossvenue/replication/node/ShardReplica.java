@@ -111,6 +111,11 @@ final class ShardReplica implements Replica, AutoCloseable {
     }
 
     @Override
+    public boolean handOverToFitter() {
+        return raft != null && raft.handOverToFitter();
+    }
+
+    @Override
     public void vouchWithout(int router) {
         if (recovery != null && group.routers().contains(router)) {
             recovery.vouchWithout(router);

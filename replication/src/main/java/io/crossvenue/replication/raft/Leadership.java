@@ -4,9 +4,11 @@ import io.crossvenue.replication.Group;
 import io.crossvenue.replication.ReplicationEvent;
 import io.crossvenue.replication.log.DurableLog;
 import io.crossvenue.replication.log.Position;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -22,6 +24,7 @@ final class Leadership {
     private final Mesh mesh;
     private final DurableLog log;
     private final Applier applier;
+    private final IntUnaryOperator fitness;
     private final int term;
     private final Map<Integer, Feeder> feeders = new LinkedHashMap<>();
     private boolean serving;
@@ -32,12 +35,20 @@ final class Leadership {
     private @Nullable Feeder successor;
     private int handoverBeats;
 
-    Leadership(Group group, Node node, Mesh mesh, DurableLog log, Applier applier, Snapshots snapshots) {
+    Leadership(
+            Group group,
+            Node node,
+            Mesh mesh,
+            DurableLog log,
+            Applier applier,
+            Snapshots snapshots,
+            IntUnaryOperator fitness) {
         this.group = group;
         this.node = node;
         this.mesh = mesh;
         this.log = log;
         this.applier = applier;
+        this.fitness = fitness;
         this.term = node.term();
         this.commitIndexAtBeat = node.last().index();
         group.others().forEach(router -> feeders.put(router, new Feeder(group, node, mesh, snapshots, router)));
@@ -84,14 +95,16 @@ final class Leadership {
         }
     }
 
-    /** Begins a handover to the first follower that is acceptable and keeps up, if there is one. */
-    void handOver(Predicate<Integer> acceptable) {
-        if (successor == null) {
-            successor = feeders.values().stream()
-                    .filter(feeder -> acceptable.test(feeder.follower()) && feeder.hasReached(commitIndexAtBeat))
-                    .findFirst()
-                    .orElse(null);
+    /** Begins a handover to the fittest follower that is acceptable and keeps up. Returns whether this call began one. */
+    boolean handOver(Predicate<Integer> acceptable) {
+        if (successor != null) {
+            return false;
         }
+        successor = feeders.values().stream()
+                .filter(feeder -> acceptable.test(feeder.follower()) && feeder.hasReached(commitIndexAtBeat))
+                .max(Comparator.comparingInt(feeder -> fitness.applyAsInt(feeder.follower())))
+                .orElse(null);
+        return successor != null;
     }
 
     void relink(int router) {

@@ -100,6 +100,17 @@ public final class RaftReplica {
         lead(node.term(), leading -> leading.handOver(router -> true));
     }
 
+    public boolean handOverToFitter() {
+        boolean begun = leadership != null
+                && leadership.isServing()
+                && !leadership.isOver()
+                && leadership.handOver(this::isFitter);
+        if (begun) {
+            pumpSoon();
+        }
+        return begun;
+    }
+
     /** Shuts out the router's earlier generations. That is durable with the log's next sync. */
     public void fence(int router, long generation) {
         mesh.fence(router, generation);
@@ -110,6 +121,10 @@ public final class RaftReplica {
         String waitingFor = waitingFor();
         return new ReplicaStatus(
                 role, node.term(), node.leader(), applier.applied().index(), waitingFor.isEmpty(), waitingFor);
+    }
+
+    private boolean isFitter(int router) {
+        return machine.fitness(router) > machine.fitness(group.membership().self());
     }
 
     private String waitingFor() {
@@ -162,7 +177,7 @@ public final class RaftReplica {
         elections.beat();
         // A leader outlasts its followers' patience a little, so that it never leaves while they would still follow.
         ifLeading(leading -> leading.beat(elections.silentBeatsMax() + 1));
-        if (homing.beat(node.leader() >= 0 && !node.leads() && waitingFor().isEmpty())) {
+        if (homing.beat(node.leader() >= 0 && !node.leads() && waitingFor().isEmpty() && !isFitter(node.leader()))) {
             mesh.send(node.leader(), new Message.Reclaim());
         }
         settle();
@@ -202,7 +217,7 @@ public final class RaftReplica {
         }
         if (leadership == null && node.leads()) {
             group.count(ReplicationEvent.ELECTED);
-            leadership = new Leadership(group, node, mesh, log, applier, snapshots);
+            leadership = new Leadership(group, node, mesh, log, applier, snapshots, machine::fitness);
         }
     }
 
