@@ -62,7 +62,15 @@ public final class MarketJson {
                             .number("size", seen.bestSize())
                             .money("surplus", seen.bestSurplusMicros()));
         }
-        out.money("saving", savingMicros);
+        out.money("saving", savingMicros)
+                .money("steppingAsideSaving", arrival.steppingAsideMicros())
+                .list(
+                        "passedOver",
+                        arrival.passedOver(),
+                        (one, level) -> one.text("venue", level.venue())
+                                .price("price", level.price())
+                                .number("size", level.size())
+                                .word("why", level.why()));
     }
 
     private static long net(Side side, Quote.Leg leg) {

@@ -73,6 +73,8 @@ public final class OrderJson {
         Stop stop = order.stop();
         if (stop != null && order.status() != Status.FILLED) {
             out.word("reason", stop);
+        } else if (order.hold() != null) {
+            out.word("reason", order.hold());
         }
         Terms amending = order.amending();
         if (amending != null) {

@@ -103,7 +103,8 @@ final class ScriptedFront implements Front {
                 1,
                 2,
                 fills,
-                List.of());
+                List.of(),
+                null);
     }
 
     static CompletableFuture<Page> page(Long next, Order... orders) {

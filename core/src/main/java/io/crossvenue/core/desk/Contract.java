@@ -5,18 +5,24 @@ import io.crossvenue.core.order.Listing;
 import io.crossvenue.core.order.Outcome;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Something to trade.
  *
  * @param listings where it trades; if empty, on every venue that knows its name, as YES
+ * @param terms by venue, for the listings whose terms an operator has set
  */
-public record Contract(String name, String title, List<Listing> listings) {
+public record Contract(String name, String title, List<Listing> listings, Map<String, ListingTerms> terms) {
     private static final int TITLE_LENGTH_MAX = 300;
 
     public Contract {
+        terms = Objects.requireNonNullElse(terms, Map.of()); // Format version 1 has none.
+
         Names.check("contract", name);
         Refusal.require(
                 title.length() <= TITLE_LENGTH_MAX, "title may have at most " + TITLE_LENGTH_MAX + " characters");
@@ -25,6 +31,28 @@ public record Contract(String name, String title, List<Listing> listings) {
             Names.checkSymbol(listing.symbol());
             Refusal.require(venues.add(listing.venue()), name + " is listed twice on " + listing.venue());
         }
+    }
+
+    public Contract(String name, String title, List<Listing> listings) {
+        this(name, title, listings, Map.of());
+    }
+
+    public ListingTerms termsOn(String venue) {
+        return terms.getOrDefault(venue, ListingTerms.NONE);
+    }
+
+    public Contract withTerms(String venue, ListingTerms set) {
+        Map<String, ListingTerms> all = new TreeMap<>(terms);
+        all.compute(venue, (same, old) -> set.equals(ListingTerms.NONE) ? null : set);
+        return new Contract(name, title, listings, all);
+    }
+
+    /** Terms stay with each listing that stays as it is. */
+    public Contract with(String newTitle, List<Listing> newListings) {
+        Contract relisted = new Contract(name, newTitle, newListings);
+        Map<String, ListingTerms> kept = new TreeMap<>(terms);
+        kept.keySet().removeIf(venue -> !Objects.equals(on(venue), relisted.on(venue)));
+        return new Contract(name, newTitle, newListings, kept);
     }
 
     public @Nullable Listing on(String venue) {

@@ -30,7 +30,8 @@ public record VenueTerms(
         FeeSchedule fee,
         @Nullable FeeSchedule nextFee,
         long nextFeeFromMicros,
-        List<AnnouncedFee> laterFees) {
+        List<AnnouncedFee> laterFees,
+        SelfTrade selfTrade) {
 
     /** The old schedule stays in the checks for this long after a change, in case our clock runs ahead. */
     private static final long CHANGEOVER_MICROS = 60_000_000;
@@ -46,11 +47,12 @@ public record VenueTerms(
         Refusal.require(messagesPerSec >= 1, "messagesPerSec must be at least 1");
         Refusal.require(queriesPerSec >= 0, "queriesPerSec must not be negative");
         laterFees = Objects.requireNonNullElse(laterFees, List.of());
+        selfTrade = Objects.requireNonNullElse(selfTrade, SelfTrade.CANCEL_NEW);
     }
 
     public VenueTerms(
             String name, Finality finality, int tick, int messagesPerSec, int queriesPerSec, FeeSchedule fee) {
-        this(name, finality, tick, messagesPerSec, queriesPerSec, fee, null, 0, List.of());
+        this(name, finality, tick, messagesPerSec, queriesPerSec, fee, null, 0, List.of(), SelfTrade.CANCEL_NEW);
     }
 
     public FeeSchedule feeAt(long wallMicros) {
@@ -86,7 +88,30 @@ public record VenueTerms(
     /** These terms with the same fees. */
     public VenueTerms with(Finality finality, int tick, int messagesPerSec, int queriesPerSec) {
         return new VenueTerms(
-                name, finality, tick, messagesPerSec, queriesPerSec, fee, nextFee, nextFeeFromMicros, laterFees);
+                name,
+                finality,
+                tick,
+                messagesPerSec,
+                queriesPerSec,
+                fee,
+                nextFee,
+                nextFeeFromMicros,
+                laterFees,
+                selfTrade);
+    }
+
+    public VenueTerms with(SelfTrade handling) {
+        return new VenueTerms(
+                name,
+                finality,
+                tick,
+                messagesPerSec,
+                queriesPerSec,
+                fee,
+                nextFee,
+                nextFeeFromMicros,
+                laterFees,
+                handling);
     }
 
     /** See {@link DeskChange.SetFee}. */
@@ -128,7 +153,7 @@ public record VenueTerms(
 
     private VenueTerms withFees(FeeSchedule first, List<AnnouncedFee> announced) {
         return announced.isEmpty()
-                ? new VenueTerms(name, finality, tick, messagesPerSec, queriesPerSec, first)
+                ? new VenueTerms(name, finality, tick, messagesPerSec, queriesPerSec, first).with(selfTrade)
                 : new VenueTerms(
                         name,
                         finality,
@@ -138,6 +163,7 @@ public record VenueTerms(
                         first,
                         announced.get(0).fee(),
                         announced.get(0).fromMicros(),
-                        List.copyOf(announced.subList(1, announced.size())));
+                        List.copyOf(announced.subList(1, announced.size())),
+                        selfTrade);
     }
 }

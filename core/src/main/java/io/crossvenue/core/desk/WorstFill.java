@@ -20,10 +20,12 @@ public final class WorstFill {
     private final Outcome listed;
     private final Side side;
     private final int limit;
+    private final boolean postOnly;
 
-    public WorstFill(VenueTerms venue, Listing listing, Terms terms, long wallMicros) {
-        fees = venue.possibleFees(wallMicros);
-        tick = venue.tick();
+    public WorstFill(ListingRules rules, Listing listing, Terms terms) {
+        fees = rules.possibleFees();
+        tick = rules.tick();
+        postOnly = terms.options().postOnly();
         ordered = terms.outcome();
         listed = listing.outcome();
         side = ordered.side(terms.side(), listed);
@@ -42,7 +44,10 @@ public final class WorstFill {
             if (resting) {
                 size = fee.sizeWithin(fee.maker(), own, marginMicros(own), size);
             }
-            // A resting child too can trade as a taker on arrival.
+            if (resting && postOnly) {
+                continue;
+            }
+            // Any other resting child can trade as a taker on arrival.
             long worst = fee.worstMicros(fee.taker());
             for (int at = own; size > 0 && tradable(at) && marginMicros(at) < worst; at = better(at)) {
                 size = fee.sizeWithin(fee.taker(), at, marginMicros(at), size);

@@ -45,7 +45,7 @@ final class Admission {
     }
 
     void submit(OrderKey key, Terms terms) {
-        List<Book> books = booksOf(key.contract());
+        List<Book> books = booksOf(key.contract(), terms);
         rate(key.trader());
         if (ledger.orders().openCount() >= OPEN_ORDERS_MAX) {
             throw new Refusal(Kind.UNAVAILABLE, "this shard already has " + OPEN_ORDERS_MAX + " open orders");
@@ -57,7 +57,10 @@ final class Admission {
             throw new Refusal(Kind.NOT_ALLOWED, "contract " + key.contract() + " is closed");
         }
         if (books.stream().allMatch(book -> book.state() == Book.State.UNLISTED)) {
-            throw new Refusal(Kind.NOT_ALLOWED, "no venue lists contract " + key.contract());
+            throw new Refusal(
+                    Kind.NOT_ALLOWED,
+                    (terms.options().venues().isEmpty() ? "no venue" : "none of the chosen venues") + " lists contract "
+                            + key.contract());
         }
         if (books.stream().noneMatch(this::inContact)) {
             throw new Refusal(Kind.UNAVAILABLE, "no venue that lists " + key.contract() + " is in contact");
@@ -69,11 +72,14 @@ final class Admission {
         distance(key, terms);
     }
 
-    List<Book> booksOf(String contract) {
+    List<Book> booksOf(String contract, Terms terms) {
         if (ledger.desk().contract(contract) == null) {
             throw new Refusal(Kind.INVALID, "unknown contract '" + contract + "'");
         }
-        return liquidity.books(contract);
+        for (String venue : terms.options().venues()) {
+            Refusal.require(ledger.desk().venue(venue) != null, "venues names the unknown venue '" + venue + "'");
+        }
+        return liquidity.books(contract, terms);
     }
 
     void rate(String trader) {
@@ -111,7 +117,7 @@ final class Admission {
     }
 
     private Stream<Long> costs(OrderKey key, Terms terms, Side taker) {
-        return liquidity.levels(key.contract(), terms.outcome(), taker, 1).stream()
+        return liquidity.levels(liquidity.books(key.contract()), terms.outcome(), taker, 1).stream()
                 .map(level -> terms.side().cost(level.price()));
     }
 

@@ -1,9 +1,11 @@
 package io.crossvenue.core.lead;
 
 import io.crossvenue.core.Time;
+import io.crossvenue.core.market.Book;
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.order.Level;
 import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.plan.Offer;
@@ -43,13 +45,21 @@ final class Aim {
         this.tactics = tactics;
     }
 
-    List<Shot> round(Order order, List<Offer> offers, long wallMicros) {
+    List<Shot> round(Order order, long free, List<Offer> offers) {
         Terms terms = order.terms();
-        long free = order.free();
         boolean roomy = terms.immediate() && liquidity.shifting();
         boolean again = roomy && !order.children().isEmpty();
-        List<Offer> legs =
-                tactics.split(offers, terms, free, offer -> again ? delayMicros(offer, free) : 0, wallMicros);
+        List<Offer> legs = tactics.split(offers, terms, free, offer -> again ? delayMicros(offer.book(), free) : 0);
+        for (Offer leg : legs) {
+            if (leg.size() < leg.rules().minTakingSize()) {
+                return round(
+                        order,
+                        free,
+                        offers.stream()
+                                .filter(offer -> !offer.book().equals(leg.book()))
+                                .toList());
+            }
+        }
         long spare = free - legs.stream().mapToLong(Offer::size).sum();
         List<Shot> shots = new ArrayList<>(legs.size());
         for (Offer leg : legs) {
@@ -58,7 +68,7 @@ final class Aim {
                 // Size that no venue shows is better placed where more may have come than left unsent.
                 long size = leg.size() + Math.min(leg.size(), spare / (legs.size() - shots.size()));
                 long slack = Math.min(SLACK_MICROS / size, again ? Long.MAX_VALUE : FIRST_ROUND_SLACK_EACH_MICROS);
-                shot = widen(order, shot, size, nextBestCost(terms, leg, offers, legs) + slack, wallMicros);
+                shot = widen(order, shot, size, nextBestCost(terms, leg, offers, legs) + slack);
                 spare -= shot.size - leg.size();
             }
             shots.add(shot);
@@ -71,23 +81,37 @@ final class Aim {
         long ageMicros = Math.abs(wallMicros - order.createdAtMicros());
         return ageMicros < 1_000 * Math.min(WAIT_MILLIS_MAX, order.free() / CONTRACTS_PER_MILLISECOND)
                 && liquidity.shifting()
-                && liquidity.awaitsFeeds(order.key().contract(), order.terms().yesSide());
+                && liquidity.awaitsFeeds(order);
     }
 
-    private long delayMicros(Offer offer, long size) {
-        long roundTripNs = liquidity.gateway(offer.book()).timing().roundTripNs(0.9);
+    /** What another round trip to the book's venue costs an immediate order. In a quiet market it costs nothing. */
+    long roundTripMicros(Book book, long size) {
+        return liquidity.shifting() ? delayMicros(book, size) * size : 0;
+    }
+
+    /** How long a wait this much money pays for. */
+    static long worthWaitingNs(long micros) {
+        return micros / MILLISECOND_MICROS * Time.MILLIS;
+    }
+
+    private long delayMicros(Book book, long size) {
+        long roundTripNs = liquidity.gateway(book).timing().roundTripNs(0.9);
         return Math.min(MILLISECOND_EACH_MICROS, MILLISECOND_MICROS / size) * roundTripNs / Time.MILLIS;
     }
 
     /** The shot with that size and the boldest price within that net cost, if it is safe; else as it was. */
-    private Shot widen(Order order, Shot shot, long size, long costMicros, long wallMicros) {
+    private Shot widen(Order order, Shot shot, long size, long costMicros) {
         Terms terms = order.terms();
         Side side = terms.side();
         List<Level> levels = shot.leg.levels();
         long room =
                 Math.max(0, costMicros - side.cost(levels.get(levels.size() - 1).netMicros()));
         long wanted = side.cost(shot.price) + room / Dollars.MICROS_PER_PRICE_UNIT;
-        int price = liquidity.boldestPrice(order, shot.leg.book(), wanted, false, size, wallMicros);
+        Book book = shot.leg.book();
+        int clear = liquidity.own(book.contract()).takingReach(book.venue(), terms.yesSide());
+        long reach = Math.min(wanted, side.cost(Outcome.YES.price(clear, terms.outcome())));
+        int price = liquidity.boldestPrice(
+                terms, book, terms.outcome().price((int) side.cost(reach), Outcome.YES), false, size);
         return price != 0 && side.cost(price) >= side.cost(shot.price) ? new Shot(shot.leg, price, size) : shot;
     }
 

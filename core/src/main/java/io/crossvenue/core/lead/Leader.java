@@ -72,7 +72,7 @@ public final class Leader {
         this.listener = listener;
         proposals = new Proposals(committed.copy(new Changes()), time, listener::entryWanted);
         liquidity = new Liquidity(market, proposals, this::gateway, tactics, time);
-        routing = new Routing(proposals, liquidity, this::gateway, tactics, time, listener::count, this::attend);
+        routing = new Routing(proposals, liquidity, tactics, time, listener::count, this::attend);
         admission = new Admission(proposals.ledger(), liquidity, routing::waiting, time);
         standing = new Standing(proposals, liquidity, routing, time, this::attend);
         committed.orders().open().forEach(this::inherit);
@@ -102,9 +102,9 @@ public final class Leader {
     /** Plans a new order's first children at once, so that they share its entry. */
     public Order submit(OrderKey key, Terms terms, Command.Checked checked) {
         admission.submit(key, terms);
-        proposals.propose(new Command.Submit(key, terms, checked, liquidity.arrival(key.contract(), terms)));
+        proposals.propose(new Command.Submit(key, terms, checked, routing.survey.arrival(key.contract(), terms)));
         long number = Objects.requireNonNull(ahead().orders().byKey(key)).number();
-        routing.decide(number);
+        routing.arrive(number);
         undecided.remove(number);
         return proposals.order(number);
     }
@@ -124,7 +124,7 @@ public final class Leader {
         Order order = proposals.order(settle.order());
         Child child = Objects.requireNonNull(order.child(settle.childId()));
         gateway(child.venue()).forget(child.id());
-        liquidity.ended(order, child, 0);
+        routing.ends.ended(order.number(), child, 0);
     }
 
     /** A final order never changes, so a report that contradicts it only halts the venue and alerts. */
@@ -184,14 +184,14 @@ public final class Leader {
     }
 
     public Quote quote(String contract, Terms terms) {
-        admission.booksOf(contract);
-        return liquidity.quote(contract, terms);
+        admission.booksOf(contract, terms);
+        return routing.survey.quote(contract, terms);
     }
 
     public MergedBook book(String contract, Outcome outcome) {
         return new MergedBook(
-                liquidity.levels(contract, outcome, Side.SELL, BOOK_DEPTH),
-                liquidity.levels(contract, outcome, Side.BUY, BOOK_DEPTH));
+                liquidity.levels(liquidity.books(contract), outcome, Side.SELL, BOOK_DEPTH),
+                liquidity.levels(liquidity.books(contract), outcome, Side.BUY, BOOK_DEPTH));
     }
 
     /** The caller also stops this leader's timers and closes its connections. */
@@ -270,7 +270,7 @@ public final class Leader {
             propose(command(order, before, report, queries));
             Child after = Objects.requireNonNull(proposals.order(order.number()).child(before.id()));
             if (after.state().ended() && !before.state().ended()) {
-                liquidity.ended(order, after, report.asOfMicros());
+                routing.ends.ended(order.number(), after, report.asOfMicros());
             } else if (before.settled() && !after.settled()) {
                 gateway(venue).inherit(order, after);
             }

@@ -1,13 +1,17 @@
 package io.crossvenue.core.lead;
 
 import io.crossvenue.core.Time;
+import io.crossvenue.core.desk.Contract;
+import io.crossvenue.core.desk.ListingRules;
+import io.crossvenue.core.desk.ListingTerms;
 import io.crossvenue.core.desk.WorstFill;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.market.Claims;
 import io.crossvenue.core.market.Ladder;
 import io.crossvenue.core.market.Market;
-import io.crossvenue.core.money.FeeSchedule;
-import io.crossvenue.core.order.Arrival;
+import io.crossvenue.core.market.OwnOrders;
+import io.crossvenue.core.market.OwnOrders.Own;
+import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Intent;
@@ -17,8 +21,6 @@ import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.plan.Offer;
-import io.crossvenue.core.plan.Planner;
-import io.crossvenue.core.plan.Quote;
 import io.crossvenue.core.settle.Availability;
 import io.crossvenue.core.settle.Gateway;
 import java.util.ArrayList;
@@ -28,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** What a leader can trade with: the books, less the desk's claims, on the venues that it is in contact with. */
 final class Liquidity {
@@ -36,14 +39,17 @@ final class Liquidity {
 
     private final Market market;
     private final Shortfalls shortfalls;
+    private final RefusedTerms refusedTerms;
     private final Proposals proposals;
     private final Function<String, Gateway> gateways;
     private final Tactics tactics;
     private final Map<String, Claims> claims = new HashMap<>();
+    private final Map<String, OwnOrders> own = new HashMap<>();
 
     Liquidity(Market market, Proposals proposals, Function<String, Gateway> gateways, Tactics tactics, Time time) {
         this.market = market;
         shortfalls = new Shortfalls(time);
+        refusedTerms = new RefusedTerms(time);
         this.proposals = proposals;
         this.gateways = gateways;
         this.tactics = tactics;
@@ -51,6 +57,31 @@ final class Liquidity {
 
     List<Book> books(String contract) {
         return market.books(contract);
+    }
+
+    /** Those of the venues that the trader has chosen. */
+    List<Book> books(String contract, Terms terms) {
+        List<Book> all = books(contract);
+        return terms.options().venues().isEmpty()
+                ? all
+                : all.stream()
+                        .filter(book -> terms.options().allows(book.venue()))
+                        .toList();
+    }
+
+    List<Book> books(Order order) {
+        return books(order.key().contract(), order.terms());
+    }
+
+    /** Null if the desk no longer has the child's listing. */
+    @Nullable
+    Book bookOf(Order order, Child child) {
+        for (Book book : books(order.key().contract())) {
+            if (book.listing().equals(child.intent().listing())) {
+                return book;
+            }
+        }
+        return null;
     }
 
     boolean closed(String contract) {
@@ -61,12 +92,29 @@ final class Liquidity {
         return claims.computeIfAbsent(contract, name -> new Claims());
     }
 
+    OwnOrders own(String contract) {
+        return own.computeIfAbsent(contract, name -> new OwnOrders());
+    }
+
     Gateway gateway(Book book) {
-        return gateways.apply(book.feed().venue());
+        return gateways.apply(book.venue());
+    }
+
+    Gateway gateway(Child child) {
+        return gateways.apply(child.venue());
+    }
+
+    ListingRules rules(Book book) {
+        return refusedTerms.applyTo(book, statedRules(book));
+    }
+
+    /** Returns what a child that was rejected as invalid has taught, in words; empty if nothing. */
+    String learnFromReject(Book book, Intent refused) {
+        return refusedTerms.learn(book, statedRules(book), refused);
     }
 
     Availability availability(Book book) {
-        if (!proposals.ledger().mayRouteTo(book.feed().venue())) {
+        if (!proposals.ledger().mayRouteTo(book.venue()) || book.feed().halted()) {
             return Availability.AWAY;
         }
         Availability session = gateway(book).availability();
@@ -77,14 +125,17 @@ final class Liquidity {
         };
     }
 
-    /** The offers of the books that pass the test, each up to the size wanted. */
+    boolean ready(Book book) {
+        return availability(book) == Availability.READY;
+    }
+
+    /** The offers of the books that pass the test, each up to the size wanted, and short of the desk's own orders. */
     List<Offer> offers(String contract, Terms terms, long wanted, Predicate<Book> usable) {
         List<Offer> offers = new ArrayList<>();
-        Claims inPlay = claims(contract);
-        long now = proposals.atMicros();
-        for (Book book : books(contract)) {
-            Offer offer = book.state() == Book.State.OPEN && usable.test(book)
-                    ? Offer.of(book, gateway(book).terms(), inPlay, terms, wanted, now)
+        OwnOrders ours = own(contract);
+        for (Book book : books(contract, terms)) {
+            Offer offer = usable.test(book)
+                    ? offer(book, terms, wanted, ours.takingReach(book.venue(), terms.yesSide()))
                     : null;
             if (offer != null) {
                 offers.add(offer);
@@ -93,36 +144,52 @@ final class Liquidity {
         return offers;
     }
 
-    Quote quote(String contract, Terms terms) {
-        List<Offer> offers = offers(contract, terms, terms.size(), this::inContact);
-        long now = proposals.atMicros();
-        List<Quote.Leg> legs = tactics.split(offers, terms, terms.size(), offer -> 0, now).stream()
-                .map(leg -> leg.priced(terms, now))
-                .toList();
-        return new Quote(legs, arrival(contract, terms));
+    /** Other firms' free size on one book, as if none of the desk's own orders were in its way. */
+    @Nullable
+    Offer offerBehindOwn(Book book, Terms terms, long wanted) {
+        return offer(book, terms, wanted, terms.yesSide() == Side.BUY ? Dollars.ONE : 0);
     }
 
-    Arrival arrival(String contract, Terms terms) {
-        long now = proposals.atMicros();
-        List<Level> seen = levels(contract, terms.outcome(), terms.side(), 1);
-        Offer best = Planner.bestSingle(offers(contract, terms, terms.size(), this::inContact), terms, now);
-        return best == null
-                ? new Arrival(seen, "", 0, 0)
-                : new Arrival(
-                        seen,
-                        best.venue().name(),
-                        best.size(),
-                        best.priced(terms, now).surplusMicros());
+    private @Nullable Offer offer(Book book, Terms terms, long wanted, int reach) {
+        Side taker = terms.yesSide();
+        Claims inPlay = claims(book.contract());
+        inPlay.expire(book);
+        if (terms.options().postOnly() || book.side(taker.opposite()).depth() == 0) {
+            return null;
+        }
+        return Offer.of(
+                book,
+                rules(book),
+                terms,
+                wanted,
+                reach,
+                (price, shown) ->
+                        inPlay.unclaimed(book.venue(), taker, price, othersSize(book, taker.opposite(), price, shown)));
     }
 
-    /** Displayed levels that a taker on this side would meet, to that depth on each venue, best net price first. */
-    List<Level> levels(String contract, Outcome outcome, Side taker, int depth) {
+    /** What a displayed level holds besides the desk's own children. */
+    long othersSize(Book book, Side maker, int price, long shown) {
+        long others = shown;
+        for (Own child : own(book.contract()).restingAt(book.venue(), maker, price)) {
+            others -= sizeOf(child);
+        }
+        return Math.max(0, others);
+    }
+
+    /** What may yet fill of one of the desk's open children. */
+    long sizeOf(Own own) {
+        Child child = proposals.order(own.order()).child(own.id());
+        return child == null ? 0 : child.atRisk();
+    }
+
+    /** Displayed levels that a taker on this side would meet, to that depth on each book, best net price first. */
+    List<Level> levels(List<Book> books, Outcome outcome, Side taker, int depth) {
         List<Level> levels = new ArrayList<>();
-        for (Book book : books(contract)) {
+        for (Book book : books) {
             Ladder ladder = book.side(outcome.side(taker, Outcome.YES).opposite());
-            FeeSchedule fee = gateway(book).terms().feeAt(proposals.atMicros());
+            ListingRules rules = rules(book);
             for (int rank = 0; rank < Math.min(depth, ladder.depth()); rank++) {
-                levels.add(Offer.level(book, fee, outcome, taker, ladder.price(rank), ladder.size(rank)));
+                levels.add(Offer.level(book, rules, outcome, taker, ladder.price(rank), ladder.size(rank)));
             }
         }
         levels.sort(Comparator.comparingLong(level -> taker.cost(level.netMicros())));
@@ -135,25 +202,21 @@ final class Liquidity {
     }
 
     /** Whether some feed has yet to show what the desk's children on this side did to its book. */
-    boolean awaitsFeeds(String contract, Side taker) {
-        return books(contract).stream().anyMatch(book -> claims(contract).pending(book, taker));
+    boolean awaitsFeeds(Order order) {
+        Claims inPlay = claims(order.key().contract());
+        return books(order).stream()
+                .anyMatch(book -> inPlay.pending(book, order.terms().yesSide()));
     }
 
-    /**
-     * The boldest price for a child of this size that is safe for the limit, clear of the desk's own orders and no dearer
-     * than {@code cost}, which is a {@link Side#cost}. It is 0 if there is none.
-     */
-    int boldestPrice(Order order, Book book, long cost, boolean resting, long size, long wallMicros) {
-        Terms terms = order.terms();
-        Side side = terms.side();
-        int clear = claims(order.key().contract()).reach(book.feed().venue(), terms.yesSide(), resting);
-        long reach = Math.min(
-                cost, Math.min(side.cost(terms.limit()), side.cost(Outcome.YES.price(clear, terms.outcome()))));
-        return new WorstFill(gateway(book).terms(), book.listing(), terms, wallMicros)
-                .boldestPrice((int) side.cost(reach), resting, size);
+    /** The boldest price, up to that price of YES, at which a child of this size is safe for the limit; else 0. */
+    int boldestPrice(Terms terms, Book book, int reach, boolean resting, long size) {
+        Side side = terms.yesSide();
+        int from = (int) side.cost(Math.min(side.cost(reach), side.cost(terms.yesLimit())));
+        return new WorstFill(rules(book), book.listing(), terms)
+                .boldestPrice(Outcome.YES.price(from, terms.outcome()), resting, size);
     }
 
-    /** Sets the size aside for a child, or for a parent that is fetching its size back from elsewhere. */
+    /** Sets the size aside for a child, or for a parent that will send one as soon as it can. */
     void claim(String owner, Order order, Offer taken) {
         Terms terms = order.terms();
         if (tactics.respectsClaims()) {
@@ -174,32 +237,38 @@ final class Liquidity {
     }
 
     void opened(Order order, Child child) {
-        claims(order.key().contract()).opened(child.venue(), own(order, child));
+        own(order.key().contract()).add(ownChild(order, child));
     }
 
     /** What a child's end says of the book, as of that time on its venue's clock. */
     void ended(Order order, Child child, long venueMicros) {
         Claims inPlay = claims(order.key().contract());
-        Claims.Own own = own(order, child);
-        inPlay.ended(child.venue(), own, child.intent().size(), venueMicros);
+        Own ours = ownChild(order, child);
+        own(order.key().contract()).remove(ours);
+        if (ours.resting()) {
+            inPlay.markWithdrawn(
+                    child.venue(), ours.side(), ours.price(), child.intent().size(), venueMicros);
+        }
         if (child.state() == ChildState.FILLED) {
             inPlay.resolve(child.venue(), child.id(), venueMicros);
             return;
         }
         inPlay.release(child.venue(), child.id());
-        if (child.state() == ChildState.CANCELLED && !own.resting()) {
+        if (child.state() == ChildState.CANCELLED && !ours.resting()) {
             shortfalls.add();
-            inPlay.markGone(child.venue(), own.side(), own.price(), venueMicros);
+            inPlay.markGone(child.venue(), ours.side(), ours.price(), venueMicros);
         }
     }
 
-    private boolean inContact(Book book) {
-        return availability(book) != Availability.AWAY;
-    }
-
-    private static Claims.Own own(Order order, Child child) {
+    static Own ownChild(Order order, Child child) {
         Intent intent = child.intent();
         int price = order.terms().outcome().price(intent.price(), Outcome.YES);
-        return new Claims.Own(child.id(), order.terms().yesSide(), price, intent.resting());
+        return new Own(order.number(), child.id(), child.venue(), order.terms().yesSide(), price, intent.resting());
+    }
+
+    private ListingRules statedRules(Book book) {
+        Contract contract = proposals.ledger().desk().contract(book.contract());
+        ListingTerms set = contract == null ? ListingTerms.NONE : contract.termsOn(book.venue());
+        return book.rulesUnder(ListingRules.of(gateway(book).terms(), set, proposals.atMicros()));
     }
 }

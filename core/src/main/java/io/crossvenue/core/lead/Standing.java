@@ -2,10 +2,8 @@ package io.crossvenue.core.lead;
 
 import io.crossvenue.core.Time;
 import io.crossvenue.core.market.Book;
-import io.crossvenue.core.market.Claims;
-import io.crossvenue.core.order.Child;
+import io.crossvenue.core.market.OwnOrders;
 import io.crossvenue.core.order.Order;
-import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.core.order.Side;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -19,7 +17,7 @@ import java.util.TreeSet;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 
-/** Keeps an eye on the books for {@code gtd} and {@code gtc} orders, and on the clock for their expiry. */
+/** Keeps an eye on the books for orders that wait for size, and on the clock for their expiry. */
 final class Standing {
     /** Book changes are gathered for this long, so that a hot contract is not planned at the rate of its feed. */
     private static final long GATHER_NS = Time.MILLIS;
@@ -85,7 +83,7 @@ final class Standing {
 
     /** Follows an order as it is made, amended and finished. */
     void follow(Order order) {
-        if (order.terms().immediate()) {
+        if (!OrderWork.patient(order.terms())) {
             return;
         }
         Side side = order.terms().yesSide();
@@ -143,7 +141,7 @@ final class Standing {
         for (OnContract contract : changed) {
             for (Side side : Side.values()) {
                 for (Place place : contract.side(side)) {
-                    if (!routing.review(proposals.order(place.order))) {
+                    if (!routing.recalls.review(proposals.order(place.order))) {
                         break;
                     }
                 }
@@ -153,14 +151,9 @@ final class Standing {
     }
 
     private void doubtOwn(Book book, Side maker, int price, long size) {
-        for (Claims.Own own : liquidity.claims(book.contract()).own(book.feed().venue())) {
-            if (own.price() == price && own.resting() && own.side() == maker) {
-                Child child = proposals
-                        .order(proposals.ledger().ids().number(OrderIds.parentOf(own.childId())))
-                        .child(own.childId());
-                if (child != null && size < child.atRisk()) {
-                    liquidity.gateway(book).doubt(own.childId());
-                }
+        for (OwnOrders.Own own : liquidity.own(book.contract()).restingAt(book.venue(), maker, price)) {
+            if (size < liquidity.sizeOf(own)) {
+                liquidity.gateway(book).doubt(own.id());
             }
         }
     }

@@ -13,8 +13,7 @@ public interface Tactics extends Asking {
     Tactics STANDARD = new Tactics() {};
 
     /** Which parts of the offers to take in one round, with each offer counted dearer by its handicap. */
-    default List<Offer> split(
-            List<Offer> offers, Terms terms, long size, ToLongFunction<Offer> handicapMicros, long wallMicros) {
+    default List<Offer> split(List<Offer> offers, Terms terms, long size, ToLongFunction<Offer> handicapMicros) {
         return Planner.split(offers, terms.side(), size, handicapMicros);
     }
 

@@ -6,6 +6,7 @@ import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Arrival;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Execution;
+import io.crossvenue.core.order.Hold;
 import io.crossvenue.core.order.Holding;
 import io.crossvenue.core.order.Intent;
 import io.crossvenue.core.order.OrderKey;
@@ -13,6 +14,7 @@ import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.session.FixSession;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One step of a shard's history. It is stored, so components are only ever added, at the end. */
 public sealed interface Command {
@@ -41,6 +43,18 @@ public sealed interface Command {
 
     /** Shows or stops showing an order as paused. */
     record MarkUnanswered(long order, boolean unanswered) implements Command {}
+
+    /** Shows why an order's remainder is at no venue, or stops showing it. */
+    record MarkHeld(long order, @Nullable Hold why) implements Command {}
+
+    /** One of the order's children is not its own doing, so it may have one more. The note may be empty. */
+    record Spare(long order, String note) implements Command {}
+
+    /** A note from the router, for the order's explanation. */
+    record Annotate(long order, String note) implements Command {}
+
+    /** Something that operators should know, and that stops nothing. */
+    record Alert(String by, String text) implements Command {}
 
     /** An operator's word that a child has ended with these fills and those already known. */
     record Settle(long order, String childId, List<Execution> executions, String by, String note) implements Command {}

@@ -3,8 +3,10 @@ package io.crossvenue.core.ledger;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Child;
+import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Correction;
 import io.crossvenue.core.order.Fill;
+import io.crossvenue.core.order.Hold;
 import io.crossvenue.core.order.Note;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Status;
@@ -29,6 +31,10 @@ final class Draft {
     Stop stop;
 
     boolean unanswered;
+
+    @Nullable
+    Hold hold;
+
     int childrenMax;
     List<Child> children;
     List<Fill> fills;
@@ -43,6 +49,7 @@ final class Draft {
         amending = old.amending();
         stop = old.stop();
         unanswered = old.unanswered();
+        hold = old.hold();
         childrenMax = old.childrenMax();
         children = old.children();
         fills = old.fills();
@@ -89,6 +96,7 @@ final class Draft {
             amending = null;
         }
         unanswered &= !settled;
+        hold = stop != null || (settled && reserved >= terms.size()) ? null : hold;
         return new Order(
                 old.id(),
                 old.number(),
@@ -108,7 +116,8 @@ final class Draft {
                 old.createdAtMicros(),
                 atMicros,
                 version,
-                corrections);
+                corrections,
+                hold);
     }
 
     private Status status(boolean settled, long free) {
@@ -121,6 +130,7 @@ final class Draft {
         } else if (stop != null) {
             return Status.CANCELLING;
         }
-        return free > 0 && children.size() >= childrenMax ? Status.PAUSED : Status.WORKING;
+        boolean idle = hold != null && children.stream().noneMatch(child -> child.state() == ChildState.WORKING);
+        return idle || (free > 0 && children.size() >= childrenMax) ? Status.PAUSED : Status.WORKING;
     }
 }

@@ -9,14 +9,18 @@ import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Fill;
+import io.crossvenue.core.order.Hold;
 import io.crossvenue.core.order.Note;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.Terms;
+import org.jspecify.annotations.Nullable;
 
 /** What traders and operators may do to an order that exists. Each changes a draft, or throws a {@link Refusal}. */
 final class Interventions {
     private static final int AMENDMENTS_MAX = 1_000;
+
+    private static final int ROUTER_NOTES_MAX = 100;
 
     private Interventions() {}
 
@@ -91,6 +95,25 @@ final class Interventions {
         int more = desk.limitsOf(draft.old.key().trader()).childrenCap();
         draft.childrenMax = Math.min(draft.childrenMax + more, Limits.CHILDREN_MAX);
         draft.note(by, "resumed, up to " + draft.childrenMax + " children");
+    }
+
+    /** Returns whether the order shows anything new. */
+    static boolean hold(Draft draft, @Nullable Hold why) {
+        draft.hold = why;
+        return !draft.old.isFinal() && why != draft.old.hold();
+    }
+
+    static boolean spare(Draft draft, String note) {
+        draft.childrenMax = Math.min(draft.childrenMax + 1, Limits.CHILDREN_MAX);
+        return annotate(draft, note);
+    }
+
+    /** Returns whether the order is still open. An order keeps only its first so many notes from the router. */
+    static boolean annotate(Draft draft, String note) {
+        if (!note.isEmpty() && draft.notes.size() < ROUTER_NOTES_MAX) {
+            draft.note("router", note);
+        }
+        return !draft.old.isFinal();
     }
 
     private static void conflictIf(boolean clash, String detail) {

@@ -190,6 +190,18 @@ public final class Ledger {
             Draft draft = draft(mark.order(), atMicros);
             draft.unanswered = mark.unanswered();
             return !draft.old.isFinal() && draft.unanswered != draft.old.unanswered() && save(draft);
+        } else if (command instanceof Command.MarkHeld mark) {
+            Draft draft = draft(mark.order(), atMicros);
+            return Interventions.hold(draft, mark.why()) && save(draft);
+        } else if (command instanceof Command.Spare spare) {
+            Draft draft = draft(spare.order(), atMicros);
+            return Interventions.spare(draft, spare.note()) && save(draft);
+        } else if (command instanceof Command.Annotate annotate) {
+            Draft draft = draft(annotate.order(), atMicros);
+            return Interventions.annotate(draft, annotate.note()) && save(draft);
+        } else if (command instanceof Command.Alert alert) {
+            alert(new Note(atMicros, alert.by(), alert.text()));
+            return true;
         } else if (command instanceof Command.Amend amend) {
             return amend(draft(amend.order(), atMicros), amend);
         } else if (command instanceof Command.Settle settle) {
@@ -278,7 +290,8 @@ public final class Ledger {
                 atMicros,
                 atMicros,
                 version + 1,
-                List.of()));
+                List.of(),
+                null));
         return true;
     }
 

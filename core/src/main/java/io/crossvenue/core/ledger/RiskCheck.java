@@ -7,6 +7,7 @@ import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.desk.Limits;
+import io.crossvenue.core.desk.ListingRules;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.desk.WorstFill;
 import io.crossvenue.core.money.Dollars;
@@ -14,6 +15,7 @@ import io.crossvenue.core.order.Holding;
 import io.crossvenue.core.order.Intent;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderKey;
+import io.crossvenue.core.order.OrderOptions;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Terms;
 
@@ -68,8 +70,16 @@ final class RiskCheck {
         Refusal.require(ledger.mayRouteTo(name), "routing to the venue has stopped");
         Refusal.require(!intent.resting() || !order.terms().immediate(), "an immediate order cannot rest");
         Refusal.require((intent.lastEntryMicros() != 0) == (venue.finality() == Finality.DEADLINE), "wrong finality");
+        OrderOptions options = order.terms().options();
+        Refusal.require(options.allows(name), "the trader has not chosen the venue");
+        Refusal.require(intent.resting() || !options.postOnly(), "a post-only order cannot take");
+        ListingRules rules = ListingRules.of(venue, contract.termsOn(name), atMicros);
         Refusal.require(
-                new WorstFill(venue, intent.listing(), order.terms(), atMicros).admits(intent),
+                new WorstFill(
+                                intent.tick() == 0 ? rules : rules.withTick(intent.tick()),
+                                intent.listing(),
+                                order.terms())
+                        .admits(intent),
                 "a fill could break the limit");
     }
 

@@ -1,5 +1,7 @@
 package io.crossvenue.core.market;
 
+import io.crossvenue.core.desk.ListingRules;
+import io.crossvenue.core.desk.ListingTerms;
 import io.crossvenue.core.order.Listing;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
@@ -14,6 +16,10 @@ public final class Book {
     private final Ladder bids = new Ladder(true);
     private final Ladder asks = new Ladder(false);
     private State state = State.AWAITED;
+
+    private ListingTerms published = ListingTerms.NONE;
+    /** The largest tick that every price shown so far is on. */
+    private int shownTick;
 
     @Nullable
     Watcher watcher;
@@ -49,6 +55,15 @@ public final class Book {
         return feed;
     }
 
+    public String venue() {
+        return feed.venue();
+    }
+
+    /** The desk's rules, under what the venue has published. If it publishes no tick, its prices may show a finer one. */
+    public ListingRules rulesUnder(ListingRules desk) {
+        return (shownTick % desk.tick() == 0 ? desk : desk.withTick(gcd(desk.tick(), shownTick))).under(published);
+    }
+
     public Listing listing() {
         return listing;
     }
@@ -68,6 +83,7 @@ public final class Book {
 
     void reset(State newState) {
         state = newState;
+        shownTick = 0;
         bids.clear();
         asks.clear();
         if (watcher != null) {
@@ -75,12 +91,28 @@ public final class Book {
         }
     }
 
+    void publish(ListingTerms terms) {
+        if (!terms.equals(published)) {
+            published = terms;
+            if (watcher != null) {
+                watcher.stateChanged();
+            }
+        }
+    }
+
     void set(Side venueSide, int venuePrice, long size) {
+        if (published.tick() == 0) {
+            shownTick = gcd(venuePrice, shownTick);
+        }
         Side maker = listed.side(venueSide, Outcome.YES);
         int price = listed.price(venuePrice, Outcome.YES);
         side(maker).set(price, size);
         if (watcher != null) {
             watcher.levelChanged(this, maker, price, size);
         }
+    }
+
+    private static int gcd(int a, int b) {
+        return b == 0 ? a : gcd(b, a % b);
     }
 }

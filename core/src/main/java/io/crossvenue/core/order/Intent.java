@@ -5,5 +5,10 @@ package io.crossvenue.core.order;
  *
  * @param price of the parent's outcome, as is every price in an order
  * @param lastEntryMicros when a {@code deadline} venue stops taking it, on that venue's clock; else 0
+ * @param tick the listing's, as the leader knew it; 0 for the one that the desk has
  */
-public record Intent(Listing listing, int price, long size, boolean resting, long lastEntryMicros) {}
+public record Intent(Listing listing, int price, long size, boolean resting, long lastEntryMicros, int tick) {
+    public Intent(Listing listing, int price, long size, boolean resting, long lastEntryMicros) {
+        this(listing, price, size, resting, lastEntryMicros, 0);
+    }
+}

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param childrenMax it takes no more children than this until an operator resumes it
  * @param version counts changes to its shard's orders: each change to any of them takes a higher number
  * @param corrections oldest first. They never change {@code fills}, {@link #filled} or the status.
+ * @param hold why some of it is at no venue
  */
 public record Order(
         String id,
@@ -38,7 +39,8 @@ public record Order(
         long createdAtMicros,
         long updatedAtMicros,
         long version,
-        List<Correction> corrections) {
+        List<Correction> corrections,
+        @Nullable Hold hold) {
 
     public Order {
         corrections = Objects.requireNonNullElse(corrections, List.of());

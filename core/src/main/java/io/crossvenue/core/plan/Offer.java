@@ -1,9 +1,8 @@
 package io.crossvenue.core.plan;
 
-import io.crossvenue.core.desk.VenueTerms;
+import io.crossvenue.core.desk.ListingRules;
 import io.crossvenue.core.desk.WorstFill;
 import io.crossvenue.core.market.Book;
-import io.crossvenue.core.market.Claims;
 import io.crossvenue.core.market.Ladder;
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.money.FeeSchedule;
@@ -16,48 +15,55 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Size on one venue that an order may take: free, clear of the desk's own orders, and safe for its limit.
+ * Size on one venue that an order may take: free, and safe for its limit.
  *
  * @param levels best first, in prices of the order's outcome; never empty
  */
-public record Offer(Book book, VenueTerms venue, List<Level> levels) {
-    /** Null if the book has nothing for this order. Levels past {@code wanted} are left out. */
+public record Offer(Book book, ListingRules rules, List<Level> levels) {
+
+    /** How much of a displayed level is neither the desk's own nor claimed. */
+    public interface FreeSize {
+        long of(int yesPrice, long displayed);
+    }
+
+    /** Null if the book has nothing for this order up to the YES price {@code reach}. Levels past {@code wanted} are left out. */
     public static @Nullable Offer of(
-            Book book, VenueTerms venue, Claims claims, Terms terms, long wanted, long wallMicros) {
+            Book book, ListingRules rules, Terms terms, long wanted, int reach, FreeSize free) {
         Side side = terms.yesSide();
         Ladder ladder = book.side(side.opposite());
-        claims.expire(book);
-        if (ladder.depth() == 0) {
-            return null;
-        }
-        long reach = side.cost(claims.reach(venue.name(), side, false));
-        WorstFill worst = new WorstFill(venue, book.listing(), terms, wallMicros);
+        WorstFill worst = new WorstFill(rules, book.listing(), terms);
         List<Level> levels = new ArrayList<>(4);
         long total = 0;
-        for (int rank = 0; rank < ladder.depth() && total < wanted && side.cost(ladder.price(rank)) <= reach; rank++) {
+        for (int rank = 0;
+                rank < ladder.depth() && total < wanted && side.cost(ladder.price(rank)) <= side.cost(reach);
+                rank++) {
             int yesPrice = ladder.price(rank);
             // A child is admitted whole, so its size so far counts against each further level.
             long room = worst.sizeAt(Outcome.YES.price(yesPrice, terms.outcome()), false, wanted) - total;
-            long size = Math.min(wanted - total, claims.unclaimed(venue.name(), side, yesPrice, ladder.size(rank)));
+            long size = Math.min(wanted - total, free.of(yesPrice, ladder.size(rank)));
             // A fee that rounds down may admit a contract or two. Taking a level in such bites costs a child for each.
             if (room <= 0 || room < size) {
                 break;
             }
             if (size > 0) {
-                levels.add(level(book, venue.feeAt(wallMicros), terms.outcome(), terms.side(), yesPrice, size));
+                levels.add(level(book, rules, terms.outcome(), terms.side(), yesPrice, size));
                 total += size;
             }
         }
-        return levels.isEmpty() ? null : new Offer(book, venue, levels);
+        return levels.isEmpty() || total < rules.minTakingSize() ? null : new Offer(book, rules, levels);
     }
 
     /** A level as a taker of this outcome on this side sees it. */
-    public static Level level(Book book, FeeSchedule fee, Outcome outcome, Side taker, int yesPrice, long size) {
+    public static Level level(Book book, ListingRules rules, Outcome outcome, Side taker, int yesPrice, long size) {
         int price = Outcome.YES.price(yesPrice, outcome);
-        long feeMicros = fee.expectedMicros(
-                fee.taker(), Outcome.YES.price(yesPrice, book.listing().outcome()));
-        return new Level(
-                book.feed().venue(), price, price * Dollars.MICROS_PER_PRICE_UNIT + taker.cost(feeMicros), size);
+        int listedPrice = Outcome.YES.price(yesPrice, book.listing().outcome());
+        FeeSchedule fee = rules.takerFeeAt(listedPrice);
+        long feeMicros = fee.expectedMicros(fee.taker(), listedPrice);
+        return new Level(book.venue(), price, price * Dollars.MICROS_PER_PRICE_UNIT + taker.cost(feeMicros), size);
+    }
+
+    public String venue() {
+        return book.venue();
     }
 
     public long size() {
@@ -74,20 +80,19 @@ public record Offer(Book book, VenueTerms venue, List<Level> levels) {
     }
 
     /** What taking all of it would cost, with one fill at each level. */
-    public Quote.Leg priced(Terms terms, long wallMicros) {
-        FeeSchedule fee = venue.feeAt(wallMicros);
+    public Quote.Leg priced(Terms terms) {
         long gross = 0;
         long fees = 0;
         long surplus = 0;
         for (Level level : levels) {
-            long levelFee = fee.feeMicros(
-                    fee.taker(),
-                    terms.outcome().price(level.price(), book.listing().outcome()),
-                    level.size());
+            int listedPrice =
+                    terms.outcome().price(level.price(), book.listing().outcome());
+            FeeSchedule fee = rules.takerFeeAt(listedPrice);
+            long levelFee = fee.feeMicros(fee.taker(), listedPrice, level.size());
             gross += level.price() * Dollars.MICROS_PER_PRICE_UNIT * level.size();
             fees += levelFee;
             surplus += terms.surplusMicros(level.price(), level.size(), levelFee);
         }
-        return new Quote.Leg(venue.name(), worstPrice(), size(), gross, fees, surplus);
+        return new Quote.Leg(venue(), worstPrice(), size(), gross, fees, surplus);
     }
 }

@@ -51,16 +51,16 @@ public final class Planner {
         }
         List<Offer> legs = new ArrayList<>(taken.size());
         taken.forEach((i, levels) ->
-                legs.add(new Offer(offers.get(i).book(), offers.get(i).venue(), levels)));
+                legs.add(new Offer(offers.get(i).book(), offers.get(i).rules(), levels)));
         return legs;
     }
 
     /** The offer that alone saves most against the limit, or null if there is none. */
-    public static @Nullable Offer bestSingle(List<Offer> offers, Terms terms, long wallMicros) {
+    public static @Nullable Offer bestSingle(List<Offer> offers, Terms terms) {
         Offer best = null;
         long most = Long.MIN_VALUE;
         for (Offer offer : offers) {
-            long surplus = offer.priced(terms, wallMicros).surplusMicros();
+            long surplus = offer.priced(terms).surplusMicros();
             if (surplus > most) {
                 best = offer;
                 most = surplus;

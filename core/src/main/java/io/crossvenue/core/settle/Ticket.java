@@ -8,7 +8,14 @@ import io.crossvenue.core.order.Side;
 
 /** A child in its venue's own terms. */
 public record Ticket(
-        String childId, String symbol, Side side, int price, long size, boolean immediate, long lastEntryMicros) {
+        String childId,
+        String symbol,
+        Side side,
+        int price,
+        long size,
+        boolean immediate,
+        long lastEntryMicros,
+        boolean postOnly) {
     static Ticket of(Order order, Child child) {
         Intent intent = child.intent();
         Outcome ordered = order.terms().outcome();
@@ -20,6 +27,7 @@ public record Ticket(
                 ordered.price(intent.price(), listed),
                 intent.size(),
                 !intent.resting(),
-                intent.lastEntryMicros());
+                intent.lastEntryMicros(),
+                order.terms().options().postOnly());
     }
 }

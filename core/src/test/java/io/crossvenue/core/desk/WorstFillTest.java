@@ -22,6 +22,7 @@ class WorstFillTest {
 
     private static WorstFill buyingAt(int limit) {
         Terms terms = new Terms(Side.BUY, Outcome.YES, 100, limit, TimeInForce.IOC, 0);
-        return new WorstFill(FINE_TICKS, new Listing("A", "C", Outcome.YES), terms, 0);
+        return new WorstFill(
+                ListingRules.of(FINE_TICKS, ListingTerms.NONE, 0), new Listing("A", "C", Outcome.YES), terms);
     }
 }

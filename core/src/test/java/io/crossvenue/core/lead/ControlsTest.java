@@ -23,6 +23,7 @@ import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Status;
 import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.order.TimeInForce;
 import io.crossvenue.core.settle.Ticket;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -102,9 +103,12 @@ class ControlsTest {
     @Test
     void aRunawayOrderPausesUntilAnOperatorResumesIt() {
         shard.change(new DeskChange.SetLimits("", new Limits(0, 0, 0, 0, 0, 2)));
-        long order = shard.restOnA();
-        shard.a.reports(CANCELLED, 0);
-        shard.a.reports(CANCELLED, 0);
+        shard.a.asks(5_000, 100);
+        long order = shard.buy(TimeInForce.GTC);
+        for (int miss = 0; miss < 2; miss++) {
+            shard.a.feedCatchesUp();
+            shard.a.reports(CANCELLED, 0);
+        }
         shard.waitMillis(1_000);
         assertThat(shard.order(order).status()).isEqualTo(Status.PAUSED);
         assertThat(shard.a.orders).hasSize(2);

@@ -14,6 +14,7 @@ import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderOptions;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Status;
@@ -109,7 +110,8 @@ class RacesTest {
         shard = new TestShard(finality);
         shard.a.asks(5_000, 100);
         shard.logStalled = true;
-        long order = shard.buy(IOC);
+        long order = shard.submit(
+                Stories.terms(Side.BUY, 100, 5_200, IOC).with(OrderOptions.NONE.withWorkForMillis(60_000)));
         shard.a.asks(5_000, 0);
         shard.b.asks(5_100, 1_000);
 

@@ -7,10 +7,11 @@ import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Finality;
+import io.crossvenue.core.desk.ListingRules;
+import io.crossvenue.core.desk.ListingTerms;
 import io.crossvenue.core.desk.Revision;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.desk.WorstFill;
-import io.crossvenue.core.market.Claims;
 import io.crossvenue.core.market.Market;
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.money.FeeSchedule;
@@ -39,7 +40,8 @@ class PlannerTest {
         Terms terms = terms(random, price, 1 + random.nextInt(60));
         boolean resting = random.nextBoolean();
 
-        long admitted = new WorstFill(venue, listing, terms, 0).sizeAt(price, resting, terms.size());
+        long admitted = new WorstFill(ListingRules.of(venue, ListingTerms.NONE, 0), listing, terms)
+                .sizeAt(price, resting, terms.size());
 
         assertThat(admitted).isEqualTo(largestSafe(venue, listing, terms, price, resting));
     }
@@ -85,7 +87,13 @@ class PlannerTest {
                 }
             }
             costs.add(costOfFirst);
-            Optional.ofNullable(Offer.of(market.books("C").get(v), venue, new Claims(), terms, terms.size(), 0))
+            Optional.ofNullable(Offer.of(
+                            market.books("C").get(v),
+                            ListingRules.of(venue, ListingTerms.NONE, 0),
+                            terms,
+                            terms.size(),
+                            terms.yesSide() == Side.BUY ? 9_999 : 1,
+                            (price, shown) -> shown))
                     .ifPresent(offers::add);
         }
 

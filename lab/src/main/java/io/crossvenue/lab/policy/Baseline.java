@@ -123,9 +123,8 @@ public enum Baseline implements Policy {
 
     private static final class OneVenue implements Tactics {
         @Override
-        public List<Offer> split(
-                List<Offer> offers, Terms terms, long size, ToLongFunction<Offer> handicapMicros, long wallMicros) {
-            Offer best = Planner.bestSingle(offers, terms, wallMicros);
+        public List<Offer> split(List<Offer> offers, Terms terms, long size, ToLongFunction<Offer> handicapMicros) {
+            Offer best = Planner.bestSingle(offers, terms);
             return best == null ? List.of() : List.of(best);
         }
 

@@ -96,11 +96,12 @@ public final class Finished {
                 Status.FILLED,
                 children,
                 List.of(fill),
-                new Arrival(seen, last.venue(), size, random.nextInt(1_000_000)),
+                new Arrival(seen, last.venue(), size, random.nextInt(1_000_000), List.of(), 0),
                 List.of(),
                 now,
                 now + random.nextInt(20_000),
                 version,
-                List.of());
+                List.of(),
+                null);
     }
 }

@@ -1,0 +1,66 @@
+package io.crossvenue.core.desk;
+
+import io.crossvenue.core.money.FeeSchedule;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * What a child on one listing must obey now: the venue's terms in the desk, under the listing's own.
+ *
+ * @param currentFees the schedules that are said to be in force. The dearest ranks the venue.
+ * @param possibleFees every schedule under which a child that is open now could fill
+ */
+public record ListingRules(
+        int tick,
+        long minRestingSize,
+        long minTakingSize,
+        List<FeeSchedule> currentFees,
+        List<FeeSchedule> possibleFees) {
+
+    /** What an operator has set for the listing replaces what the desk has for its venue. */
+    public static ListingRules of(VenueTerms venue, ListingTerms set, long wallMicros) {
+        FeeSchedule fee = set.fee();
+        return new ListingRules(
+                set.tick() != 0 ? set.tick() : venue.tick(),
+                set.minSize(),
+                0,
+                List.of(fee != null ? fee : venue.feeAt(wallMicros)),
+                fee != null ? List.of(fee) : venue.possibleFees(wallMicros));
+    }
+
+    /** A venue's word sets the tick. It may raise the least size and the fee that we assume, and never lowers them. */
+    public ListingRules under(ListingTerms published) {
+        FeeSchedule fee = published.fee();
+        return new ListingRules(
+                published.tick() != 0 ? published.tick() : tick,
+                Math.max(minRestingSize, published.minSize()),
+                minTakingSize,
+                fee == null ? currentFees : plus(currentFees, fee),
+                fee == null ? possibleFees : plus(possibleFees, fee));
+    }
+
+    public ListingRules withTick(int newTick) {
+        return new ListingRules(newTick, minRestingSize, minTakingSize, currentFees, possibleFees);
+    }
+
+    public ListingRules withSizesAtLeast(long resting, long taking) {
+        return new ListingRules(
+                tick, Math.max(minRestingSize, resting), Math.max(minTakingSize, taking), currentFees, possibleFees);
+    }
+
+    /** The schedule that a taker should expect at this price of the venue's. */
+    public FeeSchedule takerFeeAt(int price) {
+        FeeSchedule dearest = currentFees.get(0);
+        for (int i = 1; i < currentFees.size(); i++) {
+            FeeSchedule fee = currentFees.get(i);
+            if (fee.expectedMicros(fee.taker(), price) > dearest.expectedMicros(dearest.taker(), price)) {
+                dearest = fee;
+            }
+        }
+        return dearest;
+    }
+
+    private static List<FeeSchedule> plus(List<FeeSchedule> fees, FeeSchedule fee) {
+        return Stream.concat(fees.stream(), Stream.of(fee)).toList();
+    }
+}

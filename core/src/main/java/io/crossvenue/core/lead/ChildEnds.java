@@ -1,0 +1,89 @@
+package io.crossvenue.core.lead;
+
+import io.crossvenue.core.Time;
+import io.crossvenue.core.ledger.Command;
+import io.crossvenue.core.market.Book;
+import io.crossvenue.core.money.Dollars;
+import io.crossvenue.core.order.Child;
+import io.crossvenue.core.order.ChildState;
+import io.crossvenue.core.order.Order;
+
+/** Draws the lessons from the way that a child ended: for the book, for its listing's terms, and for its order. */
+final class ChildEnds {
+    private static final String SELF_TRADE = "self-trade";
+    private static final String INVALID = "invalid";
+    /** A resting child that its venue drops sooner than this has failed, as if it had been rejected. */
+    private static final long SHORT_LIFE_MICROS = 1_000_000;
+
+    private final Proposals proposals;
+    private final Liquidity liquidity;
+    private final Agenda agenda;
+    private final Resting resting;
+    private final SteppingAside aside;
+    private final Time time;
+
+    ChildEnds(
+            Proposals proposals, Liquidity liquidity, Agenda agenda, Resting resting, SteppingAside aside, Time time) {
+        this.proposals = proposals;
+        this.liquidity = liquidity;
+        this.agenda = agenda;
+        this.resting = resting;
+        this.aside = aside;
+        this.time = time;
+    }
+
+    /** Call it once the ledger holds the child's end, and before its gateway forgets it. */
+    void ended(long number, Child child, long venueMicros) {
+        Order order = proposals.order(number);
+        liquidity.ended(order, child, venueMicros);
+        boolean asked = aside.left(child.id()) || liquidity.gateway(child).cancelling(child.id());
+        if (child.reason().equals(SELF_TRADE) && !child.intent().resting()) {
+            aside.cancelledTheNewOrder(child.venue());
+        } else if (child.reason().equals(INVALID)) {
+            learnTerms(order, child);
+        }
+        if (!order.isFinal()) {
+            inform(order, agenda.workOf(order), child, asked);
+        }
+    }
+
+    private void inform(Order order, OrderWork work, Child child, boolean asked) {
+        boolean withdrawn = child.intent().resting() && child.state() == ChildState.CANCELLED;
+        boolean dropped = withdrawn && !asked;
+        boolean refused = child.state() == ChildState.REJECTED || child.state() == ChildState.LOST;
+        boolean shortLived = child.filled() == 0 && child.endedAtMicros() - child.createdAtMicros() < SHORT_LIFE_MICROS;
+        if (refused || (dropped && shortLived)) {
+            work.backoff.failed(child.venue(), time.nowNs());
+        } else if (child.state() != ChildState.ABANDONED) {
+            work.backoff.taken(child.venue());
+            agenda.release(order, work);
+        }
+        if (order.stop() != null) {
+            return;
+        }
+        // A venue's trouble must not use up an order's children.
+        if (OrderWork.patient(order.terms()) && (refused || dropped || child.state() == ChildState.ABANDONED)) {
+            proposals.propose(new Command.Spare(order.number(), ""));
+        }
+        if (withdrawn) {
+            resting.reserve(order, work, child);
+        }
+    }
+
+    private void learnTerms(Order order, Child child) {
+        Book book = liquidity.bookOf(order, child);
+        String lesson = book == null ? "" : liquidity.learnFromReject(book, child.intent());
+        if (!lesson.isEmpty()) {
+            proposals.propose(new Command.Alert(
+                    child.venue(),
+                    "%s: %s rejected %d of %s at %s as invalid, so it now gets %s. Set the listing's terms with 'admin listing'."
+                            .formatted(
+                                    child.id(),
+                                    child.venue(),
+                                    child.intent().size(),
+                                    order.key().contract(),
+                                    Dollars.priceText(child.intent().price()),
+                                    lesson)));
+        }
+    }
+}

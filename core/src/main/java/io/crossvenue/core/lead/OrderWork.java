@@ -1,0 +1,70 @@
+package io.crossvenue.core.lead;
+
+import io.crossvenue.core.Time;
+import io.crossvenue.core.market.OwnOrders.Own;
+import io.crossvenue.core.order.Child;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderOptions;
+import io.crossvenue.core.order.Terms;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What one leader remembers of one open order, beyond what the ledger holds. A successor starts without it. */
+final class OrderWork {
+    static final long NEVER = Long.MIN_VALUE;
+
+    /** An immediate order stops sending after this long, unless its trader gave another time. */
+    private static final long WORK_FOR_NS = 5_000 * Time.MILLIS;
+
+    final Backoff backoff = new Backoff();
+    /** Its legs that wait for the desk's resting orders to get out of their way. */
+    final List<SteppingAside.Wait> waits = new ArrayList<>(0);
+    /** The venues where that took too long. */
+    final List<String> waitedInVain = new ArrayList<>(0);
+    /** The children for which it shows as paused. Each stays here until its venue has answered. */
+    final List<String> unanswered = new ArrayList<>(0);
+
+    /** Whether this is the round that shares the submit's entry. */
+    boolean arriving;
+    /** Whether it has claimed size that it will take once its resting child is back. */
+    boolean moving;
+    /** The price at which it last rested, which the desk's other side may not cross while it rests nowhere. */
+    @Nullable
+    Own reserved;
+    /** The venue where it last rested. */
+    String reservedVenue = "";
+
+    long reservedSinceNs = NEVER;
+    long waitingForVenueSinceNs = NEVER;
+    long unplacedSinceNs = NEVER;
+    long dueNs = NEVER;
+    Time.Alarm alarm = Time.Alarm.NONE;
+
+    private final long stopsSendingNs;
+
+    OrderWork(Order order, long wallMicros, long nowNs) {
+        if (order.unanswered()) {
+            order.children().stream()
+                    .filter(child -> !child.settled())
+                    .map(Child::id)
+                    .forEach(unanswered::add);
+        }
+        stopsSendingNs = nowNs + workForNs(order.terms()) - Math.max(0, wallMicros - order.createdAtMicros()) * 1_000;
+    }
+
+    /** How long a new immediate order may send children. A standing order always has as long before it. */
+    static long workForNs(Terms terms) {
+        int millis = terms.options().workForMillis();
+        return millis == OrderOptions.UNSET ? WORK_FOR_NS : millis * Time.MILLIS;
+    }
+
+    /** Whether the order waits for size that no book shows yet. */
+    static boolean patient(Terms terms) {
+        return !terms.immediate() || terms.options().workForMillis() > 0;
+    }
+
+    long timeLeftNs(Terms terms, long nowNs) {
+        return terms.immediate() ? stopsSendingNs - nowNs : WORK_FOR_NS;
+    }
+}

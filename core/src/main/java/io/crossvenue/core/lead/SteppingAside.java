@@ -1,0 +1,310 @@
+package io.crossvenue.core.lead;
+
+import io.crossvenue.core.RoutingEvent;
+import io.crossvenue.core.Time;
+import io.crossvenue.core.desk.Limits;
+import io.crossvenue.core.desk.SelfTrade;
+import io.crossvenue.core.ledger.Command;
+import io.crossvenue.core.market.Book;
+import io.crossvenue.core.market.OwnOrders.Own;
+import io.crossvenue.core.money.Dollars;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.Outcome;
+import io.crossvenue.core.order.Side;
+import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.plan.Offer;
+import io.crossvenue.core.plan.Planner;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.function.Predicate;
+
+/**
+ * Keeps a colleague's resting order from hiding the size behind it. When that size is worth more than the order's place
+ * in the queue, the order is cancelled, the taker goes once the cancel is confirmed, and the order rests again.
+ */
+final class SteppingAside {
+    private static final int CHILDREN_MAX = 20;
+    /** What a contract is worth to an order that would otherwise not fill it, besides what it saves against the limit. */
+    private static final long FILL_EACH_MICROS = 5_000;
+    /** What it costs to cancel and rest a child. It rises for an order that has had many, which have a bound. */
+    private static final long CHILD_MICROS = 20_000;
+
+    private static final int CHILDREN_PER_RISE = 20;
+    /** What a resting contract loses by going behind another firm's contract at its price. */
+    private static final long QUEUE_EACH_MICROS = 1_000;
+
+    /** A child that has waited this long for its venue's answer is not worth waiting for. */
+    private static final long UNANSWERED_NS = 250 * Time.MILLIS;
+
+    private static final long WAIT_LEAST_NS = 100 * Time.MILLIS;
+    private static final long WAIT_MOST_NS = 2_000 * Time.MILLIS;
+
+    private final Proposals proposals;
+    private final Liquidity liquidity;
+    private final Aim aim;
+    private final Time time;
+    private final Consumer<RoutingEvent> events;
+    private final LongConsumer attend;
+    /** For each child that has been asked to step aside, the waits that it holds up. */
+    private final Map<String, List<Wait>> leaving = new HashMap<>();
+    /** Venues that the desk says cancel the resting order, and that have cancelled the new one instead. */
+    private final Set<String> cancelNew = new HashSet<>();
+
+    /**
+     * The offers for one round.
+     *
+     * @param savingsMicros for each book that is reached behind the desk's own orders, what that saves
+     * @param hidden the books whose size would have helped, and was left behind them
+     */
+    record Choice(List<Offer> offers, Map<Book, Long> savingsMicros, List<Book> hidden) {
+        long savingMicros() {
+            return savingsMicros.values().stream().mapToLong(Long::longValue).sum();
+        }
+    }
+
+    /** A leg that waits for children to leave. Its size is claimed, and its way is kept clear, under the same id. */
+    record Wait(Own way, long size, Set<String> children, long untilNs) {}
+
+    SteppingAside(
+            Proposals proposals,
+            Liquidity liquidity,
+            Aim aim,
+            Time time,
+            Consumer<RoutingEvent> events,
+            LongConsumer attend) {
+        this.proposals = proposals;
+        this.liquidity = liquidity;
+        this.aim = aim;
+        this.time = time;
+        this.events = events;
+        this.attend = attend;
+    }
+
+    Choice choose(Order order, OrderWork work, long wanted, Predicate<Book> usable) {
+        long leftNs = work.timeLeftNs(order.terms(), time.nowNs());
+        return choose(
+                order.key().contract(),
+                order.terms(),
+                wanted,
+                usable,
+                book -> hasTime(book, leftNs) && !work.waitedInVain.contains(book.venue()));
+    }
+
+    /** The usable books' offers, each reaching behind as many of the desk's own orders as is worth it. */
+    Choice choose(String contract, Terms terms, long wanted, Predicate<Book> usable, Predicate<Book> mayWait) {
+        List<Offer> offers = liquidity.offers(contract, terms, wanted, usable);
+        List<Book> hidden = new ArrayList<>(0);
+        Map<Book, Long> savings = new HashMap<>(0);
+        for (Book book : liquidity.books(contract, terms)) {
+            Offer all = !inTheWay(book, terms.yesSide(), terms.yesLimit())
+                                    .iterator()
+                                    .hasNext()
+                            || !usable.test(book)
+                    ? null
+                    : liquidity.offerBehindOwn(book, terms, wanted);
+            if (all == null || !inTheWay(all, terms).iterator().hasNext()) {
+                continue;
+            }
+            List<Offer> best = passesOwn(book) || mayWait.test(book) ? worthIt(offers, all, terms, wanted) : offers;
+            List<Offer> plain = split(offers, terms, wanted);
+            if (!best.equals(offers)) {
+                savings.put(book, surplusMicros(split(best, terms, wanted), terms) - surplusMicros(plain, terms));
+                offers = best;
+            } else if (worthMicros(split(with(offers, all), terms, wanted), terms) > worthMicros(plain, terms)) {
+                hidden.add(book);
+            }
+        }
+        return new Choice(offers, savings, hidden);
+    }
+
+    /** Whether an order has time for a cancel's round trip to the book's venue before its child leaves. */
+    boolean hasTime(Book book, long timeLeftNs) {
+        return timeLeftNs > 2 * liquidity.gateway(book).timing().roundTripNs(0.9);
+    }
+
+    /** Gets the desk's own orders out of a leg's way. Returns whether its child can go now; if not, the order waits. */
+    boolean clearWay(Order order, OrderWork work, Offer leg, Choice choice) {
+        Book book = leg.book();
+        Set<String> children = new HashSet<>();
+        for (Set<Own> level : inTheWay(leg, order.terms())) {
+            for (Own child : level) {
+                children.add(child.id());
+                ask(book, child);
+            }
+        }
+        if (children.isEmpty()) {
+            return true;
+        }
+        proposals.propose(new Command.Annotate(
+                order.number(),
+                "asked %d of the desk's resting orders on %s to step aside, to save %s"
+                        .formatted(
+                                children.size(),
+                                book.venue(),
+                                Dollars.moneyText(choice.savingsMicros.getOrDefault(book, 0L)))));
+        if (passesOwn(book)) {
+            return true;
+        }
+        Terms terms = order.terms();
+        Own way = new Own(
+                order.number(),
+                order.id() + "/" + book.venue(),
+                book.venue(),
+                terms.yesSide(),
+                terms.outcome().price(leg.worstPrice(), Outcome.YES),
+                false);
+        long waitNs = Math.min(
+                WAIT_MOST_NS,
+                WAIT_LEAST_NS + Aim.worthWaitingNs(leg.priced(terms).surplusMicros()));
+        Wait wait = new Wait(way, leg.size(), children, time.nowNs() + waitNs);
+        liquidity.own(book.contract()).add(way);
+        liquidity.claim(way.id(), order, leg);
+        work.waits.add(wait);
+        children.forEach(
+                child -> leaving.computeIfAbsent(child, id -> new ArrayList<>()).add(wait));
+        time.after(waitNs, () -> attend.accept(order.number()));
+        return false;
+    }
+
+    /** Ends the order's waits that are over, or all of them, so that it plans their size again. */
+    void endWaits(Order order, OrderWork work, boolean all) {
+        work.waits.removeIf(wait -> {
+            boolean late = !wait.children.isEmpty() && time.nowNs() - wait.untilNs >= 0;
+            if (late && order.terms().immediate()) {
+                work.waitedInVain.add(wait.way.venue());
+            }
+            if (!all && !late && !wait.children.isEmpty()) {
+                return false;
+            }
+            liquidity.own(order.key().contract()).remove(wait.way);
+            liquidity.claims(order.key().contract()).release(wait.way.venue(), wait.way.id());
+            return true;
+        });
+    }
+
+    /** A child has ended. Returns whether it had been asked to step aside. */
+    boolean left(String childId) {
+        List<Wait> waits = leaving.remove(childId);
+        if (waits == null) {
+            return false;
+        }
+        for (Wait wait : waits) {
+            if (wait.children.remove(childId) && wait.children.isEmpty()) {
+                attend.accept(wait.way.order());
+            }
+        }
+        return true;
+    }
+
+    void cancelledTheNewOrder(String venue) {
+        cancelNew.add(venue);
+    }
+
+    private void ask(Book book, Own child) {
+        if (leaving.putIfAbsent(child.id(), new ArrayList<>(1)) == null) {
+            events.accept(RoutingEvent.STEPPED_ASIDE);
+            proposals.propose(
+                    new Command.Spare(child.order(), child.id() + " steps aside for another of the desk's orders"));
+        }
+        if (!passesOwn(book)) {
+            liquidity.gateway(book).cancel(child.id());
+        }
+    }
+
+    /** The offers, with the best part of {@code all} in place of its venue's if any part is worth its cost. */
+    private List<Offer> worthIt(List<Offer> offers, Offer all, Terms terms, long wanted) {
+        Book book = all.book();
+        List<Offer> plain = split(offers, terms, wanted);
+        long delayMicros = passesOwn(book) || !terms.immediate() ? 0 : aim.roundTripMicros(book, wanted);
+        List<Offer> best = offers;
+        long bestWorth = worthMicros(plain, terms);
+        for (int depth = 1; depth <= all.levels().size(); depth++) {
+            Offer part = new Offer(book, all.rules(), all.levels().subList(0, depth));
+            List<Offer> with = with(offers, part);
+            List<Offer> legs = split(with, terms, wanted);
+            // An order does not go unfilled only to save two messages.
+            long costMicros = costMicros(part, terms, size(legs) > size(plain));
+            if (costMicros < 0) {
+                break;
+            }
+            long worth = worthMicros(legs, terms) - costMicros - delayMicros;
+            if (worth > bestWorth) {
+                best = with;
+                bestWorth = worth;
+            }
+        }
+        return best;
+    }
+
+    /** What stepping aside for this offer costs the desk's resting orders, or -1 if they cannot. */
+    private long costMicros(Offer offer, Terms terms, boolean messagesFree) {
+        Book book = offer.book();
+        long micros = 0;
+        int children = 0;
+        for (Set<Own> level : inTheWay(offer, terms)) {
+            if ((children += level.size()) > CHILDREN_MAX) {
+                return -1;
+            }
+            Own first = level.iterator().next();
+            long others = liquidity.othersSize(
+                    book, first.side(), first.price(), book.side(first.side()).sizeAt(first.price()));
+            for (Own child : level) {
+                Order resting = proposals.order(child.order());
+                if (resting.children().size() >= Limits.CHILDREN_MAX / 2
+                        || liquidity.gateway(book).waitedNs(child.id()) > UNANSWERED_NS) {
+                    return -1;
+                }
+                if (!leaving.containsKey(child.id())) {
+                    micros += QUEUE_EACH_MICROS * Math.min(others, liquidity.sizeOf(child))
+                            + CHILD_MICROS
+                                    * ((messagesFree ? 0 : 1)
+                                            + resting.children().size() / CHILDREN_PER_RISE);
+                }
+            }
+        }
+        return micros;
+    }
+
+    private boolean passesOwn(Book book) {
+        return liquidity.gateway(book).terms().selfTrade() == SelfTrade.CANCEL_RESTING
+                && !cancelNew.contains(book.venue());
+    }
+
+    private Iterable<Set<Own>> inTheWay(Offer offer, Terms terms) {
+        return inTheWay(offer.book(), terms.yesSide(), terms.outcome().price(offer.worstPrice(), Outcome.YES));
+    }
+
+    private Iterable<Set<Own>> inTheWay(Book book, Side taker, int yesPrice) {
+        return liquidity.own(book.contract()).inTheWay(book.venue(), taker, yesPrice);
+    }
+
+    private static List<Offer> with(List<Offer> offers, Offer replacement) {
+        List<Offer> changed = new ArrayList<>(offers);
+        changed.removeIf(offer -> offer.book().equals(replacement.book()));
+        // Last, so that a tie goes to a venue where nobody has to move.
+        changed.add(replacement);
+        return changed;
+    }
+
+    private static List<Offer> split(List<Offer> offers, Terms terms, long wanted) {
+        return Planner.split(offers, terms.side(), wanted);
+    }
+
+    private static long size(List<Offer> legs) {
+        return legs.stream().mapToLong(Offer::size).sum();
+    }
+
+    private static long worthMicros(List<Offer> legs, Terms terms) {
+        return surplusMicros(legs, terms) + FILL_EACH_MICROS * size(legs);
+    }
+
+    private static long surplusMicros(List<Offer> legs, Terms terms) {
+        return legs.stream().mapToLong(leg -> leg.priced(terms).surplusMicros()).sum();
+    }
+}

@@ -1,0 +1,119 @@
+package io.crossvenue.core.lead;
+
+import static io.crossvenue.core.lead.Stories.on;
+import static io.crossvenue.core.lead.Stories.tell;
+import static io.crossvenue.core.lead.Stories.terms;
+import static io.crossvenue.core.order.ChildState.CANCELLED;
+import static io.crossvenue.core.order.ChildState.REJECTED;
+import static io.crossvenue.core.order.Side.BUY;
+import static io.crossvenue.core.order.TimeInForce.GTC;
+import static io.crossvenue.core.order.TimeInForce.IOC;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossvenue.core.Fees;
+import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.Finality;
+import io.crossvenue.core.desk.ListingTerms;
+import io.crossvenue.core.order.Hold;
+import io.crossvenue.core.order.Note;
+import io.crossvenue.core.settle.Ticket;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The tick, the least size and the fee belong to a listing, and change while it trades. */
+class ListingTermsTest {
+    private final TestShard shard = new TestShard(Finality.ORDERED);
+
+    private void publishOnA(ListingTerms terms) {
+        shard.market.feed("A").publish(0, terms);
+        shard.commit();
+    }
+
+    private void setOnA(ListingTerms terms) {
+        shard.change(new DeskChange.PutContracts(
+                List.of(shard.ledger.desk().contract("C").withTerms("A", terms))));
+    }
+
+    @Test
+    void aFinerTickIsUsedOnceTheVenuePublishesIt() {
+        publishOnA(new ListingTerms(10, 0, null));
+        shard.a.asks(9_650, 100);
+
+        shard.submit(terms(BUY, 100, 9_900, IOC));
+
+        assertThat(shard.a.orders).extracting(Ticket::price).containsExactly(9_650);
+    }
+
+    @Test
+    void aFinerTickIsReadFromThePricesOfAVenueThatPublishesNone() {
+        shard.a.asks(9_650, 100);
+
+        shard.submit(terms(BUY, 100, 9_900, IOC));
+
+        assertThat(shard.a.orders).extracting(Ticket::price).containsExactly(9_650);
+    }
+
+    @Test
+    void aRemainderUnderTheLeastSizeRestsElsewhereOrIsHeld() {
+        publishOnA(new ListingTerms(100, 5, null));
+
+        shard.submit(terms(BUY, 3, 5_000, GTC));
+        long onlyOnA = shard.submit(on("A", terms(BUY, 3, 5_000, GTC)));
+        shard.waitMillis(500);
+
+        assertThat(shard.a.orders).isEmpty();
+        assertThat(shard.b.orders).hasSize(1);
+        assertThat(shard.order(onlyOnA).hold()).isEqualTo(Hold.BELOW_MIN_SIZE);
+    }
+
+    @Test
+    void aRefusedSizeIsLearnedAndAlerted() {
+        long order = shard.submit(on("A", terms(BUY, 3, 5_000, GTC)));
+        tell(shard.a, shard.a.child(), REJECTED, "invalid");
+        shard.submit(on("A", terms(BUY, 2, 5_000, GTC)));
+        shard.waitMillis(60_000);
+
+        assertThat(shard.a.orders).hasSize(1);
+        assertThat(shard.order(order).hold()).isEqualTo(Hold.BELOW_MIN_SIZE);
+        assertThat(shard.ledger.alerts())
+                .singleElement()
+                .extracting(Note::text)
+                .asString()
+                .contains("no resting child under 4");
+    }
+
+    @Test
+    void aRefusedPriceFallsBackToWholeCents() {
+        setOnA(new ListingTerms(10, 0, null));
+        shard.submit(on("A", terms(BUY, 100, 5_050, GTC)));
+
+        tell(shard.a, shard.a.child(), REJECTED, "invalid");
+
+        assertThat(shard.a.orders).extracting(Ticket::price).containsExactly(5_050, 5_000);
+    }
+
+    @Test
+    void aPublishedFeeThatIsHigherPullsAChildThatItCouldPushPastItsLimit() {
+        shard.restOnA();
+
+        publishOnA(new ListingTerms(100, 0, Fees.KALSHI));
+        shard.b.drop();
+        shard.a.reports(CANCELLED, 0);
+
+        assertThat(shard.a.orders).extracting(Ticket::price).containsExactly(5_200, 5_000);
+    }
+
+    @Test
+    void onlyAnOperatorCanLowerTheFeeThatWeAssume() {
+        setOnA(new ListingTerms(0, 0, Fees.KALSHI));
+        publishOnA(new ListingTerms(100, 0, Fees.FREE));
+        shard.a.asks(5_200, 100);
+        shard.buy(IOC);
+        assertThat(shard.a.orders).isEmpty();
+
+        setOnA(new ListingTerms(0, 0, Fees.FREE));
+        shard.buy(IOC);
+
+        assertThat(shard.a.orders).hasSize(1);
+    }
+}

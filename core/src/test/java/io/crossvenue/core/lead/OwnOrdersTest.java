@@ -1,0 +1,210 @@
+package io.crossvenue.core.lead;
+
+import static io.crossvenue.core.lead.Stories.on;
+import static io.crossvenue.core.lead.Stories.tell;
+import static io.crossvenue.core.lead.Stories.terms;
+import static io.crossvenue.core.order.ChildState.CANCELLED;
+import static io.crossvenue.core.order.ChildState.FILLED;
+import static io.crossvenue.core.order.ChildState.WORKING;
+import static io.crossvenue.core.order.Side.BUY;
+import static io.crossvenue.core.order.Side.SELL;
+import static io.crossvenue.core.order.TimeInForce.GTC;
+import static io.crossvenue.core.order.TimeInForce.IOC;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import io.crossvenue.core.Fees;
+import io.crossvenue.core.desk.Finality;
+import io.crossvenue.core.desk.SelfTrade;
+import io.crossvenue.core.desk.VenueTerms;
+import io.crossvenue.core.order.Execution;
+import io.crossvenue.core.order.Note;
+import io.crossvenue.core.order.Outcome;
+import io.crossvenue.core.order.PassedOver;
+import io.crossvenue.core.order.Side;
+import io.crossvenue.core.order.Stop;
+import io.crossvenue.core.plan.Quote;
+import io.crossvenue.core.settle.Ticket;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** The desk's own orders neither hide a venue nor cross each other. */
+class OwnOrdersTest {
+    private TestShard shard = new TestShard(Finality.ORDERED);
+
+    /** A colleague sells 1 at 0.54 on A, in front of 10,000 at 0.55. B has 10 at 0.55 and plenty at 0.62. */
+    private long colleagueInFront() {
+        shard.a.asks(5_500, 10_000);
+        shard.b.asks(5_500, 10);
+        shard.b.asks(6_200, 10_000);
+        long colleague = shard.submit(on("A", terms(SELL, 1, 5_400, GTC)));
+        shard.a.reports(WORKING, 0);
+        shard.a.asks(5_400, 1);
+        return colleague;
+    }
+
+    @Test
+    void aColleaguesOneLotStepsAsideAndRestsAgain() {
+        long colleague = colleagueInFront();
+        Ticket resting = shard.a.child();
+        int childrenMax = shard.order(colleague).childrenMax();
+
+        Quote quote = shard.leader.quote("C", terms(BUY, 5_000, 7_500, IOC));
+        long buy = shard.submit(terms(BUY, 5_000, 7_500, IOC));
+        assertThat(shard.a.cancels).containsExactly(resting);
+        assertThat(shard.a.orders).containsExactly(resting);
+
+        shard.b.reports(FILLED, 10, new Execution("b", 5_500, 10, 0));
+        tell(shard.a, resting, CANCELLED, "");
+        shard.waitMillis(20);
+        shard.a.reports(FILLED, 4_990, new Execution("a", 5_500, 4_990, 0));
+        shard.waitMillis(5);
+
+        assertThat(shard.order(buy).averageNetMicros()).isEqualTo(550_000);
+        assertThat(shard.order(buy).filled()).isEqualTo(5_000);
+        assertThat(shard.a.orders)
+                .extracting(Ticket::side, Ticket::price, Ticket::size)
+                .containsExactly(tuple(SELL, 5_400, 1L), tuple(BUY, 5_500, 4_990L), tuple(SELL, 5_400, 1L));
+        assertThat(shard.order(colleague).childrenMax()).isEqualTo(childrenMax + 1);
+        assertThat(quote.legs()).extracting(Quote.Leg::price).containsOnly(5_500);
+        assertThat(shard.order(buy).notes())
+                .extracting(Note::text)
+                .containsExactly("asked 1 of the desk's resting orders on A to step aside, to save 349.30");
+    }
+
+    @Test
+    void aVenueThatCancelsTheRestingOrderSavesTheRoundTrip() {
+        shard = new TestShard(
+                new VenueTerms("A", Finality.ORDERED, 100, 3_000, 0, Fees.FREE).with(SelfTrade.CANCEL_RESTING),
+                Outcome.YES);
+        long colleague = colleagueInFront();
+        Ticket resting = shard.a.child();
+
+        shard.submit(on("A", terms(BUY, 5_000, 7_500, IOC)));
+        Ticket taker = shard.a.child();
+        tell(shard.a, resting, CANCELLED, "self-trade");
+        assertThat(shard.a.orders).containsExactly(resting, taker);
+        shard.a.reports(FILLED, 5_000, new Execution("a", 5_500, 5_000, 0));
+        shard.waitMillis(5);
+
+        assertThat(shard.a.cancels).isEmpty();
+        assertThat(shard.order(colleague).children())
+                .extracting(child -> child.intent().price())
+                .containsExactly(5_400, 5_400);
+    }
+
+    @Test
+    void aTakerGoesElsewhereIfTheCancelIsNeverConfirmed() {
+        colleagueInFront();
+
+        shard.submit(terms(BUY, 100, 7_500, IOC));
+        shard.b.reports(FILLED, 10, new Execution("b", 5_500, 10, 0));
+        shard.waitMillis(300);
+
+        assertThat(shard.a.orders).hasSize(1);
+        assertThat(List.<Object>of(shard.b.child().price(), shard.b.child().size()))
+                .containsExactly(6_200, 90L);
+    }
+
+    @Test
+    void aLargeOrderKeepsItsPlaceInTheQueueAgainstASmallGain() {
+        shard.a.asks(5_500, 20_000);
+        shard.b.asks(5_600, 100);
+        shard.submit(on("A", terms(SELL, 10_000, 5_500, GTC)));
+        shard.a.reports(WORKING, 0);
+
+        long buy = shard.submit(terms(BUY, 10, 7_500, IOC));
+
+        assertThat(shard.a.cancels).isEmpty();
+        assertThat(shard.b.child().price()).isEqualTo(5_600);
+        assertThat(shard.order(buy).arrival().passedOver())
+                .containsExactly(new PassedOver("A", 5_500, 10_000, PassedOver.Why.OWN_ORDER_AHEAD));
+    }
+
+    @Test
+    void theDesksOwnSizeIsNoReasonToStepAside() {
+        shard.submit(on("A", terms(SELL, 100, 5_400, GTC)));
+        shard.a.reports(WORKING, 0);
+        shard.a.asks(5_400, 100);
+
+        long buy = shard.submit(terms(BUY, 100, 7_500, IOC));
+
+        assertThat(shard.a.cancels).isEmpty();
+        assertThat(shard.order(buy).stop()).isEqualTo(Stop.NO_LIQUIDITY);
+    }
+
+    @ParameterizedTest
+    @EnumSource(Side.class)
+    void theSecondOfTwoCrossingOrdersRestsShortOfTheFirstAndNothingChurns(Side first) {
+        shard.submit(on("A", terms(first, 100, first == BUY ? 6_000 : 4_000, GTC)));
+        shard.submit(on("B", terms(first.opposite(), 100, first == BUY ? 4_000 : 6_000, GTC)));
+        shard.a.reports(WORKING, 0);
+        shard.b.reports(WORKING, 0);
+        shard.a.shows(first == BUY, shard.a.child().price(), 100);
+        shard.b.shows(first != BUY, shard.b.child().price(), 100);
+        shard.waitMillis(1_500);
+
+        assertThat(shard.b.orders).extracting(Ticket::price).containsExactly(first == BUY ? 6_100 : 3_900);
+        assertThat(List.of(shard.a.cancels, shard.b.cancels)).allMatch(List::isEmpty);
+    }
+
+    @Test
+    void anOrderThatRestsShortStillTakesOutsideSizeOnItsOwnVenue() {
+        crossingPair();
+        shard.b.shows(true, 5_000, 100);
+        shard.waitMillis(5);
+        shard.b.reports(CANCELLED, 0);
+
+        assertThat(shard.b.orders)
+                .extracting(Ticket::price, Ticket::immediate)
+                .containsExactly(tuple(6_100, false), tuple(5_000, true));
+    }
+
+    @Test
+    void anOrderThatRestsShortMovesToItsLimitOnceTheOtherSideHasEnded() {
+        long bid = crossingPair();
+        shard.cancel(bid);
+        shard.waitMillis(900);
+        assertThat(shard.b.cancels).isEmpty();
+
+        shard.a.reports(CANCELLED, 0);
+        shard.waitMillis(300);
+        shard.b.reports(CANCELLED, 0);
+
+        assertThat(shard.b.orders).extracting(Ticket::price).containsExactly(6_100, 4_000);
+    }
+
+    @Test
+    void aPriceStaysReservedWhileItsOrderIsAside() {
+        colleagueInFront();
+        Ticket resting = shard.a.child();
+        shard.submit(on("A", terms(BUY, 5_000, 7_500, IOC)));
+        tell(shard.a, resting, CANCELLED, "");
+        shard.b.asks(5_500, 0);
+
+        shard.submit(on("B", terms(BUY, 100, 6_000, GTC)));
+
+        assertThat(shard.b.child().price()).isEqualTo(5_300);
+    }
+
+    @Test
+    void aNewLeaderKnowsWhatRests() {
+        shard.submit(on("A", terms(BUY, 100, 6_000, GTC)));
+        shard.newLeader();
+
+        shard.submit(on("B", terms(SELL, 100, 4_000, GTC)));
+
+        assertThat(shard.b.child().price()).isEqualTo(6_100);
+    }
+
+    /** Returns the bid, which rests at 0.60 on A. The offer's limit is 0.40, and it rests on B. */
+    private long crossingPair() {
+        long bid = shard.submit(on("A", terms(BUY, 100, 6_000, GTC)));
+        shard.a.reports(WORKING, 0);
+        shard.submit(on("B", terms(SELL, 100, 4_000, GTC)));
+        shard.b.reports(WORKING, 0);
+        return bid;
+    }
+}
