@@ -25,7 +25,7 @@ public record Correction(Kind kind, String id, Fill trade) {
     }
 
     /** The fills and late fills that have not been busted, at their latest prices. */
-    static List<Fill> net(List<Fill> fills, List<Correction> corrections) {
+    public static List<Fill> net(List<Fill> fills, List<Correction> corrections) {
         Map<List<String>, Fill> net = new LinkedHashMap<>();
         fills.forEach(fill -> net.put(List.of(fill.childId(), fill.execId()), fill));
         for (Correction correction : corrections) {

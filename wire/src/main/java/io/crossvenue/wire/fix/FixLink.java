@@ -93,11 +93,20 @@ public abstract class FixLink extends FixStream {
         return reset ? logon.character(Tag.RESET_SEQ_NUM_FLAG, 'Y') : logon;
     }
 
+    /** Starts a message under a number that has been used. The caller adds its OrigSendingTime. */
+    protected final FixWriter beginAgain(String type, long sequence) {
+        return header(writer.begin().text(Tag.MSG_TYPE, type), sequence).character(Tag.POSS_DUP_FLAG, 'Y');
+    }
+
+    /** The SendingTime of the last message begun. */
+    protected final long sendingMicros() {
+        return sendingMicros;
+    }
+
     /** Says that these messages will not come again. A {@code last} of 0 means all that have been sent. */
     protected final void fillGap(long first, long last) {
         if (first < nextOut) {
-            header(writer.begin().character(Tag.MSG_TYPE, '4'), first)
-                    .character(Tag.POSS_DUP_FLAG, 'Y')
+            beginAgain("4", first)
                     .micros(Tag.ORIG_SENDING_TIME, sendingMicros)
                     .character(Tag.GAP_FILL_FLAG, 'Y')
                     .number(Tag.NEW_SEQ_NO, last >= first && last < nextOut ? last + 1 : nextOut)
