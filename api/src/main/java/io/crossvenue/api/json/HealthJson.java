@@ -19,7 +19,9 @@ public final class HealthJson {
                 .number("leader", status.leader())
                 .number("appliedIndex", status.appliedIndex())
                 .flag("ready", status.ready())
-                .text("waitingFor", status.waitingFor());
+                .text("waitingFor", status.waitingFor())
+                .texts("venuesInReach", replica.contact().venues())
+                .flag("logonsFailed", replica.contact().logonsFailed());
     }
 
     public static void shard(JsonOut out, ShardHealth shard) throws IOException {

@@ -74,7 +74,8 @@ final class OwnRouter implements LocalRouter, LocalRouter.FaultHooks {
                                 status.leader(),
                                 status.appliedIndex(),
                                 false,
-                                "its router's warm-up"));
+                                "its router's warm-up"),
+                        replica.contact());
     }
 
     @Override

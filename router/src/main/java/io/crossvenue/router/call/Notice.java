@@ -16,12 +16,13 @@ public sealed interface Notice {
     long id();
 
     /**
-     * Sent when a link opens, when leadership or a leader's desk changes, and every second.
+     * Sent when a link opens, when leadership, venue contact or a leader's desk changes, and every second.
      *
      * @param leadingTerm 0 unless it takes calls
      * @param version every change through this one has been sent to those who follow
      */
-    record Role(long id, long leadingTerm, long version, ReplicaStatus status, DeskVersion desk) implements Notice {}
+    record Role(long id, long leadingTerm, long version, ReplicaStatus status, VenueContact contact, DeskVersion desk)
+            implements Notice {}
 
     /** The call was not looked at. */
     record NotLeading(long id) implements Notice {}

@@ -15,6 +15,7 @@ import io.crossvenue.core.plan.MergedBook;
 import io.crossvenue.core.plan.Quote;
 import io.crossvenue.core.session.FixSession;
 import io.crossvenue.replication.ReplicaStatus;
+import io.crossvenue.router.call.VenueContact;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -118,7 +119,7 @@ public interface Front {
     record Page(List<Order> orders, @Nullable Cursor next) {}
 
     /** What a replica last said of itself. */
-    record ReplicaView(int shard, int router, ReplicaStatus status) {}
+    record ReplicaView(int shard, int router, ReplicaStatus status, VenueContact contact) {}
 
     /** Hears a stream. */
     interface StreamListener {

@@ -119,7 +119,10 @@ final class ShardClient {
     Stream<Front.ReplicaView> replicas() {
         return roles.entrySet().stream()
                 .map(each -> new Front.ReplicaView(
-                        shard, each.getKey().router(), each.getValue().status()));
+                        shard,
+                        each.getKey().router(),
+                        each.getValue().status(),
+                        each.getValue().contact()));
     }
 
     <T extends Notice> CompletableFuture<T> call(String by, DeskVersion checkedAt, Call call, Class<T> answer) {

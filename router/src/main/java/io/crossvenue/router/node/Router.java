@@ -16,6 +16,7 @@ import io.crossvenue.router.archive.Archive;
 import io.crossvenue.router.archive.OrderStore;
 import io.crossvenue.router.archive.ShardArchive;
 import io.crossvenue.router.call.DeskNews;
+import io.crossvenue.router.call.VenueContact;
 import io.crossvenue.router.clock.ClusterClock;
 import io.crossvenue.router.front.ClusterFront;
 import io.crossvenue.router.front.Front;
@@ -140,7 +141,8 @@ public final class Router {
                                 self,
                                 each.shard == null
                                         ? unidentified
-                                        : each.shard.replica().status()),
+                                        : each.shard.replica().status(),
+                                each.shard == null ? VenueContact.NONE : each.shard.venueContact()),
                         each.loop))
                 .toList();
         return CompletableFuture.allOf(views.toArray(CompletableFuture[]::new))

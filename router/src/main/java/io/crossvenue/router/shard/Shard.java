@@ -23,6 +23,7 @@ import io.crossvenue.router.archive.Archive;
 import io.crossvenue.router.call.Ask;
 import io.crossvenue.router.call.DeskNews;
 import io.crossvenue.router.call.Notice;
+import io.crossvenue.router.call.VenueContact;
 import io.crossvenue.router.venues.FeedReader;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -52,6 +53,7 @@ public final class Shard implements StateMachine {
     private final Effects effects = new Effects();
     private final DeskSource deskSource;
     private final Fronts fronts;
+    private final VenueReach reach;
     private final Replica replica;
     private Ledger ledger;
     private Desk newestDesk = Desk.EMPTY;
@@ -79,6 +81,14 @@ public final class Shard implements StateMachine {
                         venue.terms().name()))
                 .toList();
         deskSource = new DeskSource(() -> ledger.desk(), () -> service != null);
+        reach = new VenueReach(
+                loop,
+                site.settings().membership(),
+                site.settings().venues().stream()
+                        .map(venue -> market.feed(venue.terms().name()))
+                        .toList(),
+                new Reach());
+        reach.start(replication.peers(), ids.shard());
         fronts = new Fronts(loop, this::role, () -> service);
         replica = replication.join(ids.shard(), loop, this);
         replication.peers().serve(Ask.service(ids.shard()), loop, fronts::accept);
@@ -89,6 +99,10 @@ public final class Shard implements StateMachine {
 
     public Replica replica() {
         return replica;
+    }
+
+    public VenueContact venueContact() {
+        return reach.own();
     }
 
     public boolean leadsOpenOrders() {
@@ -167,11 +181,11 @@ public final class Shard implements StateMachine {
         fronts.announce();
         leading.desk.start(newestDesk);
         deskSource.publish();
-        VenueReach.watch(leading.term, () -> reachesAVenue(leading.term), () -> {
-            LOG.warn("Shard {}: no venue is in reach of this router, so it offers the lead to another", ids.shard());
-            site.host().count(RouterEvent.VENUES_OUT_OF_REACH);
-            replica.handOver();
-        });
+    }
+
+    @Override
+    public int fitness(int router) {
+        return reach.fitnessOf(router);
     }
 
     @Override
@@ -195,14 +209,6 @@ public final class Shard implements StateMachine {
         }
     }
 
-    private boolean reachesAVenue(Term term) {
-        return site.settings().venues().stream()
-                .map(venue -> venue.terms().name())
-                .filter(name -> ledger.desk().venue(name) != null)
-                .anyMatch(name ->
-                        market.feed(name).live() || term.leader.gateway(name).loggedOn());
-    }
-
     private void followDesk() {
         market.follow(ledger.desk());
         feeds.forEach(FeedReader::subscribe);
@@ -219,7 +225,28 @@ public final class Shard implements StateMachine {
                 service == null ? 0 : service.term.number,
                 ledger.version(),
                 replica.status(),
+                reach.own(),
                 ledger.desk().version());
+    }
+
+    private final class Reach implements VenueReach.Listener {
+        @Override
+        public VenueReach.Logons logons() {
+            return service == null ? VenueReach.Logons.NOT_TRIED : service.term.logons();
+        }
+
+        @Override
+        public void contactChanged() {
+            fronts.announce();
+        }
+
+        @Override
+        public void outdone() {
+            if (replica.handOverToFitter()) {
+                LOG.warn("Shard {}: handing over to a router with better contact with the venues", ids.shard());
+                site.host().count(RouterEvent.VENUES_OUT_OF_REACH);
+            }
+        }
     }
 
     /** What the entry being applied has done. */

@@ -115,6 +115,15 @@ final class Term implements Leader.Listener, Time {
         inFlight.removeFirst().forEach(Runnable::run);
     }
 
+    VenueReach.Logons logons() {
+        if (sessions.isEmpty()) {
+            return VenueReach.Logons.NOT_TRIED;
+        }
+        boolean any =
+                sessions.keySet().stream().anyMatch(name -> leader.gateway(name).loggedOn());
+        return any ? VenueReach.Logons.SOME : VenueReach.Logons.NONE;
+    }
+
     boolean overloaded() {
         return inFlight.size() >= IN_FLIGHT_MAX;
     }
