@@ -234,7 +234,9 @@ public final class ApiClient {
 
     private static List<String> checked(List<String> urls) {
         urls.forEach(url -> Refusal.require(
-                url.matches("https?://[^/\\s]+/?"), "'" + url + "' is not a router's URL, such as https://host:8100"));
+                url.matches("https?://[^/\\s_]+/?"),
+                "'" + url + "' is not a router's URL, such as https://host:8100"
+                        + (url.contains("_") ? "; a host name cannot have '_'" : "")));
         return urls.stream().map(url -> url.replaceFirst("/$", "")).toList();
     }
 

@@ -28,7 +28,9 @@ public final class ScenarioFile {
         try {
             Bounds.require(Files.isRegularFile(file), "there is no scenario file " + file);
             Bounds.require(Files.size(file) <= BYTES_MAX, file + " is too large for a scenario: over 1 MB");
-            return parse(Text.read(file), file.toString(), sets);
+            String text = Text.read(file);
+            Bounds.require(!text.isBlank(), file + " is empty; for the defaults alone, write {}");
+            return parse(text, file.toString(), sets);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -34,6 +34,7 @@ final class TlsContexts {
                 server = null;
             } else {
                 asClient.keyManager(certificate.toFile(), key.toFile());
+                KeyPairCheck.require(certificate, key);
                 server = SslContextBuilder.forServer(certificate.toFile(), key.toFile())
                         .protocols(PROTOCOLS)
                         .trustManager(tls.authority().toFile())

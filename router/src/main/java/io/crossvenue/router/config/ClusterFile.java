@@ -33,6 +33,10 @@ record ClusterFile(
         boolean faultHooks,
         boolean unsafeNoSync) {
     private static final int SHARDS_MAX = 256;
+
+    /** The entries since a snapshot stay in memory. */
+    private static final int SNAPSHOT_ENTRIES_MAX = 1_000_000;
+
     private static final BigDecimal DAY_MILLIS = BigDecimal.valueOf(86_400_000);
 
     ClusterFile {
@@ -67,7 +71,9 @@ record ClusterFile(
                 electionTimeoutMs, (int) Options.DEFAULT.electionTimeout().toMillis());
         Refusal.require(electionTimeoutMs >= 20, "electionTimeoutMs must be at least 20");
         snapshotEntries = Objects.requireNonNullElse(snapshotEntries, Options.DEFAULT.snapshotEntries());
-        Refusal.require(snapshotEntries >= 10, "snapshotEntries must be at least 10");
+        Refusal.require(
+                snapshotEntries >= 10 && snapshotEntries <= SNAPSHOT_ENTRIES_MAX,
+                "snapshotEntries must be from 10 to " + SNAPSHOT_ENTRIES_MAX);
     }
 
     Membership membership(int self) {

@@ -64,6 +64,10 @@ public final class ClusterInit {
             for (int id = 0; id < config.routers().size(); id++) {
                 Replication.create(host.disk(), dataDir(id), result.identity(), config.membership(id));
                 write(FirstDesk.fileIn(dataDir(id)), desk, true);
+                if (out != null) {
+                    // Without TLS it stays empty, so that a machine is installed in the same way.
+                    Files.createDirectories(bundle(out, id).resolve("credentials"));
+                }
             }
             return result;
         } catch (IOException e) {

@@ -26,6 +26,7 @@ public final class RouterConfig {
     private RouterConfig(Path path) {
         this.file = YamlFile.read(path, ClusterFile.class);
         this.path = path.toAbsolutePath().normalize();
+        checkHostsUnderTls();
     }
 
     public static RouterConfig read(Path path) {
@@ -135,6 +136,24 @@ public final class RouterConfig {
             return readable(new Tls(certificate, certificate, resolve(router.key()), false));
         }
         return secured(address) ? readable(credentials().router(id, false)) : null;
+    }
+
+    /** TLS has no host names with an underscore, and would fail only at the first handshake. */
+    private void checkHostsUnderTls() {
+        Stream<String> routers = routers().stream()
+                .filter(router ->
+                        Stream.of(router.peer(), router.http(), router.fix()).anyMatch(this::secured))
+                .flatMap(router -> router.hosts().stream());
+        Stream<String> venues = venues().values().stream()
+                .filter(venue -> venue.secured(file.tls()))
+                .flatMap(venue -> Stream.of(venue.orders().host(), venue.feed().host()));
+        Stream.concat(routers, venues)
+                .filter(host -> host.contains("_"))
+                .findFirst()
+                .ifPresent(host -> {
+                    throw new IllegalArgumentException(path + ": TLS allows no '_' in the host name " + host
+                            + "; use another name, or its IP address");
+                });
     }
 
     private boolean secured(Address address) {
