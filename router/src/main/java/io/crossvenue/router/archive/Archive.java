@@ -4,6 +4,7 @@ import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderKey;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One replica's copy of a shard's finished orders, as the shard sees it. Every call and callback is on the shard's loop,
@@ -27,6 +28,16 @@ public interface Archive {
 
     /** Runs the task once this replica has stored and synced all orders through the position. */
     void whenSynced(long through, Runnable task);
+
+    /** How this replica can get the orders that it lacks and that the ledger has evicted. Null if it lacks none. */
+    @Nullable
+    Gap gap(long evictedThrough);
+
+    /** Goes on without the orders of a gap that no replica can fill. Any other gap is left to be filled. */
+    void acceptLoss();
+
+    /** Where the last gap ends whose loss was accepted, here or on a replica in reach; 0 if there is none. */
+    long lostThrough();
 
     /** Whether any order has been removed for its age, here or in an archive that this one was copied from. */
     boolean hasRemovedOrders();

@@ -41,7 +41,7 @@ final class Fellows {
         peers.serve(service, loop, Asker::new);
         for (int router : membership.replicasOf(shard)) {
             if (router != membership.self()) {
-                Fellow fellow = new Fellow();
+                Fellow fellow = new Fellow(router);
                 fellows.add(fellow);
                 loop.execute(() -> peers.keepLinked(router, service, loop, fellow));
             }
@@ -67,6 +67,21 @@ final class Fellows {
         return synced[(synced.length - 1) / 2];
     }
 
+    /** The routers that have not said what they hold. */
+    List<Integer> unheard() {
+        return fellows.stream()
+                .filter(fellow -> !fellow.heard)
+                .map(fellow -> fellow.router)
+                .toList();
+    }
+
+    /** Where the last accepted loss ends, in this archive or any in reach. */
+    long lostThrough() {
+        return fellows.stream()
+                .mapToLong(fellow -> fellow.standing.lostThrough())
+                .reduce(own.lostThrough(), Math::max);
+    }
+
     /** Of those that are further on, the one that has removed least of what comes next. One to avoid comes last. */
     @Nullable
     Link sourceAfter(long position, @Nullable Link avoid) {
@@ -80,10 +95,16 @@ final class Fellows {
 
     /** Our link to another archive. Its word lasts only as long as the link: it may come back with an empty disk. */
     private final class Fellow implements Link.Handler {
-        private static final Message.Standing UNKNOWN = new Message.Standing(0, 0);
+        private static final Message.Standing UNKNOWN = new Message.Standing(0, 0, 0);
 
+        private final int router;
         private Message.Standing standing = UNKNOWN;
+        private boolean heard;
         private @Nullable Link link;
+
+        Fellow(int router) {
+            this.router = router;
+        }
 
         @Override
         public void opened(Link opened) {
@@ -93,8 +114,9 @@ final class Fellows {
         @Override
         public void received(byte[] frame) {
             Message message = Codec.decode(frame, Message.class);
-            if (message instanceof Message.Standing heard) {
-                standing = heard;
+            if (message instanceof Message.Standing told) {
+                standing = told;
+                heard = true;
                 listener.standingChanged();
             } else {
                 listener.answered(Objects.requireNonNull(link), message);
@@ -105,6 +127,7 @@ final class Fellows {
         public void closed() {
             Link lost = link;
             standing = UNKNOWN;
+            heard = false;
             link = null;
             if (lost != null) {
                 listener.lost(lost);

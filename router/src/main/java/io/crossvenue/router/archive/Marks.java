@@ -7,23 +7,28 @@ package io.crossvenue.router.archive;
  * @param wholeAfter no order is missing between this version and {@code through}
  * @param removedThrough no order is left through this version
  * @param clockMillis how long routers have had the store open, which is the only clock that ages its orders
+ * @param lostThrough where the last gap ends that an operator accepted here; 0 if there is none
  */
-record Marks(long through, long wholeAfter, long removedThrough, long clockMillis) {
-    static final Marks NEW = new Marks(0, 0, 0, 0);
+record Marks(long through, long wholeAfter, long removedThrough, long clockMillis, long lostThrough) {
+    static final Marks NEW = new Marks(0, 0, 0, 0, 0);
 
     Marks storedThrough(long version) {
-        return new Marks(Math.max(through, version), wholeAfter, removedThrough, clockMillis);
+        return new Marks(Math.max(through, version), wholeAfter, removedThrough, clockMillis, lostThrough);
     }
 
     Marks skippedThrough(long version) {
-        return version <= through ? this : new Marks(version, version, removedThrough, clockMillis);
+        return version <= through ? this : new Marks(version, version, removedThrough, clockMillis, lostThrough);
     }
 
     Marks withoutThrough(long version) {
-        return new Marks(through, Math.max(wholeAfter, version), version, clockMillis);
+        return new Marks(through, Math.max(wholeAfter, version), version, clockMillis, lostThrough);
+    }
+
+    Marks withLossThrough(long version) {
+        return version <= through ? this : new Marks(version, version, removedThrough, clockMillis, version);
     }
 
     Marks later(long millis) {
-        return new Marks(through, wholeAfter, removedThrough, clockMillis + millis);
+        return new Marks(through, wholeAfter, removedThrough, clockMillis + millis, lostThrough);
     }
 }

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("ArrayRecordComponent")
 sealed interface Message {
     /** Sent when a link opens, and after each sync. */
-    record Standing(long synced, long wholeAfter) implements Message {}
+    record Standing(long synced, long wholeAfter, long lostThrough) implements Message {}
 
     /** Asks for {@link Orders}. */
     record WantOrders(long after) implements Message {}

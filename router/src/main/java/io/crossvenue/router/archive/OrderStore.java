@@ -42,6 +42,7 @@ public final class OrderStore implements FinishedOrders, AutoCloseable {
             checkFormat(tables);
             byte[] saved = tables.get(Table.GENERAL, Rows.MARKS);
             marks = saved == null ? Marks.NEW : Codec.decode(saved, Marks.class);
+            Landmark.checkAndMove(tables, marks);
             tables.sync(); // A process that was killed leaves writes that can be read, and could still be lost.
         } catch (RuntimeException e) {
             tables.close();
@@ -135,6 +136,7 @@ public final class OrderStore implements FinishedOrders, AutoCloseable {
             tables.sync(); // Else a power cut could bring back marks that promise the discarded rows.
             tables.discardBelow(Rows.version(marks.removedThrough()));
         }
+        Landmark.renew(tables, marks);
         return old.size();
     }
 
@@ -170,6 +172,11 @@ public final class OrderStore implements FinishedOrders, AutoCloseable {
             }
         }
         write(batch, marks.skippedThrough(page.after()).storedThrough(page.through()));
+    }
+
+    /** Goes on without the orders from this store's end through the version, and without their part of the holdings. */
+    void acceptLoss(long through) {
+        write(new Batch(tables), marks.withLossThrough(through));
     }
 
     Message.Holdings holdingsPage(byte[] from) {
@@ -221,7 +228,9 @@ public final class OrderStore implements FinishedOrders, AutoCloseable {
 
     private static void checkFormat(Tables tables) {
         byte[] format = tables.get(Table.GENERAL, Rows.FORMAT);
-        if (format == null) {
+        if (format == null && tables.get(Table.GENERAL, Rows.MARKS) != null) {
+            throw new Tables.Damaged("the finished orders have lost their first write, and kept later ones", null);
+        } else if (format == null) {
             tables.write(List.of(new Change(Table.GENERAL, Rows.FORMAT, new byte[] {FORMAT_VERSION})));
         } else if (format[0] != FORMAT_VERSION) {
             throw new IllegalStateException("the finished orders are in format " + format[0]

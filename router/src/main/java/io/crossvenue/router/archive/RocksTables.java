@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.NativeLibraryLoader;
@@ -27,6 +28,7 @@ final class RocksTables implements Tables {
     private final WriteOptions unsynced;
     private final List<ColumnFamilyHandle> families = new ArrayList<>();
     private final RocksDB db;
+    private final WriteChain chain;
 
     RocksTables(Path folder) {
         this.folder = folder;
@@ -39,6 +41,15 @@ final class RocksTables implements Tables {
             throw failure(e);
         }
         unsynced = new WriteOptions();
+        try {
+            chain = new WriteChain(this, what());
+            // The chain must have a link on disk before a write that it is to cover.
+            write(List.of());
+            sync();
+        } catch (RuntimeException e) {
+            close();
+            throw e;
+        }
     }
 
     @Override
@@ -73,7 +84,8 @@ final class RocksTables implements Tables {
     @Override
     public void write(List<Change> changes) {
         try (WriteBatch batch = new WriteBatch()) {
-            for (Change change : changes) {
+            for (Change change :
+                    Stream.concat(changes.stream(), chain.nextLink().stream()).toList()) {
                 if (change.value() == null) {
                     batch.delete(family(change.table()), change.key());
                 } else {
@@ -113,13 +125,26 @@ final class RocksTables implements Tables {
         tuning.close();
     }
 
+    /** With {@link #families}, lets a test stop RocksDB between two logs. */
+    RocksDB db() {
+        return db;
+    }
+
+    List<ColumnFamilyHandle> families() {
+        return families;
+    }
+
     private ColumnFamilyHandle family(Table table) {
         return families.get(RocksTuning.TABLES.indexOf(table));
     }
 
+    private String what() {
+        return "the finished orders in " + folder;
+    }
+
     /** A full disk, a held lock or a refused permission is no damage: the files are good, and must be left alone. */
     private RuntimeException failure(RocksDBException e) {
-        String what = "the finished orders in " + folder + ": " + e.getMessage();
+        String what = what() + ": " + e.getMessage();
         org.rocksdb.Status status = e.getStatus();
         boolean damaged = status != null
                 && switch (status.getCode()) {

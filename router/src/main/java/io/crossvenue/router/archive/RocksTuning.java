@@ -34,15 +34,19 @@ final class RocksTuning implements AutoCloseable {
     private final Cache cache = own(new LRUCache(32 * MIB));
 
     DBOptions database() {
-        // Safety: families reach their files at different times, so a write-ahead log that had gone unnoticed would
-        // leave the marks ahead of the keys. The Java interface has no setter for this.
+        // Safety: by default RocksDB replays a log whose predecessor is missing or has lost its tail. The first setting
+        // notices that in a log that was closed and synced, and the second ends the replay there in any other. The Java
+        // interface has setters for neither.
         Properties tracked = new Properties();
         tracked.setProperty("track_and_verify_wals_in_manifest", "true");
+        tracked.setProperty("track_and_verify_wals", "true");
         return own(Objects.requireNonNull(DBOptions.getDBOptionsFromProps(tracked)))
                 .setCreateIfMissing(true)
                 .setCreateMissingColumnFamilies(true)
                 // Safety: after a crash or damage, what is left is a prefix of the writes, across all families.
                 .setWalRecoveryMode(WALRecoveryMode.PointInTimeRecovery)
+                // Safety: the families reach their files together, so none can lose a log that the others are past.
+                .setAtomicFlush(true)
                 .setParanoidChecks(true)
                 // Every file stays open with its filter in memory, and readers never delete files: mayHold needs both.
                 .setMaxOpenFiles(-1)

@@ -9,6 +9,7 @@ import java.util.Arrays;
 /** The keys of the store's rows. Numbers are big-endian, and each name ends in a zero byte, which no name holds. */
 final class Rows {
     static final byte[] FORMAT = {'f'};
+    static final byte[] LANDMARK = {'l'};
     static final byte[] MARKS = {'m'};
     static final byte[] HOLDINGS_START = {'h'};
     static final byte[] HOLDINGS_END = {'h' + 1};

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -74,7 +75,7 @@ public final class ShardArchive implements Archive {
         reader = storeFolder.newWorker("archive-read-" + shard);
         stored = store.through();
         synced = stored;
-        fellows = new Fellows(new Message.Standing(synced, store.marks().wholeAfter()), new FromFellows());
+        fellows = new Fellows(standing(), new FromFellows());
         copier = new Copier(host, loop, fellows, this::advance);
         fellows.connect(loop, peers, membership, shard);
         loop.execute(new Retention(host, loop, options.retentionMillis(), this::write, this::announce)::start);
@@ -118,6 +119,30 @@ public final class ShardArchive implements Archive {
     @Override
     public long storedThrough() {
         return stored;
+    }
+
+    @Override
+    public @Nullable Gap gap(long evictedThrough) {
+        return stored < Math.min(copyThrough, evictedThrough)
+                ? new Gap(fellows.sourceAfter(stored, null) != null, fellows.unheard())
+                : null;
+    }
+
+    @Override
+    public void acceptLoss() {
+        long through = copyThrough;
+        Gap gap = gap(through);
+        if (gap != null && gap.isLoss()) {
+            LOG.error(
+                    "Shard {} goes on without the finished orders with versions {} to {}", shard, stored + 1, through);
+            host.count(ArchiveEvent.LOSS_ACCEPTED);
+            write(into -> into.acceptLoss(through), this::announce);
+        }
+    }
+
+    @Override
+    public long lostThrough() {
+        return fellows.lostThrough();
     }
 
     @Override
@@ -220,7 +245,12 @@ public final class ShardArchive implements Archive {
     }
 
     private void announce() {
-        fellows.announce(new Message.Standing(synced, store.marks().wholeAfter()));
+        fellows.announce(standing());
+    }
+
+    private Message.Standing standing() {
+        Marks marks = store.marks();
+        return new Message.Standing(synced, marks.wholeAfter(), marks.lostThrough());
     }
 
     private final class FromFellows implements Fellows.Listener {

@@ -32,7 +32,11 @@ final class StoreFolder {
         } catch (Tables.Damaged e) {
             if (!hasPeers) {
                 throw new IllegalStateException(
-                        e.getMessage() + "; no other replica has a copy, so restore a backup", e);
+                        e.getMessage()
+                                + "; no other replica has a copy. Next: restore a backup of the whole data folder."
+                                + " If there is none, move " + folder
+                                + " aside, start the router and follow its status",
+                        e);
             }
             Path aside = folder.resolveSibling(folder.getFileName() + ".damaged");
             LOG.error("{}. Moving them to {}, and copying them from a peer", e.getMessage(), aside);
@@ -61,7 +65,7 @@ final class StoreFolder {
             } catch (Tables.Damaged e) {
                 host.disk().open(condemned).close();
                 host.disk().syncFolder(folder);
-                host.halt(e.getMessage() + ". A restart copies them from a peer", e);
+                host.halt(e.getMessage() + ". Next: start this router again", e);
             }
         });
     }

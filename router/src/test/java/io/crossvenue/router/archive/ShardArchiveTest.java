@@ -216,6 +216,32 @@ class ShardArchiveTest {
         assertThat(alone.machine.disk().files()).contains(Path.of("/archive/journal"));
     }
 
+    @Test
+    void aLossIsAcceptedOnlyOnceEveryPeerHasSaidThatItLacksTheOrdersToo() {
+        addToAAndB(range(1, 10));
+        a.host.kill();
+        b.restartEmpty();
+        b.restored(10);
+        cluster.runFor(1);
+        b.run(Archive::acceptLoss);
+        cluster.runFor(1);
+        assertThat(b.archive.gap(version(10))).isEqualTo(new Gap(false, List.of(0)));
+
+        a.restartEmpty();
+        a.restored(10);
+        b.add(range(11, 12));
+        cluster.runFor(2);
+        assertThat(b.archive.gap(version(10)).waitingFor(1)).endsWith("vouch 1 --accept-loss");
+        b.run(Archive::acceptLoss);
+        cluster.runFor(2);
+
+        for (Archives.Node node : List.of(a, b)) {
+            assertThat(node.archive.gap(version(10))).isNull();
+            assertThat(node.archive.lostThrough()).isEqualTo(version(10));
+            assertThat(node.<List<Order>>read(orders -> orders.after(0, 99))).isEqualTo(range(11, 12));
+        }
+    }
+
     private void addToAAndB(List<Order> orders) {
         a.add(orders);
         b.add(orders);

@@ -1,0 +1,42 @@
+package io.crossvenue.router.archive;
+
+import io.crossvenue.platform.Tables;
+import io.crossvenue.platform.Tables.Change;
+import io.crossvenue.platform.Tables.Table;
+import java.util.List;
+
+/**
+ * An order that the next opening must find: the newest at this one. Opening rewrites RocksDB's list of files table by
+ * table, so a list that is later cut short can forget the series' files alone, and this order is in the newest of those.
+ */
+final class Landmark {
+    private Landmark() {}
+
+    /** Checks the last landmark, and then sets the next. */
+    static void checkAndMove(Tables tables, Marks marks) {
+        byte[] landmark = tables.get(Table.GENERAL, Rows.LANDMARK);
+        if (landmark != null && isKept(landmark, marks) && tables.get(Table.SERIES, landmark) == null) {
+            throw new Tables.Damaged("the finished order with version " + Rows.longAt(landmark) + " is missing", null);
+        }
+        move(tables, marks);
+    }
+
+    /** Sets another if there is none, or if its order has been removed for its age. */
+    static void renew(Tables tables, Marks marks) {
+        byte[] landmark = tables.get(Table.GENERAL, Rows.LANDMARK);
+        if (landmark == null || !isKept(landmark, marks)) {
+            move(tables, marks);
+        }
+    }
+
+    private static void move(Tables tables, Marks marks) {
+        byte[] newest = Rows.version(marks.through());
+        if (isKept(newest, marks) && tables.get(Table.SERIES, newest) != null) {
+            tables.write(List.of(new Change(Table.GENERAL, Rows.LANDMARK, newest)));
+        }
+    }
+
+    private static boolean isKept(byte[] version, Marks marks) {
+        return Rows.longAt(version) > marks.removedThrough();
+    }
+}
