@@ -4,9 +4,11 @@ import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
 import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.Signature;
+import java.security.spec.PKCS8EncodedKeySpec;
 
 /** Whether a key is its certificate's. It extends {@link SslContext} only to read PEM files as Netty does. */
 abstract class KeyPairCheck extends SslContext {
@@ -17,12 +19,15 @@ abstract class KeyPairCheck extends SslContext {
         String mismatch = key + " is not the key of the first certificate in " + certificate;
         try {
             PublicKey certified = toX509Certificates(certificate.toFile())[0].getPublicKey();
-            PrivateKey secret = toPrivateKey(key.toFile(), null);
+            // Netty may have read it with Bouncy Castle, whose keys the JDK does not sign with.
+            PrivateKey secret = KeyFactory.getInstance(certified.getAlgorithm())
+                    .generatePrivate(new PKCS8EncodedKeySpec(
+                            toPrivateKey(key.toFile(), null).getEncoded()));
             Signature signature = Signature.getInstance(
-                    switch (secret.getAlgorithm()) {
+                    switch (certified.getAlgorithm()) {
                         case "EC" -> "SHA256withECDSA";
                         case "RSA" -> "SHA256withRSA";
-                        default -> secret.getAlgorithm();
+                        default -> certified.getAlgorithm();
                     });
             signature.initSign(secret);
             byte[] signed = signature.sign();

@@ -134,4 +134,11 @@ class TlsTest {
         assertThatThrownBy(() -> host.network(new Tls(folder.resolve("absent.crt"), null, null, false)))
                 .hasMessageContaining("absent.crt");
     }
+
+    @Test
+    void aKeyThatIsNotItsCertificatesIsRefusedAtTheStart() {
+        assertThatThrownBy(() -> host.network(new Tls(ours.authority(), ours.certificate(), misnamed.key(), false)))
+                .isInstanceOf(IllegalArgumentException.class)
+                .hasMessageContaining(misnamed.key() + " is not the key of");
+    }
 }

@@ -82,6 +82,13 @@ class ClusterInitTest {
     }
 
     @Test
+    void aMachinesFolderHasTheSamePartsWithoutTls() throws IOException {
+        new ClusterInit(config(RouterConfigTest.LOCAL), folder.resolve("out")).create();
+
+        assertThat(folder.resolve("out/router-1").toFile().list()).containsExactlyInAnyOrder("data", "credentials");
+    }
+
+    @Test
     void eachMachineGetsItsOwnPrivateKeyAndNoOther() throws IOException {
         RouterConfig config = config(SEPARATE);
         assertThatThrownBy(() -> ClusterInit.inPlace(config)).hasMessageContaining("--out");

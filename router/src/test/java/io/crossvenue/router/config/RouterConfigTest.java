@@ -147,6 +147,9 @@ class RouterConfigTest {
             Sec: 3000          | Sec: 0             | line 7: venues.alder: messagesPerSec must be at least 1
             - 007              | -                  | line 15: contracts.0 has no value
             - 007              | - a b              | line 15: contracts.0: contract 'a b' must be
+            shards: 2          | snapshotEntries: 2000000000 | line 5: snapshotEntries must be from 10 to 1000000
+            127.0.0.1:7101     | r_1:7101           | TLS allows no '_' in the host name r_1
+            localhost:6001     | a_b.example:6001   | TLS allows no '_' in the host name a_b.example
             shards: 2          | ---                | line 6: a second document starts here
             "0.07"             | ``                 | line 12: venues.alder.fee.taker.quadratic has no value
             "0.07"             | ""                 | line 12: venues.alder.fee.taker.quadratic: must be a number
