@@ -58,7 +58,9 @@ public final class HealthCheck {
                         .toList(),
                 unknown.size(),
                 unknown.stream().limit(LISTED_MAX).toList(),
-                alerts);
+                alerts,
+                committed.history().loss(),
+                committed.history().restart().unchecked());
     }
 
     private static ShardHealth.Venue venue(Ledger committed, Leader leader, Market market, String name) {

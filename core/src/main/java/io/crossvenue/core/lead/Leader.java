@@ -42,6 +42,7 @@ public final class Leader {
     private final Tactics tactics;
     private final Listener listener;
     private final Proposals proposals;
+    private final CancelLog cancels;
     private final Liquidity liquidity;
     private final Admission admission;
     private final Routing routing;
@@ -58,6 +59,9 @@ public final class Leader {
 
         void count(RoutingEvent event);
 
+        /** Runs the task once all that has been proposed is committed, and a majority has shown that we still lead. */
+        void whenCommitted(Runnable task);
+
         /** A report about an order that is not in the ledger. If it was archived, it is for {@link #lateReport}. */
         void unheld(long order, String venue, VenueReport.Found report);
     }
@@ -71,6 +75,7 @@ public final class Leader {
         this.tactics = tactics;
         this.listener = listener;
         proposals = new Proposals(committed.copy(new Changes()), time, listener::entryWanted);
+        cancels = new CancelLog(committed, proposals, time, listener::whenCommitted);
         liquidity = new Liquidity(market, proposals, this::gateway, tactics, time);
         routing = new Routing(proposals, liquidity, tactics, time, listener::count, this::attend);
         admission = new Admission(proposals.ledger(), liquidity, routing::waiting, time);
@@ -142,6 +147,11 @@ public final class Leader {
         }
     }
 
+    /** The child's venue says that it was cancelled because the desk asked. */
+    public void cancelledOnRequest(Order order, Child child) {
+        cancels.cancelledOnRequest(order, child);
+    }
+
     /** For commands that need nothing of the leader's own. Returns whether it changes anything. */
     public boolean propose(Command command) {
         return proposals.propose(command);
@@ -203,6 +213,9 @@ public final class Leader {
         for (Child child : order.children()) {
             if (!child.settled()) {
                 gateway(child.venue()).inherit(order, child);
+                if (order.stop() == null && ahead().history().cancelLogged(order, child.id())) {
+                    gateway(child.venue()).cancel(child.id());
+                }
             }
             if (!child.state().ended()) {
                 liquidity.opened(order, child);
@@ -267,6 +280,9 @@ public final class Leader {
             if (before == null || !before.venue().equals(venue)) {
                 return null;
             }
+            if (report.cancelledOnRequest()) {
+                cancelledOnRequest(order, before);
+            }
             propose(command(order, before, report, queries));
             Child after = Objects.requireNonNull(proposals.order(order.number()).child(before.id()));
             if (after.state().ended() && !before.state().ended()) {
@@ -275,6 +291,11 @@ public final class Leader {
                 gateway(venue).inherit(order, after);
             }
             return after;
+        }
+
+        @Override
+        public void logCancel(long order, String venue, String childId, Runnable send) {
+            cancels.log(order, venue, childId, send);
         }
 
         @Override

@@ -64,7 +64,7 @@ final class Recalls {
             if (child.intent().resting() && !child.state().ended()) {
                 if (order.stop() != null || order.amending() != null || resting.outlawed(order, child)) {
                     liquidity.gateway(child).cancel(child.id());
-                } else if (child.state() == ChildState.WORKING && !comingBack(child)) {
+                } else if (child.state() == ChildState.WORKING && !comingBack(child) && !held(order)) {
                     improve(order, work, child);
                 }
                 leaving |= comingBack(child);
@@ -90,6 +90,7 @@ final class Recalls {
         if (order.stop() != null
                 || order.amending() != null
                 || order.atChildCap()
+                || held(order)
                 || terms.options().postOnly()) {
             return true;
         }
@@ -162,6 +163,11 @@ final class Recalls {
                 && ladder.depth() > 0
                 && side.cost(ladder.price(0))
                         <= side.cost(Liquidity.ownChild(order, child).price());
+    }
+
+    /** Its size could not be sent again, so its child stays where it is. */
+    private boolean held(Order order) {
+        return proposals.ledger().history().holds(order);
     }
 
     private boolean comingBack(Child child) {

@@ -119,7 +119,9 @@ final class Routing {
         if (!order.terms().immediate()) {
             recalls.tend(order, work);
         }
-        if (routes && inTime) {
+        if (routes && inTime && proposals.ledger().history().holds(order)) {
+            awaitLists(order, work);
+        } else if (routes && inTime) {
             route(order, work);
         } else if (routes && !hasOpenChild(order)) {
             stop(order, Stop.NO_LIQUIDITY);
@@ -184,7 +186,19 @@ final class Routing {
             send(order, work, place.book(), place.price(), order.free(), true);
             return;
         }
-        Hold why = resting.whyUnplaced(order, usable);
+        unplaced(order, work, resting.whyUnplaced(order, usable));
+    }
+
+    /** The order is from before a start with no witness, and a venue has yet to say that the log knows all its children. */
+    private void awaitLists(Order order, OrderWork work) {
+        if (order.terms().immediate()) {
+            agenda.later(order, work, work.timeLeftNs(order.terms(), time.nowNs()));
+        } else {
+            unplaced(order, work, Hold.NO_VENUE);
+        }
+    }
+
+    private void unplaced(Order order, OrderWork work, @Nullable Hold why) {
         if (work.unplacedSinceNs == OrderWork.NEVER) {
             work.unplacedSinceNs = time.nowNs();
         } else if (why != null && time.nowNs() - work.unplacedSinceNs >= HOLD_AFTER_NS) {

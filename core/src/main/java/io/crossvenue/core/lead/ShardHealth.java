@@ -9,6 +9,8 @@ import java.util.List;
  * @param unknownChildren those that have waited 100 ms or more for an answer
  * @param oldestUnknown the first hundred of them, oldest first
  * @param alerts the last hundred contradictions and settlements by hand, newest first
+ * @param lostHistory what was lost, what may be missing and how to go on; empty unless that has stopped trading
+ * @param uncheckedVenues those that have yet to list their children after a start with no witness
  */
 public record ShardHealth(
         int shard,
@@ -18,7 +20,9 @@ public record ShardHealth(
         List<Venue> venues,
         int unknownChildren,
         List<UnknownChild> oldestUnknown,
-        List<Note> alerts) {
+        List<Note> alerts,
+        String lostHistory,
+        List<String> uncheckedVenues) {
 
     /**
      * One venue, as this shard sees it.

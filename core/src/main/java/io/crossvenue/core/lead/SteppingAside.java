@@ -257,6 +257,7 @@ final class SteppingAside {
             for (Own child : level) {
                 Order resting = proposals.order(child.order());
                 if (resting.children().size() >= Limits.CHILDREN_MAX / 2
+                        || proposals.ledger().history().holds(resting)
                         || liquidity.gateway(book).waitedNs(child.id()) > UNANSWERED_NS) {
                     return -1;
                 }

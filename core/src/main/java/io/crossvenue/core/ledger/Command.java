@@ -89,6 +89,29 @@ public sealed interface Command {
     /** A venue has contradicted an order that had ended, and so cannot show it. */
     record Contradicted(String venue, String childId, String how) implements Command {}
 
+    /** Marks the commands that a ledger hands to its {@link History}. */
+    interface OfHistory {}
+
+    /** A child is to be cancelled although its order goes on. The cancel leaves once this has committed. */
+    record CancelChild(long order, String childId) implements Command, OfHistory {}
+
+    /** The venues' lists are checked from this time on, and the cancels of later orders are all logged. */
+    record BeginChecks(long sinceMicros) implements Command, OfHistory {}
+
+    /** A start with no witness. Open orders send nothing until these venues have listed their children. */
+    record Restarted(long serial, long lastEntryMicros, List<String> venues) implements Command, OfHistory {}
+
+    /** The venue has listed every child that it had by this time on its clock, and they have been looked for. */
+    record Listed(String venue, long throughMicros) implements Command, OfHistory {}
+
+    /**
+     * The log has lost entries. Open orders are cancelled, and trading stops until an operator goes on.
+     *
+     * @param serial of replication's doubt, or 0
+     * @param order the highest number known to be among what was lost, or 0
+     */
+    record HistoryLost(long serial, long order, String evidence) implements Command, OfHistory {}
+
     /**
      * What the archive said of a request.
      *

@@ -37,6 +37,7 @@ public final class Ledger {
     private final OrderIds ids;
     private final Listener listener;
     private final OrderTable orders;
+    private final History history;
     private final FixSessions sessions;
     private final Map<String, Note> halts = new LinkedHashMap<>();
     private List<Note> alerts;
@@ -63,7 +64,7 @@ public final class Ledger {
     public Ledger(OrderIds ids, Listener listener) {
         this(
                 ids,
-                new LedgerState(0, 0, 0, List.of(), List.of(), List.of(), List.of(), 0, null, null, List.of()),
+                new LedgerState(0, 0, 0, List.of(), List.of(), List.of(), List.of(), 0, null, null, List.of(), null),
                 listener);
     }
 
@@ -78,6 +79,7 @@ public final class Ledger {
         this.listener = listener;
         sessions = new FixSessions(state.sessions());
         orders = new OrderTable(state.orders());
+        history = new History(this, Objects.requireNonNullElse(state.history(), HistoryState.NONE));
         state.halts().forEach(halt -> halts.put(halt.by(), halt));
         alerts = state.alerts();
         lastNumber = state.lastNumber();
@@ -108,7 +110,8 @@ public final class Ledger {
                 clockMicros,
                 wholeDesk,
                 staged,
-                sessions.all());
+                sessions.all(),
+                history.state());
     }
 
     public Ledger copy(Listener other) {
@@ -138,6 +141,14 @@ public final class Ledger {
     /** Differs after any command that has begun to change an order or the desk. */
     public long progress() {
         return lastNumber + version + desk.version().hash();
+    }
+
+    public History history() {
+        return history;
+    }
+
+    public long lastNumber() {
+        return lastNumber;
     }
 
     public long version() {
@@ -228,6 +239,8 @@ public final class Ledger {
             return sessions.open(open.id(), open.connection(), open.reset());
         } else if (command instanceof Command.SaveSessions save) {
             return sessions.save(save.sessions());
+        } else if (command instanceof Command.OfHistory step) {
+            return history.apply(step, atMicros);
         } else if (command instanceof Command.SkipTo skip) {
             return skipTo(skip.count());
         } else if (command instanceof Command.Contradicted word) {
@@ -253,7 +266,15 @@ public final class Ledger {
         return moves;
     }
 
-    private boolean skipTo(long count) {
+    void stopAll(String by, long atMicros) {
+        orders.open().toList().forEach(order -> stop(draft(order.number(), atMicros), Stop.KILL_SWITCH, by));
+    }
+
+    void rulesChanged() {
+        listener.rulesChanged();
+    }
+
+    boolean skipTo(long count) {
         boolean moves = count > lastNumber;
         lastNumber = Math.max(lastNumber, count);
         version = Math.max(version, count);
@@ -353,9 +374,11 @@ public final class Ledger {
 
     /** @param news the revisions that the old desk lacks: at least one, and abridged if a whole desk is adopted */
     private boolean replaceDesk(Desk next, List<Revision> news, long atMicros) {
+        Desk before = desk;
         desk = next;
         String by = news.get(news.size() - 1).by();
         for (Revision revision : news) {
+            history.revised(before, revision);
             if (revision.change() instanceof DeskChange.SetKill set
                     && !set.on()
                     && set.kill().scope() == Kill.Scope.VENUE) {
@@ -397,10 +420,11 @@ public final class Ledger {
     private void put(Order order) {
         version = order.version();
         orders.put(order);
+        history.changed(order);
         listener.changed(order);
     }
 
-    private void alert(Note alert) {
+    void alert(Note alert) {
         alerts = Draft.plus(alerts.subList(alerts.size() < ALERTS_MAX ? 0 : 1, alerts.size()), alert);
         listener.alerted(alert);
     }

@@ -28,7 +28,8 @@ public record LedgerState(
         long clockMicros,
         @Nullable DeskChange wholeDesk,
         @Nullable DeskStaging staging,
-        List<FixSession> sessions) {
+        List<FixSession> sessions,
+        @Nullable HistoryState history) {
     public LedgerState {
         sessions = Objects.requireNonNullElse(sessions, List.of());
     }

@@ -29,6 +29,11 @@ final class RiskCheck {
         if (desk.contract(key.contract()) == null) {
             throw new Refusal(Kind.INVALID, "unknown contract '" + key.contract() + "'");
         }
+        if (!ledger.history().loss().isEmpty()) {
+            throw new Refusal(
+                    Kind.NOT_ALLOWED,
+                    "trading has stopped because the cluster lost history; an operator must turn off the desk's kill switch");
+        }
         Kill kill = desk.killOf(key);
         if (kill != null) {
             throw new Refusal(Kind.NOT_ALLOWED, "the kill switch is on for " + kill.describe());

@@ -93,7 +93,7 @@ final class Chaser {
             forget(child.id());
         } else if (watch.quiet()) {
             stopWaiting(watch);
-        } else if (watch.cancelWanted && !watch.ended && (answer || justArrived)) {
+        } else if (watch.cancelCommitted && !watch.ended && (answer || justArrived)) {
             cancelAgain(watch, justArrived && finality != Finality.ORDERED);
         } else if (watch.waitingSinceNs == Watch.NEVER) {
             await(watch, overdueNs());
@@ -102,13 +102,11 @@ final class Chaser {
         }
     }
 
-    void cancel(String childId) {
-        Watch watch = watches.get(childId);
-        if (watch != null && !watch.cancelWanted && !watch.ended) {
-            watch.cancelWanted = true;
-            if (watch.boundTo == null && line != null) {
-                outbox.cancel(watch);
-            }
+    /** The child's cancel has committed. */
+    void cancel(Watch watch) {
+        watch.cancelCommitted = true;
+        if (watch.equals(watches.get(watch.ticket.childId())) && !watch.ended && line != null) {
+            outbox.cancel(watch);
         }
     }
 
@@ -138,7 +136,7 @@ final class Chaser {
         contact.connected();
         List<Watch> written =
                 watches.values().stream().filter(watch -> watch.boundTo == null).toList();
-        written.stream().filter(watch -> watch.cancelWanted && !watch.ended).forEach(outbox::cancel);
+        written.stream().filter(watch -> watch.cancelCommitted && !watch.ended).forEach(outbox::cancel);
         written.stream().filter(watch -> !watch.quiet()).forEach(this::askNow);
         for (Watch watch : written) {
             if (watch.quiet()) {
@@ -180,6 +178,7 @@ final class Chaser {
     }
 
     private void sendCancel(Watch watch) {
+        Invariant.check(watch.cancelCommitted, "a cancel would leave before its entry has committed");
         watch.cancelSentNs = time.nowNs();
         contact.sent();
         Objects.requireNonNull(line).cancel(watch.ticket);

@@ -36,6 +36,9 @@ public final class Gateway {
         @Nullable
         Child report(String venue, VenueReport.Found report, int queries);
 
+        /** Runs {@code send} once the log shows, on a majority's disks, that the child is to be cancelled. */
+        void logCancel(long order, String venue, String childId, Runnable send);
+
         /** One of the order's children has now waited long for an answer, or has had one. */
         void waitChanged(long order);
 
@@ -147,10 +150,12 @@ public final class Gateway {
 
     /** The venue says that a child works although its order has ended. Each such report earns one cancel. */
     public void cancelStray(Order order, Child child) {
-        VenueLine line = chaser.line();
-        if (line != null) {
-            line.cancel(Ticket.of(order, child));
-        }
+        listener.logCancel(order.number(), venue.name(), child.id(), () -> {
+            VenueLine line = chaser.line();
+            if (line != null) {
+                line.cancel(Ticket.of(order, child));
+            }
+        });
     }
 
     /** Sends one cancel for a child that the ledger does not have. A later list shows whether it worked. */
@@ -175,9 +180,16 @@ public final class Gateway {
         chaser.inherited(new Watch(order, child, time.nowNs()));
     }
 
-    /** Asks the venue to cancel the child, and goes on asking until the child has ended. */
+    /** Logs the cancel, asks the venue for it once that has committed, and goes on asking until the child has ended. */
     public void cancel(String childId) {
-        chaser.cancel(childId);
+        Watch watch = chaser.watch(childId);
+        if (watch != null && !watch.cancelWanted && !watch.ended) {
+            watch.cancelWanted = true;
+            // A child that has not been written never will be.
+            if (watch.boundTo == null) {
+                listener.logCancel(watch.order, venue.name(), childId, () -> chaser.cancel(watch));
+            }
+        }
     }
 
     /** The feed shows less at the child's price than we think it has there. Its fill may have been lost. */

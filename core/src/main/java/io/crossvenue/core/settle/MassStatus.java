@@ -36,6 +36,11 @@ public final class MassStatus {
         /** The list goes on once {@code next} has been run. A child may come more than once. */
         void page(List<ListedChild> children, Runnable next);
 
+        /** Whether to leave the rest of the list unread. A venue lists its open children first. */
+        default boolean enough() {
+            return false;
+        }
+
         /**
          * Every child that had reached the venue by this time has been listed.
          *
@@ -72,7 +77,7 @@ public final class MassStatus {
             if (turn != requests || chaser.line() == null) {
                 return;
             }
-            if (page.nextCursor() != 0) {
+            if (page.nextCursor() != 0 && !reading.enough()) {
                 request(reading, page.nextCursor());
             } else {
                 reader = null;

@@ -23,6 +23,7 @@ final class Watch {
     boolean acknowledged;
     boolean ended;
     boolean cancelWanted;
+    boolean cancelCommitted;
 
     /** Its resting size may have changed without our hearing, so it needs an answer although it was acknowledged. */
     boolean doubted;

@@ -50,6 +50,7 @@ final class TestShard implements Leader.Listener, Ledger.Listener {
 
     private final Deque<Entry> uncommitted = new ArrayDeque<>();
     private final List<Order> accepted = new ArrayList<>();
+    private final List<Runnable> awaitingCommit = new ArrayList<>();
     private long term;
     private int submitted;
 
@@ -85,6 +86,7 @@ final class TestShard implements Leader.Listener, Ledger.Listener {
     void newLeader() {
         uncommitted.forEach(entry -> entry.commands().forEach(command -> ledger.apply(command, entry.atMicros())));
         uncommitted.clear();
+        awaitingCommit.clear();
         accepted.clear();
         logStalled = false;
         time.dropAlarms();
@@ -142,6 +144,10 @@ final class TestShard implements Leader.Listener, Ledger.Listener {
     void commit() {
         while (true) {
             Optional.ofNullable(leader.nextEntry()).ifPresent(uncommitted::add);
+            if (!logStalled && uncommitted.isEmpty() && !awaitingCommit.isEmpty()) {
+                awaitingCommit.remove(0).run();
+                continue;
+            }
             if (logStalled || uncommitted.isEmpty()) {
                 return;
             }
@@ -154,6 +160,11 @@ final class TestShard implements Leader.Listener, Ledger.Listener {
 
     @Override
     public void entryWanted() {}
+
+    @Override
+    public void whenCommitted(Runnable task) {
+        awaitingCommit.add(task);
+    }
 
     @Override
     public void count(RoutingEvent event) {

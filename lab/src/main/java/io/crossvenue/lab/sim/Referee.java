@@ -41,6 +41,7 @@ final class Referee {
             RouterEvent.CALL_FAILED,
             RoutingEvent.INTENT_REFUSED,
             RoutingEvent.VENUE_CONTRADICTED_ITSELF,
+            RouterEvent.HISTORY_LOST,
             ReplicationEvent.MALFORMED_MESSAGE);
 
     private final Violations violations = new Violations();

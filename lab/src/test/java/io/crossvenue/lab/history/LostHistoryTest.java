@@ -2,6 +2,8 @@ package io.crossvenue.lab.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.platform.Disk;
 import io.crossvenue.virtual.Storage;
@@ -26,7 +28,7 @@ class LostHistoryTest {
         routers.nodes.forEach(Routers.Node::start);
         routers.awaitReady();
 
-        assertIsNewAndArchived(routers.trade("next", 100), forgotten);
+        assertNextIsNewAndArchived(forgotten);
     }
 
     @Test
@@ -50,10 +52,14 @@ class LostHistoryTest {
         survivor.router.vouchWithout(1);
         routers.awaitReady();
 
-        assertIsNewAndArchived(routers.trade("next", 100), forgotten);
+        assertNextIsNewAndArchived(forgotten);
     }
 
-    private void assertIsNewAndArchived(Order next, Order forgotten) {
+    private void assertNextIsNewAndArchived(Order forgotten) {
+        assertThat(routers.ask(front -> front.health(0)).lostHistory()).contains("may be missing");
+        routers.ask(front -> front.change("ops", new DeskChange.SetKill(Kill.DESK, false)));
+        Order next = routers.trade("next", 100);
+
         assertThat(next.number()).isGreaterThan(forgotten.number());
         assertThat(next.version()).isGreaterThan(forgotten.version());
         assertThat(next.filled()).isEqualTo(100);

@@ -12,7 +12,9 @@ import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.money.FeeRates;
 import io.crossvenue.core.money.FeeSchedule;
 import io.crossvenue.core.money.Rounding;
+import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.core.order.Outcome;
@@ -58,12 +60,14 @@ import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Real routers and one real venue on virtual machines. The venue always has plenty of C0 to sell at 0.50. */
 final class Routers {
     static final Trader ANN = new Trader("ann", false, List.of(), Limits.UNSET);
 
+    static final Terms RESTING = new Terms(Side.BUY, Outcome.YES, 100, 4_000, TimeInForce.GTC, 0);
     private static final Address ORDERS = new Address("alder", 1);
     private static final Address FEED = new Address("alder", 2);
     private static final Duration PATIENCE = Duration.ofSeconds(30);
@@ -89,21 +93,34 @@ final class Routers {
     }
 
     static Routers trading(long seed, Finality finality) {
-        return trading(seed, finality, ArchiveOptions.DEFAULT);
+        return trading(seed, finality, ArchiveOptions.DEFAULT, 1);
     }
 
     static Routers keepingOrdersFor(long seed, long retentionMillis) {
-        return trading(seed, Finality.ORDERED, ArchiveOptions.DEFAULT.withRetentionMillis(retentionMillis));
+        return trading(seed, Finality.ORDERED, ArchiveOptions.DEFAULT.withRetentionMillis(retentionMillis), 1);
     }
 
-    private static Routers trading(long seed, Finality finality, ArchiveOptions archive) {
+    /** The desk then has a second contract, {@link #onAnotherShard}, which no venue lists. */
+    static Routers sharded(long seed, int shards) {
+        return trading(seed, Finality.ORDERED, ArchiveOptions.DEFAULT, shards);
+    }
+
+    static String onAnotherShard(int shards) {
+        return IntStream.range(1, 100)
+                .mapToObj(i -> "C" + i)
+                .filter(name -> OrderIds.shardOfContract(name, shards) != OrderIds.shardOfContract("C0", shards))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private static Routers trading(long seed, Finality finality, ArchiveOptions archive, int shards) {
         Routers routers = new Routers(
                 seed,
-                id -> forgetful(id, finality, archive),
+                id -> forgetful(id, finality, archive, shards),
                 host -> folder -> new OrderStore(new DiskTables(host.disk(), folder)));
         routers.startVenue();
         for (Node node : routers.nodes) {
-            RouterSettings own = forgetful(node.id, finality, archive);
+            RouterSettings own = forgetful(node.id, finality, archive, shards);
             Replication.create(node.machine.start().disk(), own.dataDir(), "K7Q2M9XA", own.membership());
             node.start();
         }
@@ -146,6 +163,10 @@ final class Routers {
 
     long childrenAtVenue() {
         return venue.stats().orders();
+    }
+
+    int liveAtVenue() {
+        return venue.stats().restingChildren();
     }
 
     void runFor(long millis) {
@@ -212,6 +233,18 @@ final class Routers {
         return order(clientOrderId);
     }
 
+    /** Submits an order below the market, and returns it once its child works at the venue. */
+    Order rest(String clientOrderId) {
+        ask(front -> front.submit(key(clientOrderId), RESTING));
+        await(() -> order(clientOrderId).children().stream().anyMatch(child -> child.state() == ChildState.WORKING));
+        return order(clientOrderId);
+    }
+
+    void cancel(String clientOrderId) {
+        ask(front -> front.cancel(ANN, new OrderRef.ByKey(key(clientOrderId))));
+        await(() -> order(clientOrderId).isFinal());
+    }
+
     /** Follows a list's cursors to its end. */
     List<Order> allPages(BiFunction<Front, Cursor, CompletableFuture<Front.Page>> list) {
         List<Order> orders = new ArrayList<>();
@@ -232,11 +265,13 @@ final class Routers {
         return nodes.stream().filter(node -> node.host != null && node.host.alive());
     }
 
-    private static RouterSettings forgetful(int id, Finality finality, ArchiveOptions archive) {
+    private static RouterSettings forgetful(int id, Finality finality, ArchiveOptions archive, int shards) {
+        Stream<String> contracts = shards == 1 ? Stream.of("C0") : Stream.of("C0", onAnotherShard(shards));
         FeeSchedule free = new FeeSchedule(FeeRates.FREE, FeeRates.FREE, 1, Rounding.UP);
         VenueTerms alder = new VenueTerms("alder", finality, 100, 100_000, 0, free);
         DeskChange desk = new DeskChange.Together(List.of(
-                new DeskChange.PutContracts(List.of(new Contract("C0", "", List.of()))),
+                new DeskChange.PutContracts(
+                        contracts.map(name -> new Contract(name, "", List.of())).toList()),
                 new DeskChange.PutTraders(List.of(ANN))));
         return new RouterSettings(
                 new Membership(
@@ -244,7 +279,7 @@ final class Routers {
                         Stream.of("r0", "r1", "r2")
                                 .map(host -> new Address(host, 1))
                                 .toList(),
-                        1,
+                        shards,
                         3),
                 Path.of("/data"),
                 Path.of("/shm"),

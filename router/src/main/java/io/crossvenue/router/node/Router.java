@@ -2,6 +2,7 @@ package io.crossvenue.router.node;
 
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.lead.ShardHealth;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.platform.Host;
@@ -22,6 +23,7 @@ import io.crossvenue.router.front.ClusterFront;
 import io.crossvenue.router.front.Front;
 import io.crossvenue.router.shard.Shard;
 import io.crossvenue.router.shard.Site;
+import io.crossvenue.router.venues.PullReport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -35,6 +37,7 @@ public final class Router {
     private final Site site;
     private final Replication replication;
     private final Loop control;
+    private final Pull pull;
     private final DeskFollower desk;
     private final List<Held> held = new ArrayList<>();
     private final CompletableFuture<String> identity = new CompletableFuture<>();
@@ -42,6 +45,9 @@ public final class Router {
 
     /** On the {@code control} loop, once it is needed. It follows no desk, so its calls wait for none. */
     private @Nullable ClusterFront ownFront;
+
+    /** The same, for calls that need the desk. */
+    private @Nullable Front deskFront;
 
     /** A shard on this router. It exists, on its loop, once the cluster's identity is known. */
     private static final class Held {
@@ -69,7 +75,8 @@ public final class Router {
                 settings.replication());
         control = host.newLoop("desk");
         desk = new DeskFollower(control, this::revise);
-        site = new Site(host, settings, policy, new ClusterClock(control, membership), this::revise);
+        site = new Site(host, settings, policy, new ClusterClock(control, membership), this::revise, this::health);
+        pull = new Pull(site, control, this::deskFront);
         whenIdentified(control, cluster -> site.clock().link(replication.peers()));
         for (int number = 0; number < membership.shards(); number++) {
             if (membership.holds(number)) {
@@ -128,6 +135,21 @@ public final class Router {
 
     public void vouchWithout(int router) {
         eachReplica(replica -> replica.vouchWithout(router));
+    }
+
+    /**
+     * Begins to cancel every child of the desk from this router alone, which displaces any leader's logons. The desk's kill
+     * switch goes on as soon as this router can reach a leader, even after a restart.
+     */
+    public CompletableFuture<PullReport> pull(String operator) {
+        CompletableFuture<PullReport> started = new CompletableFuture<>();
+        control.execute(() -> pull.start(operator, identity.getNow(""), started::complete));
+        return started;
+    }
+
+    /** Of the last pull. It has no sessions if there was none. */
+    public CompletableFuture<PullReport> pullReport() {
+        return CompletableFuture.supplyAsync(pull::report, control);
     }
 
     public CompletableFuture<List<Front.ReplicaView>> localReplicas() {
@@ -193,12 +215,26 @@ public final class Router {
 
     @SuppressWarnings("FutureReturnValueIgnored") // The shard asks again until it sees the change.
     private void revise(String by, DeskChange change) {
-        control.execute(() -> {
-            if (ownFront == null) {
-                ownFront = linkedFront(control);
-            }
-            ownFront.save(by, change);
-        });
+        control.execute(() -> ownFront().save(by, change));
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored")
+    private void health(int shard, Consumer<@Nullable ShardHealth> answer) {
+        control.execute(() -> ownFront().health(shard).whenComplete((health, failure) -> answer.accept(health)));
+    }
+
+    private ClusterFront ownFront() {
+        if (ownFront == null) {
+            ownFront = linkedFront(control);
+        }
+        return ownFront;
+    }
+
+    private Front deskFront() {
+        if (deskFront == null) {
+            deskFront = front(control);
+        }
+        return deskFront;
     }
 
     private void followDesk(Loop loop, Consumer<Desk> listener) {

@@ -9,6 +9,7 @@ import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.settle.VenueReport;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,8 +25,10 @@ final class Distrust {
     private final Term term;
     private final Ledger committed;
     private final Lookup lookup;
+    private final Consumer<String> unknownChildAt;
 
-    Distrust(Site site, Term term, Ledger committed, Lookup lookup) {
+    Distrust(Site site, Term term, Ledger committed, Lookup lookup, Consumer<String> unknownChildAt) {
+        this.unknownChildAt = unknownChildAt;
         this.site = site;
         this.term = term;
         this.committed = committed;
@@ -46,7 +49,8 @@ final class Distrust {
                 refusal -> unchecked(venue, report, refusal.detail()));
     }
 
-    private static void unchecked(String venue, VenueReport.Found report, String why) {
+    private void unchecked(String venue, VenueReport.Found report, String why) {
+        unknownChildAt.accept(venue);
         LOG.warn(
                 "{} reported {} as {} with {} filled, but {}",
                 venue,

@@ -25,6 +25,7 @@ final class Service {
 
     final Term term;
     final Lists lists;
+    final HistoryCheck history;
     final DeskKeeper desk;
 
     private final Site site;
@@ -49,7 +50,8 @@ final class Service {
         lists = new Lists(site.host(), term, committed, lookup);
         new Upkeep(site.settings(), term, committed, archive).start();
         desk = new DeskKeeper(site, term);
-        new Distrust(site, term, committed, lookup).start();
+        history = new HistoryCheck(site, term, committed, lookup);
+        new Distrust(site, term, committed, lookup, history::unknownChild).start();
         intake = new Intake<>(term, this::serve, this::shed);
     }
 
@@ -57,7 +59,11 @@ final class Service {
     void take(Caller caller) {
         if (caller.ask().call() instanceof Call.Submit submit
                 && term.leader.ahead().orders().byKey(submit.key()) == null) {
-            intake.offer(caller);
+            if (!history.reopening().closed()) {
+                intake.offer(caller);
+            } else if (!history.reopening().await(() -> take(caller))) {
+                shed(caller);
+            }
         } else {
             serve(caller);
         }

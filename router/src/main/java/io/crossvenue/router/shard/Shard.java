@@ -58,6 +58,7 @@ public final class Shard implements StateMachine {
     private Ledger ledger;
     private Desk newestDesk = Desk.EMPTY;
     private @Nullable Service service;
+    private long lastEntryMicros;
     private Loop.Timer awaitingClock = () -> {};
 
     /** Call it on the loop. */
@@ -120,6 +121,7 @@ public final class Shard implements StateMachine {
     @Override
     public void apply(long term, byte[] bytes) {
         Entry entry = Codec.decode(bytes, Entry.class);
+        lastEntryMicros = entry.atMicros();
         entry.commands().forEach(command -> apply(command, entry.atMicros()));
         if (effects.rulesChanged) {
             followDesk();
@@ -177,6 +179,7 @@ public final class Shard implements StateMachine {
         Service leading =
                 new Service(site, new Term(site, loop, replica, ledger, market, number), ledger, market, archive);
         service = leading;
+        leading.history.start(replica.doubts(), lastEntryMicros);
         leading.term.logOn(ledger.desk());
         fronts.announce();
         leading.desk.start(newestDesk);
@@ -186,6 +189,13 @@ public final class Shard implements StateMachine {
     @Override
     public int fitness(int router) {
         return reach.fitnessOf(router);
+    }
+
+    @Override
+    public void doubtsChanged() {
+        if (service != null) {
+            service.history.start(replica.doubts(), lastEntryMicros);
+        }
     }
 
     @Override
@@ -215,6 +225,7 @@ public final class Shard implements StateMachine {
         deskSource.publish();
         if (service != null) {
             service.term.logOn(ledger.desk());
+            service.history.rulesChanged();
             service.term.leader.reconsider();
         }
     }

@@ -1,17 +1,23 @@
 package io.crossvenue.router.shard;
 
 import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.lead.ShardHealth;
 import io.crossvenue.platform.Host;
+import io.crossvenue.platform.Loop;
 import io.crossvenue.platform.Network;
 import io.crossvenue.router.Policy;
 import io.crossvenue.router.RouterSettings;
 import io.crossvenue.router.clock.ClusterClock;
 import io.crossvenue.router.venues.SeverableNetwork;
+import io.crossvenue.wire.orders.OrderSession;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What all shards on one router share.
@@ -25,6 +31,7 @@ public record Site(
         Policy policy,
         ClusterClock clock,
         BiConsumer<String, DeskChange> reviser,
+        Health health,
         AtomicBoolean venuesCut,
         Map<String, Network> venueNetworks) {
     public Site(
@@ -32,20 +39,39 @@ public record Site(
             RouterSettings settings,
             Policy policy,
             ClusterClock clock,
-            BiConsumer<String, DeskChange> reviser) {
+            BiConsumer<String, DeskChange> reviser,
+            Health health) {
         this(
                 host,
                 settings,
                 policy,
                 clock,
                 reviser,
+                health,
                 new AtomicBoolean(),
                 settings.venues().stream()
                         .collect(Collectors.toMap(venue -> venue.terms().name(), venue -> host.network(venue.tls()))));
     }
 
+    /** Opens connections for a shard's order session at a venue. */
+    public Function<OrderSession.Listener, OrderSession> dialer(
+            Loop loop, int shard, RouterSettings.VenueEndpoint venue) {
+        return listener -> policy.connect(
+                networkOf(venue),
+                loop,
+                venue.orders(),
+                "CROSSVENUE-" + shard,
+                venue.terms().name(),
+                listener);
+    }
+
     Network networkOf(RouterSettings.VenueEndpoint venue) {
         return new SeverableNetwork(
                 Objects.requireNonNull(venueNetworks.get(venue.terms().name())), venuesCut::get);
+    }
+
+    /** Asks another shard's leader, from any thread. The answer comes on any thread, and is null if there is none. */
+    public interface Health {
+        void ask(int shard, Consumer<@Nullable ShardHealth> answer);
     }
 }

@@ -82,22 +82,21 @@ final class Term implements Leader.Listener, Time {
         for (RouterSettings.VenueEndpoint venue : site.settings().venues()) {
             String name = venue.terms().name();
             if (desk.venue(name) != null && !sessions.containsKey(name)) {
-                String sender = "CROSSVENUE-" + shard;
+
                 sessions.put(
                         name,
                         new VenueSession(
                                 site.host(),
                                 this,
                                 leader.gateway(name),
-                                listener -> site.policy()
-                                        .connect(site.networkOf(venue), loop, venue.orders(), sender, name, listener),
+                                site.dialer(loop, shard, venue),
                                 task -> replica.confirmLeader(number, whileLeading(task))));
             }
         }
     }
 
-    /** Runs the task once all that has been proposed is committed, and a majority has shown that we still led after now. */
-    void whenCommitted(Runnable task) {
+    @Override
+    public void whenCommitted(Runnable task) {
         waiting.add(task);
         entryWanted();
     }
@@ -134,6 +133,11 @@ final class Term implements Leader.Listener, Time {
                 task.run();
             }
         };
+    }
+
+    /** From any thread. */
+    void execute(Runnable task) {
+        loop.execute(whileLeading(task));
     }
 
     void end() {

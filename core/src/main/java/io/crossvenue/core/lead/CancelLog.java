@@ -1,0 +1,67 @@
+package io.crossvenue.core.lead;
+
+import io.crossvenue.core.Time;
+import io.crossvenue.core.ledger.Command;
+import io.crossvenue.core.ledger.History;
+import io.crossvenue.core.ledger.Ledger;
+import io.crossvenue.core.order.Child;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.Stop;
+import java.util.function.Consumer;
+
+/** Commits each cancel before it leaves, and so can tell when a venue has carried out one that the log has forgotten. */
+final class CancelLog {
+    private static final long AWAIT_LIST_NS = 20 * Time.MILLIS;
+
+    private final Ledger committed;
+    private final Proposals proposals;
+    private final Time time;
+    private final Consumer<Runnable> whenCommitted;
+
+    CancelLog(Ledger committed, Proposals proposals, Time time, Consumer<Runnable> whenCommitted) {
+        this.committed = committed;
+        this.proposals = proposals;
+        this.time = time;
+        this.whenCommitted = whenCommitted;
+    }
+
+    /** Runs {@code send} once the cancel is committed. If it follows from a stop, it needs no command of its own. */
+    void log(long number, String venue, String childId, Runnable send) {
+        Order saved = committed.orders().byNumber(number);
+        if (saved != null && committed.history().cancelLogged(saved, childId)) {
+            send.run();
+            return;
+        }
+        History history = proposals.ledger().history();
+        Order order = proposals.ledger().orders().byNumber(number);
+        if (order != null && !history.cancelLogged(order, childId) && history.awaits(order, venue)) {
+            // An entry made now would also explain a cancel that was forgotten.
+            time.after(AWAIT_LIST_NS, () -> log(number, venue, childId, send));
+            return;
+        }
+        proposals.propose(new Command.CancelChild(number, childId));
+        whenCommitted.accept(send);
+    }
+
+    /** Call it before the child's end is proposed, which would free its size. */
+    void cancelledOnRequest(Order order, Child child) {
+        History history = proposals.ledger().history();
+        if (child.state().ended() || history.cancelLogged(order, child.id())) {
+            return;
+        }
+        if (!history.cancelMayBeUnlogged(order, child.venue())) {
+            proposals.propose(
+                    new Command.HistoryLost(
+                            0,
+                            0,
+                            child.venue() + " cancelled " + child.id()
+                                    + " at the desk's request, and the log has no such cancel (a restored backup, or admin pull)"));
+        } else if (history.awaits(order, child.venue()) && order.amending() == null) {
+            // This may have been a move, or a trader's cancel made after a backup. Ending the order is safe in both
+            // cases.
+            proposals.propose(new Command.StopOrder(order.number(), Stop.TRADER, ""));
+        } else {
+            proposals.propose(new Command.CancelChild(order.number(), child.id()));
+        }
+    }
+}

@@ -1,0 +1,43 @@
+package io.crossvenue.core.ledger;
+
+import io.crossvenue.core.order.Note;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a shard has logged of checking its history against the venues. It is stored, so components are only ever added,
+ * at the end.
+ *
+ * @param beganMicros from when a venue with no checkpoint lists, on the log's clock; 0 until the first check is due
+ * @param earlierReleaseThrough orders through this number are from a release that did not log its cancels
+ * @param restart the last start that replication could not vouch for
+ * @param lossSerial of the last loss that replication told of
+ * @param lostThrough orders through this number belong to a loss that has already been declared
+ * @param loss why trading is stopped, until an operator goes on
+ * @param cancels children whose cancel has been logged, and whose orders go on
+ */
+public record HistoryState(
+        long beganMicros,
+        long earlierReleaseThrough,
+        List<Checkpoint> checkpoints,
+        Restart restart,
+        long lossSerial,
+        long lostThrough,
+        @Nullable Note loss,
+        List<String> cancels) {
+    public static final HistoryState NONE =
+            new HistoryState(0, 0, List.of(), new Restart(0, 0, 0, 0, List.of()), 0, 0, null, List.of());
+
+    /** The log accounts for every child that reached the venue by this time on its clock, after so many lists. */
+    public record Checkpoint(String venue, long throughMicros, long lists) {}
+
+    /**
+     * A start after which the log may be an old one.
+     *
+     * @param lastEntryMicros when that log ended, or 0 if this is not known
+     * @param ordersThrough the number of its last order
+     * @param unchecked the venues that have not listed their children since
+     */
+    public record Restart(
+            long serial, long atMicros, long lastEntryMicros, long ordersThrough, List<String> unchecked) {}
+}

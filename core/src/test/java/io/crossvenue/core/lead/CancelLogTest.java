@@ -1,0 +1,205 @@
+package io.crossvenue.core.lead;
+
+import static io.crossvenue.core.order.ChildState.CANCELLED;
+import static io.crossvenue.core.order.ChildState.WORKING;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.Finality;
+import io.crossvenue.core.desk.Kill;
+import io.crossvenue.core.desk.Revision;
+import io.crossvenue.core.ledger.Command;
+import io.crossvenue.core.order.Amendment;
+import io.crossvenue.core.order.Status;
+import io.crossvenue.core.order.Stop;
+import io.crossvenue.core.order.TimeInForce;
+import io.crossvenue.core.settle.VenueReport;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A cancel commits before it leaves, so one that only the venue knows of shows that the log has lost history. */
+class CancelLogTest {
+    private final TestShard shard = new TestShard(Finality.ORDERED);
+
+    @ParameterizedTest
+    @ValueSource(strings = {"trader", "amendment", "move", "kill switch"})
+    void aCancelLeavesWithItsFirstCommitAndNotBefore(String cause) {
+        long order = shard.restOnA();
+        shard.logStalled = true;
+        switch (cause) {
+            case "trader" -> shard.cancel(order);
+            case "amendment" -> shard.amend(order, new Amendment("r1", 0, 5_000));
+            case "move" -> shard.b.asks(5_100, 100);
+            default -> shard.change(new DeskChange.SetKill(new Kill(Kill.Scope.VENUE, "A"), true));
+        }
+        shard.waitMillis(300);
+        shard.a.reports(WORKING, 0);
+        shard.a.drop();
+        shard.a.logOn();
+        assertThat(shard.a.cancels).isEmpty();
+
+        shard.logStalled = false;
+        shard.commit();
+        assertThat(shard.a.cancels).hasSize(1);
+
+        confirmCancel();
+        assertThat(shard.ledger.alerts()).isEmpty();
+        assertThat(shard.order(order).isFinal()).isEqualTo(cause.equals("trader"));
+        assertThat(shard.ledger.state().history().cancels()).isEmpty();
+    }
+
+    @Test
+    void aStopAndItsCancelShareOneEntry() {
+        long order = shard.restOnA();
+        shard.leader.propose(new Command.StopOrder(order, Stop.TRADER, "T"));
+
+        assertThat(shard.leader.nextEntry().commands()).hasExactlyElementsOfTypes(Command.StopOrder.class);
+        assertThat(shard.leader.nextEntry()).isNull();
+    }
+
+    @Test
+    void aNewLeaderFinishesALoggedCancel() {
+        long order = shard.restOnA();
+        shard.logStalled = true;
+        shard.b.asks(5_100, 100);
+        shard.waitMillis(5);
+        shard.b.asks(5_100, 0);
+        shard.newLeader();
+        assertThat(shard.a.cancels).hasSize(1);
+
+        confirmCancel();
+        assertThat(shard.order(order).children()).hasSize(2);
+        assertThat(shard.ledger.alerts()).isEmpty();
+    }
+
+    @Test
+    void aCancelThatTheLogLacksEndsTheOrderAndStopsTradingUntilTheDeskIsSwitchedOn() {
+        long order = shard.restOnA();
+        confirmCancel();
+
+        assertThat(shard.order(order).status()).isEqualTo(Status.CANCELLED);
+        assertThat(shard.order(order).children()).hasSize(1);
+        assertThat(shard.ledger.history().loss())
+                .contains(
+                        "A cancelled " + shard.a.child().childId(),
+                        "revoked keys",
+                        "kill switches",
+                        "admin unkill desk");
+        assertThatThrownBy(() -> shard.buy(TimeInForce.GTC)).hasMessageContaining("lost history");
+
+        shard.change(new DeskChange.SetKill(Kill.DESK, true));
+        shard.change(new DeskChange.SetKill(Kill.DESK, false));
+        assertThat(shard.order(shard.buy(TimeInForce.GTC)).children()).hasSize(1);
+    }
+
+    @Test
+    void switchesFromBeforeTheLossDoNotLiftIt() {
+        shard.leader.propose(new Command.HistoryLost(1, 0, "a disk was vouched away"));
+        for (boolean on : List.of(true, false)) {
+            shard.leader.propose(new Command.Revise(new Revision(
+                    shard.leader.ahead().desk().revision() + 1, 0, "ops", 1, new DeskChange.SetKill(Kill.DESK, on))));
+        }
+        shard.commit();
+
+        assertThat(shard.ledger.history().loss()).contains("vouched away");
+    }
+
+    @Test
+    void aVenuesOwnCancelIsRoutedAgain() {
+        long order = shard.restOnA();
+        shard.a.reports(CANCELLED, 0);
+        shard.waitMillis(2_000);
+
+        assertThat(shard.order(order).children()).hasSize(2);
+        assertThat(shard.ledger.alerts()).isEmpty();
+    }
+
+    @Test
+    void afterAStartWithNoWitnessAnOpenOrderSendsNothingUntilAllItsVenuesHaveListed() {
+        long order = shard.restOnA();
+        restart();
+        shard.b.asks(5_100, 100);
+        shard.waitMillis(1_000);
+        assertThat(shard.a.cancels).isEmpty();
+
+        shard.a.reports(CANCELLED, 0);
+        listed("B");
+        shard.waitMillis(5_000);
+        assertThat(shard.b.orders).isEmpty();
+
+        listed("A");
+        assertThat(shard.b.child().childId()).isEqualTo(shard.order(order).id() + "-2");
+    }
+
+    @Test
+    void anAmendmentAfterARestoreDoesNotHideAForgottenCancel() {
+        long order = shard.restOnA();
+        restart();
+        shard.amend(order, new Amendment("r1", 0, 5_000));
+        confirmCancel();
+
+        assertThat(shard.order(order).status()).isEqualTo(Status.CANCELLED);
+        assertThat(shard.ledger.history().loss()).isNotEmpty();
+    }
+
+    @Test
+    void theUnloggedMoveOfAnEarlierReleaseGoesOnWithNoAlarm() {
+        long order = shard.restOnA();
+        shard.leader.propose(new Command.BeginChecks(1));
+        listed("A");
+        confirmCancel();
+        shard.waitMillis(2_000);
+
+        assertThat(shard.order(order).children()).hasSize(2);
+        assertThat(shard.ledger.alerts()).isEmpty();
+    }
+
+    @Test
+    void withNoWitnessAnEarlierReleasesUnloggedCancelEndsThatOrderAlone() {
+        long order = shard.restOnA();
+        shard.leader.propose(new Command.BeginChecks(1));
+        restart();
+        confirmCancel();
+
+        assertThat(shard.order(order).status()).isEqualTo(Status.CANCELLED);
+        assertThat(shard.ledger.alerts()).isEmpty();
+    }
+
+    @Test
+    void anEarlierReleasesOrderIsHeldToTheRuleOnceItsCancelsHaveHadTimeToShow() {
+        shard.restOnA();
+        shard.leader.propose(new Command.BeginChecks(1));
+        listed("A");
+        listed("A");
+        confirmCancel();
+
+        assertThat(shard.ledger.history().loss()).isNotEmpty();
+    }
+
+    private void restart() {
+        shard.leader.propose(new Command.Restarted(1, 0, List.of("A", "B")));
+        shard.commit();
+    }
+
+    private void listed(String venue) {
+        shard.leader.propose(new Command.Listed(venue, shard.a.now()));
+        shard.commit();
+    }
+
+    private void confirmCancel() {
+        long now = shard.a.now();
+        shard.a.says(new VenueReport.Found(
+                shard.a.orders.get(0).childId(),
+                now,
+                0,
+                now,
+                CANCELLED,
+                0,
+                List.of(),
+                VenueReport.Trouble.NONE,
+                VenueReport.Found.REQUESTED));
+    }
+}

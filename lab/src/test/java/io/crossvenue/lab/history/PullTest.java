@@ -1,0 +1,128 @@
+package io.crossvenue.lab.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.Finality;
+import io.crossvenue.core.desk.Kill;
+import io.crossvenue.router.RouterEvent;
+import io.crossvenue.router.venues.PullReport;
+import io.crossvenue.venue.config.VenueEvent;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** With no majority, an operator can cancel the desk's children from one router. */
+class PullTest {
+    private Routers routers = Routers.trading(1);
+
+    @ParameterizedTest
+    @EnumSource(Finality.class)
+    void aRebootedRouterPullsEveryChildAndNoneIsSentAgain(Finality finality) {
+        routers = Routers.trading(2, finality);
+        IntStream.range(0, 250).forEach(i -> routers.ask(front -> front.submit(Routers.key("o" + i), Routers.RESTING)));
+        routers.await(() -> routers.liveAtVenue() == 250);
+        routers.nodes.forEach(node -> node.machine.powerOff());
+        routers.nodes.get(1).start();
+
+        assertThat(pull(routers.nodes.get(1))).containsExactly(new PullReport.Session(0, "alder", true, 250, 0, ""));
+        assertThat(routers.liveAtVenue()).isZero();
+
+        routers.nodes.get(0).start();
+        routers.nodes.get(2).start();
+        routers.awaitReady();
+        routers.runFor(5_000);
+        assertThat(routers.childrenAtVenue()).isEqualTo(250);
+        assertThat(routers.ask(front -> front.health(0)).openOrders()).isZero();
+        assertThat(kills()).containsExactly(Kill.DESK);
+    }
+
+    @Test
+    void theKillRequestSurvivesAPowerCutAndIsMadeOnce() {
+        Routers.Node survivor = loseTheMajority();
+        assertThat(pull(survivor)).containsExactly(new PullReport.Session(0, "alder", true, 0, 0, ""));
+        survivor.machine.powerOff();
+        routers.nodes.forEach(Routers.Node::start);
+        routers.awaitReady();
+        routers.await(() -> kills().contains(Kill.DESK));
+        routers.runFor(500);
+
+        routers.ask(front -> front.change("ops", new DeskChange.SetKill(Kill.DESK, false)));
+        survivor.machine.powerOff();
+        survivor.start();
+        routers.awaitReady();
+        routers.runFor(5_000);
+
+        assertThat(routers.trade("after", 100).filled()).isEqualTo(100);
+    }
+
+    @Test
+    void itLogsOutWhenItIsDone() {
+        routers.rest("resting");
+        Routers.Node survivor = loseTheMajority();
+
+        pull(survivor);
+        routers.runFor(100);
+
+        assertThat(routers.venue.stats().orderConnections()).isZero();
+    }
+
+    @Test
+    void aVenueThatRefusesTheCancelsIsReported() {
+        routers.rest("resting");
+        Routers.Node survivor = loseTheMajority();
+        routers.play(new VenueEvent.Halt(60.0));
+
+        assertThat(pull(survivor))
+                .containsExactly(
+                        new PullReport.Session(0, "alder", true, 1, 1, "the venue does not carry out the cancels"));
+    }
+
+    @Test
+    void aVenueThatIsOutOfReachIsReported() {
+        Routers.Node survivor = loseTheMajority();
+        routers.play(new VenueEvent.Cut(60.0));
+
+        assertThat(pull(survivor))
+                .extracting(PullReport.Session::failure)
+                .containsExactly("the venue cannot be reached, or refuses the logon");
+    }
+
+    @Test
+    void itDoesNotFightALeaderForTheSession() {
+        routers.rest("resting");
+        Routers.Node cutOff = routers.follower();
+        routers.partition(cutOff);
+
+        assertThat(pull(cutOff))
+                .extracting(PullReport.Session::failure)
+                .containsExactly("the session was lost, perhaps to a leader's logon");
+        routers.runFor(5_000);
+
+        assertThat(routers.count(RouterEvent.VENUE_SESSION_LOST))
+                .as("once for the leader, and once for the pull")
+                .isEqualTo(2);
+        assertThat(routers.childrenAtVenue()).isEqualTo(1);
+    }
+
+    private Routers.Node loseTheMajority() {
+        Routers.Node survivor = routers.follower();
+        routers.others(survivor).forEach(node -> node.host.kill());
+        routers.runFor(1_000);
+        return survivor;
+    }
+
+    private List<PullReport.Session> pull(Routers.Node node) {
+        routers.result(node.router.pull("ops"));
+        routers.await(() -> routers.result(node.router.pullReport()).done());
+        return routers.result(node.router.pullReport()).sessions();
+    }
+
+    private List<Kill> kills() {
+        return routers.ask(
+                front -> CompletableFuture.completedFuture(front.desk().kills()));
+    }
+}

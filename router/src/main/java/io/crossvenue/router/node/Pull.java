@@ -1,0 +1,79 @@
+package io.crossvenue.router.node;
+
+import io.crossvenue.core.Time;
+import io.crossvenue.core.desk.VenueTerms;
+import io.crossvenue.platform.Loop;
+import io.crossvenue.router.RouterSettings;
+import io.crossvenue.router.front.Front;
+import io.crossvenue.router.shard.Site;
+import io.crossvenue.router.venues.PullReport;
+import io.crossvenue.router.venues.SessionPull;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/** An operator's way to cancel all of the desk's children from this one router, when no leader can. */
+final class Pull implements Time {
+    private final Site site;
+    private final Loop loop;
+    private final Supplier<Front> front;
+    private final KillRequest killRequest;
+    private List<SessionPull> sessions = List.of();
+    private String unsaved = "";
+
+    /** Call it from outside any loop. Everything else is on the loop, to which the front belongs too. */
+    Pull(Site site, Loop loop, Supplier<Front> front) {
+        this.site = site;
+        this.loop = loop;
+        this.front = front;
+        killRequest = new KillRequest(site.host(), loop, site.settings().dataDir(), front);
+    }
+
+    /** Saves the kill request, and then logs on to every shard's sessions, unless a pull is under way. */
+    void start(String operator, String cluster, Consumer<PullReport> started) {
+        killRequest.make(operator, failure -> {
+            unsaved = failure;
+            if (report().done()) {
+                sessions = IntStream.range(0, site.settings().membership().shards())
+                        .boxed()
+                        .flatMap(shard -> site.settings().venues().stream().map(venue -> logOn(cluster, shard, venue)))
+                        .toList();
+            }
+            started.accept(report());
+        });
+    }
+
+    PullReport report() {
+        return new PullReport(sessions.stream().map(SessionPull::report).toList(), unsaved);
+    }
+
+    @Override
+    public long nowNs() {
+        return loop.nowNs();
+    }
+
+    @Override
+    public long wallMicros() {
+        return loop.wallMicros();
+    }
+
+    @Override
+    public Alarm after(long delayNs, Runnable task) {
+        return loop.schedule(delayNs, task)::cancel;
+    }
+
+    private SessionPull logOn(String cluster, int shard, RouterSettings.VenueEndpoint venue) {
+        VenueTerms terms = Objects.requireNonNullElse(
+                front.get().desk().venue(venue.terms().name()), venue.terms());
+        return new SessionPull(
+                site.host(),
+                this,
+                terms,
+                cluster,
+                shard,
+                site.settings().membership().shards(),
+                site.dialer(loop, shard, venue));
+    }
+}
