@@ -22,6 +22,14 @@ public interface StateMachine {
      */
     void completeRecovery(Runnable done);
 
+    /** What the state machine lacks before it can serve, for the replica's status; empty if nothing. It may still vote. */
+    default String waitingFor() {
+        return "";
+    }
+
+    /** An operator accepts the loss of whatever {@link #waitingFor} says that no replica has. */
+    default void acceptLoss() {}
+
     /** This replica leads, and has applied every entry of earlier terms. Called at most once for a term. */
     void startLeading(long term);
 

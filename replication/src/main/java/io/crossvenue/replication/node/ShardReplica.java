@@ -33,6 +33,7 @@ import org.slf4j.LoggerFactory;
 final class ShardReplica implements Replica, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ShardReplica.class);
     private static final int ENTRY_BYTES_MAX = 16 << 20;
+    private static final String FINISHED_ORDERS = "the finished orders to be copied";
 
     private final Group group;
     private final PeerPort port;
@@ -120,6 +121,9 @@ final class ShardReplica implements Replica, AutoCloseable {
         if (recovery != null && group.routers().contains(router)) {
             recovery.vouchWithout(router);
         }
+        if (router == group.self()) {
+            machine.acceptLoss();
+        }
     }
 
     @Override
@@ -133,6 +137,9 @@ final class ShardReplica implements Replica, AutoCloseable {
             return raft.status();
         }
         String step = waitingFor.isEmpty() && recovery != null ? recovery.waitingFor() : waitingFor;
+        if (step.equals(FINISHED_ORDERS) && !machine.waitingFor().isEmpty()) {
+            step = machine.waitingFor();
+        }
         String trouble = log == null ? chores.trouble() : log.trouble();
         return new ReplicaStatus("recovering", 0, -1, 0, false, trouble.isEmpty() ? step : trouble);
     }
@@ -191,7 +198,7 @@ final class ShardReplica implements Replica, AutoCloseable {
 
     private void recovered(Copy copy, Stored before) {
         install(copy, before, serial -> {
-            waitingFor = "the finished orders to be copied";
+            waitingFor = FINISHED_ORDERS;
             machine.completeRecovery(() -> group.loop()
                     .execute(() -> join(
                             copy.log().with(Objects.requireNonNull(recovery).promises()), serial)));

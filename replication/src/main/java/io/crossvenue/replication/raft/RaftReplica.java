@@ -128,6 +128,11 @@ public final class RaftReplica {
     }
 
     private String waitingFor() {
+        String forRaft = raftWaitingFor();
+        return forRaft.isEmpty() ? machine.waitingFor() : forRaft;
+    }
+
+    private String raftWaitingFor() {
         if (!log.trouble().isEmpty()) {
             return log.trouble();
         } else if (node.leader() < 0) {
