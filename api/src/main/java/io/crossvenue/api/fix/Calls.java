@@ -21,18 +21,22 @@ record Calls(Tasks tasks, Stories stories, Reporter reporter) {
         };
     }
 
+    static Refusal refusalIn(Throwable failure) {
+        if ((failure instanceof CompletionException ? failure.getCause() : failure) instanceof Refusal refusal) {
+            return refusal;
+        }
+        throw new IllegalStateException(failure);
+    }
+
     @SuppressWarnings("FutureReturnValueIgnored")
     <T> void call(Supplier<CompletableFuture<T>> request, Consumer<T> answered, Consumer<Refusal> refused) {
         long call = stories.callBegan();
         request.get()
                 .whenComplete((answer, failure) -> tasks.run(() -> {
-                    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
-                    if (cause == null) {
+                    if (failure == null) {
                         answered.accept(answer);
-                    } else if (cause instanceof Refusal refusal) {
-                        refused.accept(refusal);
                     } else {
-                        throw new IllegalStateException(cause);
+                        refused.accept(refusalIn(failure));
                     }
                     stories.callEnded(call);
                     reporter.forget();

@@ -1,10 +1,15 @@
 package io.crossvenue.api.fix;
 
 import io.crossvenue.api.fix.report.Story;
+import io.crossvenue.api.fix.request.Origin;
 import io.crossvenue.api.fix.request.Request;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.order.Amendment;
+import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderRef;
+import io.crossvenue.core.order.Terms;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** One cancel or replacement, until it is saved or refused. The order's own reports tell the rest. */
 record Change(Seat seat, OrderRef ref, Runnable done) {
@@ -33,7 +38,8 @@ record Change(Seat seat, OrderRef ref, Runnable done) {
     /** A replacement restates the whole order, so the order is needed to see what would change. */
     void replace(Request.Replace request) {
         Story known = seat.stories().get(ref);
-        if (known != null) {
+        // A replay may be of a replacement that has been saved, and that this session has yet to hear of.
+        if (known != null && !request.origin().replayed()) {
             amend(request, known);
             return;
         }
@@ -42,10 +48,7 @@ record Change(Seat seat, OrderRef ref, Runnable done) {
                         () -> seat.front().order(seat.trader(), ref),
                         request.origin().resent(),
                         order -> amend(request, seat.reporter().answered(order)),
-                        refusal -> {
-                            seat.answers().rejectChange(request, null, refusal);
-                            done.run();
-                        });
+                        refusal -> refuse(request, null, refusal));
     }
 
     private void amend(Request.Replace request, Story story) {
@@ -53,6 +56,7 @@ record Change(Seat seat, OrderRef ref, Runnable done) {
         try {
             amendment =
                     request.ticket().amendmentOf(story.order(), request.origin().id());
+            checkStillWanted(request.origin(), story.order(), amendment);
         } catch (Refusal refusal) {
             refuse(request, story, refusal);
             return;
@@ -71,8 +75,27 @@ record Change(Seat seat, OrderRef ref, Runnable done) {
                         refusal -> refuse(request, story, refusal));
     }
 
-    private void refuse(Request.Replace request, Story story, Refusal refusal) {
-        seat.answers().rejectChange(request, story, refusal);
-        done.run();
+    /** A stale replacement is taken only if it asks for less, which like a cancel is safe at any time. */
+    private void checkStillWanted(Origin origin, Order order, Amendment amendment) {
+        Terms now = Objects.requireNonNullElse(order.amending(), order.terms());
+        boolean stale =
+                seat.front().clockMicros() > origin.staleAtMicros() && Story.widens(now, amendment.applyTo(now));
+        if ((stale || seat.checkpoints().mayHaveRefused(origin.sequence()))
+                && !order.amendments().contains(amendment)) {
+            seat.host().count(FixEvent.STALE_REQUEST);
+            throw new Refusal(
+                    Refusal.Kind.NOT_ALLOWED, "stale: the replacement came too late in a replay; send a new one");
+        }
+    }
+
+    private void refuse(Request.Replace request, @Nullable Story story, Refusal refusal) {
+        seat.checkpoints()
+                .refuse(
+                        request.origin().sequence(),
+                        () -> {
+                            seat.answers().rejectChange(request, story, refusal);
+                            done.run();
+                        },
+                        () -> seat.calls().retry(() -> replace(request)));
     }
 }

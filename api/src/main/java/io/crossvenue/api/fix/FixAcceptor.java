@@ -32,7 +32,7 @@ public final class FixAcceptor implements AutoCloseable {
         census = new Census(connectionsMax);
         random = host.newRandom();
         rooms = lanes.stream()
-                .map(lane -> new Room(lane, new LinkedHashSet<>()))
+                .map(lane -> new Room(lane, new SessionSaver(lane), new LinkedHashSet<>()))
                 .toList();
         for (Room room : rooms) {
             room.lane().loop().execute(() -> {
@@ -67,7 +67,7 @@ public final class FixAcceptor implements AutoCloseable {
     }
 
     /** One lane's connections, used only on its loop. */
-    private record Room(Lane lane, Set<Visitor> visitors) {
+    private record Room(Lane lane, SessionSaver saver, Set<Visitor> visitors) {
         void checkKeys() {
             visitors.forEach(Visitor::checkKey);
         }
@@ -81,18 +81,17 @@ public final class FixAcceptor implements AutoCloseable {
     private final class Door implements Connection.Handler {
         @Override
         public void opened(Connection connection) {
-            if (!census.addConnection()) {
+            Room room = rooms.get(nextRoom);
+            nextRoom = (nextRoom + 1) % rooms.size();
+            Visitor visitor = new Visitor(host, room.lane(), census, room.saver(), random.nextLong() | 1, left -> {
+                room.visitors().remove(left);
+                census.removeConnection(left.evict());
+            });
+            if (!census.addConnection(visitor.evict())) {
                 host.count(FixEvent.CONNECTION_REFUSED);
                 connection.close();
                 return;
             }
-            Room room = rooms.get(nextRoom);
-            nextRoom = (nextRoom + 1) % rooms.size();
-            String id = Long.toUnsignedString(random.nextLong(), Character.MAX_RADIX);
-            Visitor visitor = new Visitor(host, room.lane(), census, id, left -> {
-                room.visitors().remove(left);
-                census.removeConnection();
-            });
             room.lane().loop().execute(() -> room.visitors().add(visitor));
             connection.moveTo(room.lane().loop(), visitor.session());
         }

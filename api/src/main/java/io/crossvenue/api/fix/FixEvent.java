@@ -9,5 +9,7 @@ public enum FixEvent {
     SESSION_FAILED,
     TOO_MANY_REQUESTS,
     OUTCOME_UNKNOWN,
+    /** An order or a replacement that came too late, or whose first copy may have been refused. */
+    STALE_REQUEST,
     CLIENT_ID_REUSED
 }

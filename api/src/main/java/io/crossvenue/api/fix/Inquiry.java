@@ -2,9 +2,9 @@ package io.crossvenue.api.fix;
 
 import io.crossvenue.api.fix.report.Answers;
 import io.crossvenue.api.fix.report.Story;
+import io.crossvenue.api.fix.report.Trade;
 import io.crossvenue.api.fix.report.TradeCapture;
 import io.crossvenue.api.fix.request.Request;
-import io.crossvenue.core.order.Fill;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.wire.fix.FixWriter;
@@ -55,12 +55,12 @@ record Inquiry(Seat seat, Runnable done) {
         };
         Runnable end = () -> {
             if (listing.end() == 0) {
-                seat.answers().noOrders(reference(request, true));
+                seat.answers().noOrders(request, reference(request, true));
             }
             done.run();
         };
         Set<String> open = new HashSet<>();
-        long sinceMicros = seat.calls().tasks().loop().wallMicros() - RECENT_MICROS;
+        long sinceMicros = seat.front().clockMicros() - RECENT_MICROS;
         listing.walk(
                 true,
                 order -> {
@@ -96,9 +96,10 @@ record Inquiry(Seat seat, Runnable done) {
                 false,
                 order -> {
                     if (request.filter().wants(order)) {
-                        for (Fill fill : seat.reporter().answered(order).order().fills()) {
-                            if (request.wants(fill)) {
-                                listing.add(last -> capture.report(order, fill, last));
+                        for (Trade trade :
+                                Trade.allOf(seat.reporter().answered(order).order())) {
+                            if (request.wants(trade.figures())) {
+                                listing.add(last -> capture.report(order, trade, last));
                             }
                         }
                     }

@@ -21,4 +21,5 @@ record Seat(
         Outbox outbox,
         Answers answers,
         Stories stories,
-        Reporter reporter) {}
+        Reporter reporter,
+        Checkpoints checkpoints) {}

@@ -3,6 +3,7 @@ package io.crossvenue.api.fix;
 import io.crossvenue.api.fix.report.Answers;
 import io.crossvenue.api.fix.report.Reporter;
 import io.crossvenue.api.fix.report.Stories;
+import io.crossvenue.api.fix.request.Origin;
 import io.crossvenue.api.fix.request.Request;
 import io.crossvenue.api.fix.request.Target;
 import io.crossvenue.core.Refusal;
@@ -13,6 +14,8 @@ import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.router.front.Cursor;
 import io.crossvenue.router.front.Front;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -21,25 +24,35 @@ final class Trading implements Front.StreamListener {
     static final int REQUESTS_MAX = 2_000;
     /** Higher, so that a trader who has been told to wait can still cancel. */
     private static final int REQUESTS_AND_CANCELS_MAX = 10_000;
-    /** Finished orders that one logon may replay. Their stories stay in memory until the replay ends. */
+    /** Finished orders whose stories one logon keeps in memory until its replay ends. */
     static final int OPENING_ORDERS_MAX = 20_000;
+    /** Far longer than any call takes. */
+    private static final long LONG_AGO_MICROS = TimeUnit.MINUTES.toMicros(1);
+
+    private static final long WAIT_NS = TimeUnit.MILLISECONDS.toNanos(10);
     /** The name under which long answers take turns. */
     private static final String LISTING = "listing";
 
     private final Tasks tasks;
     private final Turns turns;
     private final Seat seat;
-    private final Cursor from;
+    /** The cursor in the Logon, if it had one. */
+    private final Cursor claimed;
+
     private final Front.Subscription subscription;
+    private long lastToken;
+    private boolean paused;
     private boolean live;
     private int openingOrders;
 
     /** Throws a {@link Refusal} for a cursor that does not fit this cluster. */
-    Trading(Tasks tasks, Front front, Trader trader, Cursor from, String sessionId) {
+    Trading(Tasks tasks, Front front, Trader trader, Checkpoints checkpoints, Cursor claimed, long connection) {
         this.tasks = tasks;
-        this.from = from;
+        this.claimed = claimed;
+        lastToken = connection;
+        Cursor from = checkpoints.from();
         turns = new Turns(tasks::soon);
-        Answers answers = new Answers(tasks.session(), sessionId);
+        Answers answers = new Answers(tasks.session(), Long.toUnsignedString(connection, Character.MAX_RADIX));
         Stories stories = new Stories();
         Reporter reporter = new Reporter(tasks.session(), answers, stories, from, front::shardOf);
         seat = new Seat(
@@ -50,30 +63,47 @@ final class Trading implements Front.StreamListener {
                 tasks.session(),
                 answers,
                 stories,
-                reporter);
+                reporter,
+                checkpoints);
         subscription = front.stream(trader.name(), from, this);
     }
 
     @Override
     public void changed(Order order, Cursor after) {
         tasks.run(() -> {
-            if (!live && order.isFinal() && ++openingOrders > OPENING_ORDERS_MAX) {
-                tasks.session()
-                        .end("over " + OPENING_ORDERS_MAX + " orders have ended since this cursor; "
-                                + "log on without it, and ask for fills with a TradeCaptureReportRequest");
+            if (!live
+                    && order.isFinal()
+                    && ++openingOrders > OPENING_ORDERS_MAX
+                    && order.updatedAtMicros() < seat.front().clockMicros() - LONG_AGO_MICROS) {
+                seat.reporter().streamedLongAfterItsEnd(order, after);
             } else {
                 seat.reporter().streamed(order, after);
             }
+            if (live) {
+                seat.checkpoints().reached(after);
+            }
         });
+    }
+
+    @Override
+    public void whenReady(Runnable nextPage) {
+        if (seat.outbox().crowded()) {
+            tasks.later(WAIT_NS, () -> whenReady(nextPage));
+        } else {
+            nextPage.run();
+        }
     }
 
     @Override
     public void live(Cursor at) {
         live = true;
         // A cursor from the future has made us hold back reports that the trader never had.
-        if (IntStream.range(0, from.positions().size())
-                .allMatch(shard -> at.covers(shard, from.positions().get(shard)))) {
-            tasks.run(() -> seat.reporter().live(at));
+        if (IntStream.range(0, claimed.positions().size())
+                .allMatch(shard -> at.covers(shard, claimed.positions().get(shard)))) {
+            tasks.run(() -> {
+                seat.reporter().live(at);
+                seat.checkpoints().reached(at);
+            });
         } else {
             tasks.session().end("the cursor in RawData(96) is not from this cluster");
         }
@@ -84,13 +114,14 @@ final class Trading implements Front.StreamListener {
     }
 
     void handle(Request request) {
-        if (turns.unfinished() >= (request instanceof Request.Cancel ? REQUESTS_AND_CANCELS_MAX : REQUESTS_MAX)) {
-            seat.host().count(FixEvent.TOO_MANY_REQUESTS);
-            seat.answers()
-                    .rejectMessage(
-                            request.origin(),
-                            Answers.NOT_AVAILABLE,
-                            turns.unfinished() + " requests of this session await an answer; send this one later");
+        if (request.origin().replayed()) {
+            // An engine replays a whole gap at once, and its trader could do nothing about a refusal.
+            if (!paused) {
+                pauseWhileBusy();
+            }
+        } else if (turns.unfinished()
+                >= (request instanceof Request.Cancel ? REQUESTS_AND_CANCELS_MAX : REQUESTS_MAX)) {
+            refuseAsTooMany(request.origin());
             return;
         }
         try {
@@ -104,27 +135,76 @@ final class Trading implements Front.StreamListener {
         String trader = seat.trader().name();
         if (request instanceof Request.NewOrder order) {
             OrderKey key = order.target().key(trader);
-            turns.take(List.of(key), done -> new Entry(seat, order, key, done).start());
+            take(
+                    request,
+                    List.of(key),
+                    done -> new Entry(seat, order, key, ++lastToken, done)
+                            .start(delayNs -> startLater(order, delayNs)));
         } else if (request instanceof Request.Cancel cancel) {
             OrderRef ref = cancel.target().ref(trader);
-            turns.take(namesOf(cancel.target()), done -> new Change(seat, ref, done).cancel(cancel));
+            take(request, namesOf(cancel.target()), done -> new Change(seat, ref, done).cancel(cancel));
         } else if (request instanceof Request.Replace replace) {
             OrderRef ref = replace.target().ref(trader);
             Target renamed =
                     new Target(replace.target().symbol(), replace.origin().id(), null);
-            turns.take(namesOf(replace.target(), renamed), done -> new Change(seat, ref, done).replace(replace));
+            take(request, namesOf(replace.target(), renamed), done -> new Change(seat, ref, done).replace(replace));
         } else if (request instanceof Request.Status status) {
             OrderRef ref = status.target().ref(trader);
-            turns.take(namesOf(status.target()), done -> new Inquiry(seat, done).status(status, ref));
+            take(request, namesOf(status.target()), done -> new Inquiry(seat, done).status(status, ref));
         } else if (request instanceof Request.MassStatus mass) {
-            turns.take(List.of(LISTING), done -> new Inquiry(seat, done).massStatus(mass));
+            take(request, List.of(LISTING), done -> new Inquiry(seat, done).massStatus(mass));
         } else if (request instanceof Request.Trades trades) {
-            turns.take(List.of(LISTING), done -> new Inquiry(seat, done).trades(trades));
+            take(request, List.of(LISTING), done -> new Inquiry(seat, done).trades(trades));
         } else if (!request.origin().type().equals("j")) {
             seat.answers()
                     .rejectMessage(
                             request.origin(), Answers.UNSUPPORTED_TYPE, "MsgType(35) must be D, F, G, H, AF or AD");
         }
+    }
+
+    private void take(Request request, List<?> names, Consumer<Runnable> work) {
+        Runnable answered = seat.checkpoints().began(request.origin().sequence());
+        turns.take(
+                names,
+                done -> work.accept(() -> {
+                    answered.run();
+                    done.run();
+                }));
+    }
+
+    /** Others may take the request's turn meanwhile. */
+    private void startLater(Request request, long delayNs) {
+        Runnable started = seat.checkpoints().began(request.origin().sequence());
+        tasks.later(delayNs, () -> {
+            start(request);
+            started.run();
+        });
+    }
+
+    private void pauseWhileBusy() {
+        boolean busy = seat.checkpoints().unanswered() >= REQUESTS_MAX / 2
+                || seat.outbox().crowded();
+        if (busy != paused) {
+            paused = busy;
+            tasks.session().pause(busy);
+        }
+        if (busy) {
+            tasks.later(WAIT_NS, this::pauseWhileBusy);
+        }
+    }
+
+    private void refuseAsTooMany(Origin origin) {
+        seat.host().count(FixEvent.TOO_MANY_REQUESTS);
+        String why = turns.unfinished() + " requests of this session await an answer";
+        Runnable answered = seat.checkpoints().began(origin.sequence());
+        seat.checkpoints()
+                .refuse(
+                        origin.sequence(),
+                        () -> {
+                            seat.answers().rejectMessage(origin, Answers.NOT_AVAILABLE, why + "; send this one later");
+                            answered.run();
+                        },
+                        () -> tasks.session().end(why + "; connect to another router"));
     }
 
     private List<OrderKey> namesOf(Target... targets) {

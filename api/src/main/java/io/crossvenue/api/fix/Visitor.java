@@ -7,10 +7,13 @@ import io.crossvenue.api.fix.session.Logon;
 import io.crossvenue.api.fix.session.Session;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.Trader;
+import io.crossvenue.core.session.FixSession;
 import io.crossvenue.platform.Host;
 import io.crossvenue.router.config.Keys;
 import io.crossvenue.router.front.Front;
+import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,22 +25,35 @@ final class Visitor implements Session.Application {
     private final Host host;
     private final Front front;
     private final Census census;
-    private final String id;
+    private final SessionSaver saver;
+    private final long id;
     private final Consumer<Visitor> left;
     private final Session session;
     private final Tasks tasks;
+    private final Runnable evict;
     private String trader = "";
     private String keyHash = "";
+    /** Starts trading, given the first of our numbers that the trader has not read. */
+    private LongUnaryOperator start = nextExpected -> 0;
+
+    private @Nullable Checkpoints checkpoints;
     private @Nullable Trading trading;
 
-    Visitor(Host host, Lane lane, Census census, String id, Consumer<Visitor> left) {
+    Visitor(Host host, Lane lane, Census census, SessionSaver saver, long id, Consumer<Visitor> left) {
         this.host = host;
         this.front = lane.front();
         this.census = census;
+        this.saver = saver;
         this.id = id;
         this.left = left;
-        session = new Session(lane.loop(), this);
+        session = new Session(lane.loop(), front::clockMicros, this);
         tasks = new Tasks(host, lane.loop(), session);
+        evict = () -> lane.loop().execute(() -> session.close("it had not logged on, and its place was needed"));
+    }
+
+    /** Closes the connection. Any thread may run it. */
+    Runnable evict() {
+        return evict;
     }
 
     Session session() {
@@ -45,6 +61,7 @@ final class Visitor implements Session.Application {
     }
 
     @Override
+    @SuppressWarnings("FutureReturnValueIgnored")
     public void logon(Logon logon) {
         String hash = Keys.hash(logon.key());
         Trader known = front.desk().traderWithKeyHash(hash);
@@ -54,11 +71,48 @@ final class Visitor implements Session.Application {
                     Refusal.Kind.NOT_ALLOWED,
                     "Password(554) is not a key of the trader named in Username(553), or else in SenderCompID(49)");
         }
-        census.addSession(known.name());
+        census.addSession(known.name(), evict);
         trader = known.name();
         keyHash = hash;
-        trading = new Trading(tasks, front, known, logon.cursor(), id);
+        front.openSession(new FixSession.Id(trader, logon.senderCompId()), id, logon.restarts())
+                .whenComplete((was, failure) -> tasks.run(() -> {
+                    if (failure == null) {
+                        start = nextExpected -> startTrading(known, logon, was, nextExpected);
+                        session.accept(logon);
+                    } else {
+                        session.end("this router cannot open the session; try another: "
+                                + Calls.refusalIn(failure).detail());
+                    }
+                }));
+    }
+
+    @Override
+    public long resume(long nextExpected) {
+        return start.applyAsLong(nextExpected);
+    }
+
+    private long startTrading(Trader known, Logon logon, FixSession was, long nextExpected) {
+        Checkpoints resumed = new Checkpoints(tasks, saver, was, id, logon, nextExpected);
+        trading = new Trading(tasks, front, known, resumed, logon.cursor(), id);
+        checkpoints = resumed;
+        saver.saveNow(resumed, saved -> {});
         LOG.debug("{} logged on over FIX", trader);
+        return resumed.firstWanted();
+    }
+
+    @Override
+    public void reported() {
+        Objects.requireNonNull(checkpoints).changed();
+    }
+
+    @Override
+    public void read() {
+        Objects.requireNonNull(checkpoints).read();
+    }
+
+    @Override
+    public void renumbered() {
+        Objects.requireNonNull(checkpoints).renumbered();
     }
 
     @Override
@@ -78,7 +132,7 @@ final class Visitor implements Session.Application {
 
     void checkKey() {
         Trader holder = front.desk().traderWithKeyHash(keyHash);
-        if (trading != null
+        if (!trader.isEmpty()
                 && session.active()
                 && (holder == null || !holder.name().equals(trader))) {
             host.count(FixEvent.KEY_REVOKED);
@@ -90,6 +144,9 @@ final class Visitor implements Session.Application {
     public void closed(String why) {
         if (trading != null) {
             trading.close();
+        }
+        if (checkpoints != null) {
+            saver.saveNow(checkpoints, saved -> {});
         }
         if (!trader.isEmpty()) {
             census.removeSession(trader);

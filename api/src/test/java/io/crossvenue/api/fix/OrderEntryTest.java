@@ -9,6 +9,7 @@ import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.order.ChildState;
+import io.crossvenue.core.order.OrderOptions;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Stop;
@@ -43,7 +44,7 @@ class OrderEntryTest {
         alice.send("D", "11=a|55=RAIN|762=NO|54=2|38=7.0|40=2|44=.4500|59=6|126=20300101-00:01:00.250");
         cluster.stop("a", Stop.EXPIRY);
 
-        assertThat(cluster.named("a").terms())
+        assertThat(cluster.named("a").terms().with(OrderOptions.NONE))
                 .isEqualTo(
                         new Terms(Side.SELL, Outcome.NO, 7, 4_500, TimeInForce.GTD, World.EPOCH_MICROS + 60_250_000));
         assertThat(alice.heard(150, 39, 762, 54, 44, 126, 151))
@@ -95,7 +96,12 @@ class OrderEntryTest {
 
     @ParameterizedTest
     @CsvSource({
-        "44=0.55, 44=1, Price(44) must be above 0 and below 1",
+        "44=0.55, 44=1.0001, Price(44) must be",
+        "44=0.55, 44=0, must be above 0",
+        "59=1, 59=1|18=G, ExecInst(18) is not supported",
+        "59=1, 59=3|18=6, only for gtd and gtc",
+        "59=1, 59=3|20100=-1, WorkForMs(20100) must be",
+        "59=1, 59=1|62=20291231-23:59:59, ValidUntilTime(62) has passed",
         "44=0.55, 44=0.12345, Price(44) may have at most 4 decimals",
         "44=0.55, 1=desk, Price(44) is required",
         "38=100, 38=0, OrderQty(38) must be a whole number",
@@ -146,7 +152,7 @@ class OrderEntryTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"", "97=Y|", "43=Y|122=20300101-00:00:00|"})
+    @ValueSource(strings = {"97=Y|", "43=Y|122=20300101-00:00:00|"})
     void aResentOrderIsAnsweredWithItsStatusAndIsNoSecondOrder(String flags) {
         alice.send("D", "11=a|" + BUY_100);
         cluster.fill("a", "alder", 5_000, 100, 0);
@@ -159,12 +165,25 @@ class OrderEntryTest {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {"44=0.55", "44=0.60", "44=7"})
+    void aClOrdIdUsedAgainIsRejectedAsADuplicateWithTheFirstOrdersStatus(String price) {
+        alice.send("D", "11=a|" + BUY_100);
+        cluster.fill("a", "alder", 5_000, 60, 0);
+        alice.take();
+
+        alice.send("D", "11=a|" + BUY_100.replace("44=0.55", price));
+
+        assertThat(alice.heard(37, 11, 150, 103, 39, 44, 14, 151))
+                .containsExactly("37=K001 11=a 150=8 103=6 39=1 44=0.55 14=60 151=40");
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"44=0.60", "44=7"})
-    void aClOrdIdUsedAgainIsRejectedAndTheFirstOrderStaysAlive(String otherPrice) {
+    void aResentOrderWithOtherTermsIsRefusedAndTheFirstOrderStaysAlive(String otherPrice) {
         alice.send("D", "11=a|" + BUY_100);
         alice.take();
 
-        alice.send("D", "11=a|" + BUY_100.replace("44=0.55", otherPrice));
+        alice.send("D", "97=Y|11=a|" + BUY_100.replace("44=0.55", otherPrice));
 
         assertThat(alice.heard(35, 379, 150, 39, 44)).containsExactly("35=j 379=a", "35=8 150=I 39=0 44=0.55");
     }
@@ -188,7 +207,7 @@ class OrderEntryTest {
         assertThat(alice.heard(11, 150, 39)).containsExactly("11=a 150=A 39=A");
         bench.pass(3);
 
-        assertThat(alice.heard(11, 150, 39)).startsWith("11=a 150=0 39=0").noneMatch(text -> text.contains("39=8"));
+        assertThat(alice.heard(11, 150, 39)).startsWith("11=a 150=0 39=0").noneMatch(text -> text.contains("=8"));
         assertThat(cluster.all()).hasSize(1);
     }
 
@@ -218,7 +237,7 @@ class OrderEntryTest {
         alice.take();
 
         bench.failNext(1, OUTCOME_UNKNOWN, false);
-        alice.send("D", "11=a|" + BUY_100);
+        alice.send("D", "97=Y|11=a|" + BUY_100);
         bench.pass(1);
 
         assertThat(alice.heard(150, 39)).containsExactly("150=I 39=2");

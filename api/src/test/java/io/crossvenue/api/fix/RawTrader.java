@@ -6,6 +6,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.crossvenue.platform.Connection;
 import io.crossvenue.platform.Loop;
 import java.nio.ByteBuffer;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -25,6 +28,7 @@ final class RawTrader implements Connection.Handler {
     final List<Map<Integer, String>> all = new ArrayList<>();
 
     long nextOut = 1;
+    long clockOffsetSec;
     boolean closed;
     boolean answersTestRequests = true;
     String cursor = "";
@@ -48,10 +52,17 @@ final class RawTrader implements Connection.Handler {
         return head + "10=%03d\u0001".formatted(head.chars().sum() % 256);
     }
 
+    /** So many seconds from now, as FIX writes it. */
+    String time(long offsetSec) {
+        return DateTimeFormatter.ofPattern("yyyyMMdd-HH:mm:ss.SSS")
+                .format(Instant.ofEpochMilli(loop.wallMicros() / 1_000 + offsetSec * 1_000)
+                        .atOffset(ZoneOffset.UTC));
+    }
+
     /** The fields after BodyLength of the next message, one character for each byte. */
     String body(String type, String fields) {
-        String text = "35=%s|49=%s|56=CROSSVENUE|34=%d|52=20300101-00:00:00|%s"
-                .formatted(type, name, nextOut++, fields.isEmpty() ? "" : fields + "|");
+        String text = "35=%s|49=%s|56=CROSSVENUE|34=%d|52=%s|%s"
+                .formatted(type, name, nextOut++, time(clockOffsetSec), fields.isEmpty() ? "" : fields + "|");
         return new String(text.replace('|', '\u0001').getBytes(UTF_8), ISO_8859_1);
     }
 

@@ -45,9 +45,15 @@ class RecoveryTest {
     }
 
     @Test
-    void withoutACursorOpenOrdersAreToldAgainUnderTheSameExecIds() {
+    void afterAResetOpenOrdersAreToldAgainWithThoseThatEndedUnseen() {
         assertThat(bench.logOn("alice").heard(97, 17))
-                .containsExactly("97=Y 17=K003:new", "97=Y 17=K001:new", "97=Y 17=K001-1:e1", "97=Y 17=K001-2:e2");
+                .containsExactly(
+                        "97=Y 17=K003:new",
+                        "97=Y 17=K001:new",
+                        "97=Y 17=K001-1:e1",
+                        "97=Y 17=K001-2:e2",
+                        "97=Y 17=K002:new",
+                        "97=Y 17=K002-1:e3");
     }
 
     @Test
@@ -59,18 +65,19 @@ class RecoveryTest {
     }
 
     @Test
-    void aCursorTooOldToReplayEndsTheSessionAndStillStands() {
-        for (int i = 0; i < Trading.OPENING_ORDERS_MAX; i++) {
+    void aCursorIsReplayedHoweverManyOrdersHaveEndedSince() {
+        int orders = Trading.OPENING_ORDERS_MAX + 10;
+        for (int i = 0; i < orders; i++) {
             cluster.enter("n" + i, new Terms(Side.BUY, Outcome.YES, 1, 5_000, TimeInForce.GTC, 0));
             cluster.apply(new Command.StopOrder(4 + i, Stop.EXPIRY, ""));
         }
+        bench.pass(120);
 
         RawTrader alice = bench.logOn("alice", cursor);
         bench.pass(1);
 
-        assertThat(alice.heard(35, 58)).last().asString().startsWith("35=5 58=over 20000 orders have ended");
-        assertThat(alice.cursor).isEqualTo(cursor);
-        assertThat(bench.acceptor.sessions()).isZero();
+        assertThat(alice.heard(150)).filteredOn("150=C"::equals).hasSize(orders);
+        assertThat(alice.closed).isFalse();
     }
 
     @Test

@@ -9,10 +9,13 @@ import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TimeInForce;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SessionTest {
     private static final String LOGON = "98=0|108=30|554=alice-key";
@@ -95,7 +98,8 @@ class SessionTest {
                 .containsExactly("35=A 34=5700");
         alice.send("2", "7=83|16=0");
 
-        assertThat(alice.heard(35, 34, 43, 123, 36)).containsExactly("35=4 34=83 43=Y 123=Y 36=5701", "35=8 34=5701");
+        assertThat(alice.heard(35, 34, 43, 123, 36, 7))
+                .containsExactly("35=4 34=83 43=Y 123=Y 36=5701", "35=2 34=5701 7=1", "35=8 34=5702");
     }
 
     @Test
@@ -105,7 +109,7 @@ class SessionTest {
 
         alice.send("A", LOGON + "|789=83");
 
-        assertThat(RawTrader.show(alice.all.get(0), 35, 34, 789)).isEqualTo("35=A 34=83 789=58");
+        assertThat(RawTrader.show(alice.all.get(0), 35, 34, 789)).isEqualTo("35=A 34=83 789=1");
     }
 
     @Test
@@ -134,8 +138,8 @@ class SessionTest {
         assertThat(alice.heard(35, 7, 16)).containsExactly("35=2 7=" + missing + " 16=0");
 
         alice.nextOut = missing;
-        alice.send("D", "43=Y|11=a|" + BUY_100);
-        alice.send("D", "43=Y|11=b|" + BUY_100);
+        alice.send("D", "43=Y|122=" + alice.time(-1) + "|11=a|" + BUY_100);
+        alice.send("D", "43=Y|122=" + alice.time(-1) + "|11=b|" + BUY_100);
         alice.send("4", "43=Y|123=Y|36=" + (missing + 3));
         alice.send("D", "11=c|" + BUY_100);
 
@@ -146,7 +150,7 @@ class SessionTest {
     void aNumberUsedTwiceEndsTheSessionUnlessItIsMarkedAsARepeat() {
         RawTrader alice = bench.logOn("alice");
         alice.nextOut--;
-        alice.send("D", "43=Y|11=a|" + BUY_100);
+        alice.send("D", "43=Y|122=" + alice.time(-1) + "|11=a|" + BUY_100);
         assertThat(alice.take()).isEmpty();
 
         alice.nextOut--;
@@ -156,13 +160,33 @@ class SessionTest {
     }
 
     @Test
-    void aReportIsNeverHiddenBehindAGapFill() {
+    void reportsAreResentByNumberAndOnlySessionMessagesAreGapFilled() {
         RawTrader alice = bench.logOn("alice");
         alice.send("D", "11=a|" + BUY_100);
+        alice.send("1", "112=x");
+        alice.send("D", "11=b|" + BUY_100);
+        String firstSent = alice.take().get(0).get(52);
+
+        alice.send("2", "7=1|16=0");
+
+        List<Map<Integer, String>> resent = alice.take();
+        assertThat(resent)
+                .extracting(message -> RawTrader.show(message, 35, 34, 43, 36, 11))
+                .containsExactly(
+                        "35=4 34=1 43=Y 36=3", "35=8 34=3 43=Y 11=a", "35=4 34=4 43=Y 36=5", "35=8 34=5 43=Y 11=b");
+        assertThat(resent.get(1)).containsEntry(122, firstSent);
+    }
+
+    @Test
+    void aReportThatIsNoLongerKeptIsNeverHiddenBehindAGapFill() {
+        RawTrader alice = bench.logOn("alice");
+        for (int i = 0; i < 1_000; i++) {
+            bench.cluster.enter("n" + i, ONE);
+        }
 
         alice.send("2", "7=" + alice.take().get(0).get(34) + "|16=0");
 
-        assertThat(alice.heard(35, 58)).singleElement().asString().startsWith("35=5 58=reports are not resent");
+        assertThat(alice.heard(35, 58)).singleElement().asString().startsWith("35=5 58=reports from 3 are no longer");
     }
 
     @Test
@@ -192,8 +216,7 @@ class SessionTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"8=FIX.4.4|9=999999|, over the limit", "8=FIX.4.4|9=-20|, BodyLength", "GET / HTTP/1.1, must begin with"
-    })
+    @CsvSource({"8=FIX.4.4|9=999999|, over the limit", "8=FIX.4.2|9=5|, Incorrect BeginString"})
     void whatCannotBeFramedEndsTheSessionWithTheCause(String bytes, String cause) {
         RawTrader alice = bench.logOn("alice");
 
@@ -201,6 +224,95 @@ class SessionTest {
 
         assertThat(alice.heard(35, 58)).singleElement().asString().contains("35=5", cause);
         assertThat(alice.closed).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"8=FIX.4.4|9=-20|", "GET / HTTP/1.1", "8=FIX.4.4|9=5|35=0|10=000|", "8=FIX.4.4|9=3|35=0|10=000|"
+            })
+    void garbledBytesEndAConnectionBeforeLogonAndAreAskedForAgainAfterIt(String bytes) {
+        RawTrader stranger = bench.connect("bob");
+        RawTrader alice = bench.logOn("alice");
+        long lost = alice.nextOut++;
+
+        stranger.write(bytes.replace('|', '\u0001'));
+        alice.write(bytes.replace('|', '\u0001'));
+        alice.send("D", "11=a|" + BUY_100);
+
+        assertThat(alice.heard(35, 7)).containsExactly("35=2 7=" + lost);
+        assertThat(stranger.heard(35)).containsExactly("35=5");
+        assertThat(stranger.closed).isTrue();
+    }
+
+    @Test
+    void silentConnectionsGiveWayToATraderButTradersDoNotGiveWayToThem() {
+        RawTrader alice = bench.logOn("alice");
+        List<RawTrader> silent =
+                Stream.generate(() -> bench.connect("nobody")).limit(150).toList();
+
+        RawTrader bob = bench.logOn("bob");
+        bob.send("D", "11=a|" + BUY_100);
+
+        assertThat(bob.heard(150)).containsExactly("150=0");
+        assertThat(alice.closed).isFalse();
+        assertThat(silent).filteredOn(connection -> !connection.closed).hasSize(98);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {-600, -121, 121})
+    void aMessageWhoseSendingTimeIsFarOffIsRejectedAndEndsTheSession(long offsetSec) {
+        RawTrader alice = bench.logOn("alice");
+
+        alice.clockOffsetSec = offsetSec;
+        alice.send("D", "11=a|" + BUY_100.replace("59=1", "59=3"));
+
+        assertThat(alice.heard(35, 371, 373)).containsExactly("35=3 371=52 373=10", "35=5");
+        assertThat(bench.cluster.all()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "0, 999=x, 371=999 373=0",
+        "0, 55=RAIN, 371=55 373=2",
+        "*, '', 371=35 373=11",
+        "D, 43=Y|11=a, 371=122 373=1",
+        "4, 36=1, 371=36 373=5"
+    })
+    void aMessageThatBreaksTheSessionRulesIsRejected(String type, String fields, String expected) {
+        RawTrader alice = bench.logOn("alice");
+
+        alice.send(type, fields);
+
+        assertThat(alice.heard(35, 371, 373)).containsExactly("35=3 " + expected);
+        assertThat(alice.closed).isFalse();
+    }
+
+    @Test
+    void aLogonDuringTheSessionResetsBothNumbersAndRepeatsWhatMayHaveCrossedIt() {
+        RawTrader alice = bench.logOn("alice");
+        alice.send("D", "11=read|" + BUY_100);
+        bench.pass(5);
+        alice.send("D", "11=unread|" + BUY_100);
+        int before = alice.all.size();
+
+        alice.nextOut = 1;
+        alice.send("A", "98=0|108=30|141=Y");
+        alice.send("D", "11=after|" + BUY_100);
+
+        assertThat(alice.all.subList(before, alice.all.size()))
+                .extracting(message -> RawTrader.show(message, 35, 34, 141, 97, 11))
+                .containsExactly("35=A 34=1 141=Y", "35=8 34=2 97=Y 11=unread", "35=8 34=3 11=after");
+    }
+
+    @Test
+    void aTraderWhoLeavesAGapUnfilledIsToldSo() {
+        RawTrader alice = bench.logOn("alice");
+        alice.nextOut++;
+        alice.send("D", "11=a|" + BUY_100);
+
+        bench.pass(11);
+
+        assertThat(alice.heard(35, 58)).last().asString().startsWith("35=5 58=the ResendRequest from 3 was not");
     }
 
     @Test

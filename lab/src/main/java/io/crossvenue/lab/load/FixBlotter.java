@@ -1,5 +1,6 @@
 package io.crossvenue.lab.load;
 
+import io.crossvenue.api.fix.report.Trade;
 import io.crossvenue.core.order.Status;
 import io.crossvenue.lab.client.Heard;
 import io.crossvenue.wire.fix.FixFields;
@@ -21,16 +22,23 @@ final class FixBlotter {
 
     private final Map<String, Booked> open = new HashMap<>();
     private final Set<String> finished = new LinkedHashSet<>();
+    private final Set<String> corrected = new HashSet<>();
 
-    /** An order's state as the report itself gives it. */
-    static Heard stated(FixFields report) {
-        return heard(report, report.number(Tag.CUM_QTY));
+    /** An order's state as the report itself gives it, or null if its CumQty is no longer the sum of its fills. */
+    @Nullable
+    Heard stated(FixFields report) {
+        return corrected.contains(report.text(Tag.ORDER_ID)) ? null : heard(report, report.number(Tag.CUM_QTY));
     }
 
-    /** Returns the order's state after this event, or null if the event was booked before. */
+    /** Returns the order's state after this event, or null if the event was booked before, or is a correction. */
     @Nullable
     Heard book(FixFields report) {
         String orderId = report.text(Tag.ORDER_ID);
+        if (report.has(Tag.EXEC_REF_ID)
+                || (report.has(Tag.TEXT) && report.text(Tag.TEXT).equals(Trade.LATE_FILL))) {
+            corrected.add(orderId);
+            return null;
+        }
         if (finished.contains(orderId)) {
             return report.flag(Tag.POSS_RESEND) ? null : stated(report);
         }

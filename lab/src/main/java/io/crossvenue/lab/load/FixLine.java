@@ -68,6 +68,9 @@ final class FixLine implements TraderLine, FixConnection.Listener {
             if (terms.expireAtMicros() != 0) {
                 out.micros(Tag.EXPIRE_TIME, terms.expireAtMicros());
             }
+            if (terms.options().enterByMicros() != 0) {
+                out.micros(Tag.VALID_UNTIL_TIME, terms.options().enterByMicros());
+            }
         });
     }
 
@@ -170,8 +173,12 @@ final class FixLine implements TraderLine, FixConnection.Listener {
             if (answer != null) {
                 answer.unknown(report.text(Tag.TEXT));
             }
-        } else if (type == 'I') {
-            listener.read(FixBlotter.stated(report), dialledMicros);
+        } else if (type == 'I' || type == '8') {
+            // A repeat on the same line is not marked as one, and is rejected as a duplicate with its order's status.
+            Heard stated = account.blotter().stated(report);
+            if (stated != null) {
+                listener.read(stated, dialledMicros);
+            }
         } else {
             Heard heard = account.blotter().book(report);
             if (heard != null) {

@@ -23,6 +23,8 @@ public final class Answers {
     private static final int UNKNOWN_SYMBOL = 1;
     private static final int UNKNOWN_ORDER_TO_CHANGE = 1;
     private static final int UNKNOWN_ORDER = 5;
+    private static final int DUPLICATE = 6;
+    private static final int STALE = 8;
     private static final int OTHER = 99;
     private static final char UNDISCLOSED_SIDE = '7';
 
@@ -39,7 +41,10 @@ public final class Answers {
     /** Refuses a message, and says nothing about any order. */
     public void rejectMessage(Origin origin, int reason, String text) {
         outbox.send("j", out -> {
-            out.number(Tag.REF_SEQ_NUM, origin.sequence()).text(Tag.REF_MSG_TYPE, origin.type());
+            origin.address()
+                    .writeTo(out)
+                    .number(Tag.REF_SEQ_NUM, origin.sequence())
+                    .text(Tag.REF_MSG_TYPE, origin.type());
             if (!origin.id().isEmpty()) {
                 out.text(Tag.BUSINESS_REJECT_REF_ID, origin.id());
             }
@@ -50,20 +55,32 @@ public final class Answers {
     /** Only for a ClOrdID that is known to name no order. */
     public void rejectOrder(Request.NewOrder request, boolean listed, Refusal refusal) {
         String execId = nextExecId();
+        int reason = refusal.kind() == Refusal.Kind.NEVER_ENTERED ? STALE : listed ? OTHER : UNKNOWN_SYMBOL;
+        String account = request.ticket().instructions().account();
         outbox.send(
                 "8",
-                out -> noOrder(out, execId, ExecType.REJECTED, OrdStatus.REJECTED, 0)
+                out -> Report.writeAccount(
+                                noOrder(out, request, execId, ExecType.REJECTED, OrdStatus.REJECTED, 0), account)
                         .text(Tag.CL_ORD_ID, request.origin().id())
                         .text(Tag.SYMBOL, request.ticket().symbol())
                         .character(Tag.SIDE, request.ticket().side())
-                        .number(Tag.ORD_REJ_REASON, listed ? OTHER : UNKNOWN_SYMBOL)
+                        .number(Tag.ORD_REJ_REASON, reason)
                         .text(Tag.TEXT, refusal.detail()));
+    }
+
+    /** FIX's reject of a ClOrdID that is in use. Its OrdStatus is that of the order that has the id, and never Rejected. */
+    public void rejectDuplicate(Request.NewOrder request, Story story) {
+        Report report = story.duplicate(nextExecId(), request.origin().id());
+        outbox.send("8", out -> {
+            report.writeBody(request.origin().address().writeTo(out));
+            out.number(Tag.ORD_REJ_REASON, DUPLICATE);
+        });
     }
 
     public void pendingNew(Request.NewOrder request, Terms terms) {
         String execId = nextExecId();
         outbox.send("8", out -> {
-            noOrder(out, execId, ExecType.PENDING_NEW, OrdStatus.PENDING_NEW, terms.size())
+            noOrder(out, request, execId, ExecType.PENDING_NEW, OrdStatus.PENDING_NEW, terms.size())
                     .text(Tag.CL_ORD_ID, request.origin().id())
                     .text(Tag.TEXT, "the order may have been saved; its outcome will follow");
             Report.writeTerms(out, request.ticket().symbol(), terms);
@@ -71,8 +88,8 @@ public final class Answers {
     }
 
     public void status(Story story, Consumer<FixWriter> reference) {
-        Report report = story.status();
-        outbox.send("8", reference.andThen(report::writeTo));
+        Consumer<FixWriter> report = story.status()::writeTo;
+        outbox.send("8", report.andThen(reference));
     }
 
     public void status(Story story) {
@@ -82,16 +99,17 @@ public final class Answers {
     public void unknownOrder(Request.Status request, Consumer<FixWriter> reference, String text) {
         outbox.send(
                 "8",
-                reference.andThen(out -> noStatus(out, request.target().symbol(), request.side(), text)
+                out -> reference.accept(noStatus(out, request, request.target().symbol(), request.side(), text)
                         .text(Tag.CL_ORD_ID, request.origin().id())));
     }
 
     /** FIX has no other way to say that a mass status found nothing. */
-    public void noOrders(Consumer<FixWriter> reference) {
+    public void noOrders(Request request, Consumer<FixWriter> reference) {
         outbox.send(
                 "8",
-                reference.andThen(out -> noStatus(out, Request.Filter.NO_SYMBOL, UNDISCLOSED_SIDE, "no orders match")
-                        .number(Tag.TOT_NUM_REPORTS, 0)));
+                out -> reference.accept(
+                        noStatus(out, request, Request.Filter.NO_SYMBOL, UNDISCLOSED_SIDE, "no orders match")
+                                .number(Tag.TOT_NUM_REPORTS, 0)));
     }
 
     /**
@@ -118,9 +136,10 @@ public final class Answers {
         String orderId = story.order().id();
         String origClOrdId = story.clOrdId();
         OrdStatus status = story.ordStatus();
+        String account = story.order().terms().options().account();
         outbox.send(
                 "9",
-                out -> cancelReject(out, request, origClOrdId)
+                out -> Report.writeAccount(cancelReject(out, request, origClOrdId), account)
                         .text(Tag.ORDER_ID, orderId)
                         .character(Tag.ORD_STATUS, status.code)
                         .number(Tag.CXL_REJ_REASON, reason)
@@ -128,21 +147,28 @@ public final class Answers {
     }
 
     private static FixWriter cancelReject(FixWriter out, Request.Change request, String origClOrdId) {
-        return out.text(Tag.CL_ORD_ID, request.origin().id())
+        return request.origin()
+                .address()
+                .writeTo(out)
+                .text(Tag.CL_ORD_ID, request.origin().id())
                 .text(Tag.ORIG_CL_ORD_ID, origClOrdId)
                 .character(Tag.CXL_REJ_RESPONSE_TO, request instanceof Request.Cancel ? '1' : '2');
     }
 
-    private static FixWriter noStatus(FixWriter out, String symbol, char side, String text) {
-        return noOrder(out, "0", ExecType.STATUS, OrdStatus.REJECTED, 0)
+    private static FixWriter noStatus(FixWriter out, Request request, String symbol, char side, String text) {
+        return noOrder(out, request, "0", ExecType.STATUS, OrdStatus.REJECTED, 0)
                 .text(Tag.SYMBOL, symbol)
                 .character(Tag.SIDE, side)
                 .number(Tag.ORD_REJ_REASON, UNKNOWN_ORDER)
                 .text(Tag.TEXT, text);
     }
 
-    private static FixWriter noOrder(FixWriter out, String execId, ExecType type, OrdStatus status, long leaves) {
-        return out.text(Tag.ORDER_ID, Target.NO_ORDER)
+    private static FixWriter noOrder(
+            FixWriter out, Request request, String execId, ExecType type, OrdStatus status, long leaves) {
+        return request.origin()
+                .address()
+                .writeTo(out)
+                .text(Tag.ORDER_ID, Target.NO_ORDER)
                 .text(Tag.EXEC_ID, execId)
                 .character(Tag.EXEC_TYPE, type.code)
                 .character(Tag.ORD_STATUS, status.code)

@@ -1,7 +1,7 @@
 package io.crossvenue.api.fix.report;
 
 /** Why an execution report was sent. */
-enum ExecType {
+public enum ExecType {
     NEW('0'),
     CANCELLED('4'),
     REPLACED('5'),
@@ -13,6 +13,8 @@ enum ExecType {
     RESTATED('D'),
     PENDING_REPLACE('E'),
     TRADE('F'),
+    TRADE_CORRECT('G'),
+    TRADE_CANCEL('H'),
     STATUS('I');
 
     final char code;

@@ -18,8 +18,4 @@ enum OrdStatus {
     OrdStatus(char code) {
         this.code = code;
     }
-
-    boolean isFinal() {
-        return this == FILLED || this == CANCELLED || this == EXPIRED || this == REJECTED;
-    }
 }

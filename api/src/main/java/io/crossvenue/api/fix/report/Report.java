@@ -1,8 +1,9 @@
 package io.crossvenue.api.fix.report;
 
 import io.crossvenue.api.fix.request.Codes;
+import io.crossvenue.api.fix.request.Instructions;
+import io.crossvenue.api.fix.session.ReturnAddress;
 import io.crossvenue.core.money.Dollars;
-import io.crossvenue.core.order.Fill;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.wire.fix.FixWriter;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * One execution report about an order that exists.
  *
  * @param terms those in force at this point of the order's life
+ * @param filled net of busts, which are not routed again and so do not add to {@code leaves}
  * @param grossMicros what the {@code filled} contracts cost or brought, before fees
  */
 public record Report(
@@ -24,29 +26,31 @@ public record Report(
         @Nullable String origClOrdId,
         Terms terms,
         long filled,
+        long leaves,
         long grossMicros,
-        @Nullable Fill fill,
+        @Nullable Trade trade,
         @Nullable String text) {
 
-    private static final char ABSOLUTE_COMMISSION = '3';
-
-    /** The same on every router and in every session, and made of ids that the HTTP API shows too. */
-    static String execId(Fill fill) {
-        return fill.childId() + ":" + fill.execId();
+    public void writeTo(FixWriter out) {
+        writeBody(ReturnAddress.of(terms).writeTo(out));
     }
 
-    public void writeTo(FixWriter out) {
+    void writeBody(FixWriter out) {
         out.text(Tag.ORDER_ID, order.id()).text(Tag.CL_ORD_ID, clOrdId);
         if (origClOrdId != null) {
             out.text(Tag.ORIG_CL_ORD_ID, origClOrdId);
         }
         out.text(Tag.EXEC_ID, execId).character(Tag.EXEC_TYPE, type.code).character(Tag.ORD_STATUS, status.code);
         writeTerms(out, order.key().contract(), terms);
-        if (fill != null) {
-            writeTrade(out, fill);
-            writeFee(out.text(Tag.SECONDARY_ORDER_ID, fill.childId()), fill);
+        if (trade != null) {
+            Trade corrected = trade.corrected();
+            if (corrected != null) {
+                out.text(Tag.EXEC_REF_ID, corrected.execId());
+            }
+            trade.writeFee(trade.writeFigures(out)
+                    .text(Tag.SECONDARY_ORDER_ID, trade.figures().childId()));
         }
-        out.number(Tag.LEAVES_QTY, status.isFinal() ? 0 : Math.max(0, terms.size() - filled))
+        out.number(Tag.LEAVES_QTY, leaves)
                 .number(Tag.CUM_QTY, filled)
                 .text(Tag.AVG_PX, Dollars.moneyText(filled == 0 ? 0 : (grossMicros + filled / 2) / filled))
                 .micros(Tag.TRANSACT_TIME, atMicros());
@@ -56,8 +60,8 @@ public record Report(
     }
 
     private long atMicros() {
-        if (fill != null) {
-            return fill.atMicros();
+        if (trade != null) {
+            return trade.figures().tradedAtMicros();
         }
         return type == ExecType.NEW ? order.createdAtMicros() : order.updatedAtMicros();
     }
@@ -73,15 +77,13 @@ public record Report(
         if (terms.expireAtMicros() != 0) {
             out.micros(Tag.EXPIRE_TIME, terms.expireAtMicros());
         }
+        writeAccount(out, terms.options().account());
+        if (terms.options().postOnly()) {
+            out.text(Tag.EXEC_INST, Instructions.POST_ONLY);
+        }
     }
 
-    static void writeTrade(FixWriter out, Fill fill) {
-        out.number(Tag.LAST_QTY, fill.size())
-                .text(Tag.LAST_PX, Dollars.priceText(fill.price()))
-                .text(Tag.LAST_MKT, fill.venue());
-    }
-
-    static void writeFee(FixWriter out, Fill fill) {
-        out.text(Tag.COMMISSION, Dollars.moneyText(fill.feeMicros())).character(Tag.COMM_TYPE, ABSOLUTE_COMMISSION);
+    static FixWriter writeAccount(FixWriter out, @Nullable String account) {
+        return account == null || account.isEmpty() ? out : out.text(Tag.ACCOUNT, account);
     }
 }

@@ -31,6 +31,7 @@ public final class Reporter {
     private final Answers answers;
     private final Stories stories;
     private final ToIntFunction<String> shardOf;
+    /** The stream began from a cursor, and so passes over open orders that have not changed. */
     private final boolean resumed;
     /** Cancels whose orders have not ended yet. */
     private final Map<OrderRef, Request.Cancel> cancels = new HashMap<>();
@@ -47,7 +48,7 @@ public final class Reporter {
         this.stories = stories;
         this.shardOf = shardOf;
         this.told = from;
-        this.resumed = !from.equals(Cursor.START);
+        this.resumed = from.positions().stream().anyMatch(position -> position >= 0);
     }
 
     public void streamed(Order order, Cursor after) {
@@ -55,6 +56,15 @@ public final class Reporter {
         if (live) {
             told = after;
             forget();
+        }
+    }
+
+    /** The same for an order that ended so long ago that nothing can bring up an older state. Its story is not kept. */
+    public void streamedLongAfterItsEnd(Order order, Cursor after) {
+        boolean known = stories.get(new OrderRef.ById(order.id())) != null;
+        tell(order, true, after.text());
+        if (!known) {
+            stories.forgetNewest();
         }
     }
 
@@ -150,7 +160,10 @@ public final class Reporter {
         stories.put(story);
         for (int i = 0; i < reports.size(); i++) {
             // The cursor stands for the whole state, so it may reach the trader only with the last of its reports.
-            send(reports.get(i), mayBeKnown && (first || !live), i == reports.size() - 1 ? cursor : "");
+            Report report = reports.get(i);
+            boolean retold =
+                    first && report.trade() == null && !order.corrections().isEmpty();
+            send(report, retold || (mayBeKnown && (first || !live)), i == reports.size() - 1 ? cursor : "");
         }
         if (order.isFinal() && cancel != null) {
             closeCancels(story, order.status() == Status.CANCELLED && !reports.isEmpty() ? cancel : null);

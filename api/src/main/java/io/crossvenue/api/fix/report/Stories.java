@@ -63,6 +63,11 @@ public final class Stories {
         }
     }
 
+    /** Forgets the finished story that was put last. */
+    void forgetNewest() {
+        refsOf(finished.removeLast().order()).forEach(byRef::remove);
+    }
+
     void forget(Predicate<Order> streamedPast) {
         long oldestCall = callsInFlight.isEmpty()
                 ? Long.MAX_VALUE
@@ -71,7 +76,11 @@ public final class Stories {
                 && finished.getFirst().lastCall() < oldestCall
                 && streamedPast.test(finished.getFirst().order())) {
             Order order = finished.removeFirst().order();
-            refsOf(order).forEach(byRef::remove);
+            Story story = byRef.get(new OrderRef.ById(order.id()));
+            // If it has been corrected since, it is in the queue again.
+            if (story != null && story.order().version() == order.version()) {
+                refsOf(order).forEach(byRef::remove);
+            }
             forgotten.add(order.key());
             if (forgotten.size() > KEYS_REMEMBERED) {
                 forgotten.removeFirst();

@@ -1,14 +1,14 @@
 package io.crossvenue.api.fix.report;
 
-import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.order.Amendment;
-import io.crossvenue.core.order.Fill;
+import io.crossvenue.core.order.Hold;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Status;
 import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.Terms;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -20,19 +20,30 @@ public final class Story {
     private Order order;
     private Terms terms;
     private int fills;
+    private int corrections;
+    /** All that has traded, busted or not. */
     private long filled;
+
+    private long busted;
     private long grossMicros;
     /** How many amendments have been told as pending or better, and how many of those as done. */
     private int requested;
 
     private int replaced;
-    private boolean paused;
+    /** Why it is paused, as last told; null if it is not. */
+    private @Nullable String paused;
+
     private boolean cancelling;
     private boolean ended;
 
     Story(Order order) {
         this.order = order;
         this.terms = order.submitted();
+    }
+
+    /** Whether the later terms allow a fill that the earlier do not. */
+    public static boolean widens(Terms earlier, Terms later) {
+        return later.size() > earlier.size() || later.side().cost(later.limit() - earlier.limit()) > 0;
     }
 
     public Order order() {
@@ -50,8 +61,19 @@ public final class Story {
                 && known.test(order.fills().get(fills).version())) {
             countNextFill();
         }
+        for (Trade correction : Trade.correctionsOf(order)) {
+            if (known.test(correction.figures().version())) {
+                count(correction);
+                corrections++;
+            }
+        }
         List<Report> reports = new ArrayList<>();
-        if (fills == 0) {
+        // A correction can bring up an order whose end was told long ago, and that order must not seem to live again.
+        boolean corrected = order.isFinal() && !order.corrections().isEmpty();
+        if (corrected && fills == order.fills().size()) {
+            tellReplaced(new ArrayList<>(), order.amendments().size());
+            ended = order.status() == Status.FILLED;
+        } else if (fills == 0) {
             reports.add(event(ExecType.NEW, "new", clOrdId(0), null, null));
         }
         catchUp(reports, cancelId);
@@ -69,6 +91,12 @@ public final class Story {
     /** Where the order stands. FIX gives such a report the ExecID 0. */
     Report status() {
         return report(ExecType.STATUS, "0", clOrdId(replaced), null, null, cause());
+    }
+
+    /** Refuses another order with one of this order's ClOrdIDs, and says where this one stands. */
+    Report duplicate(String execId, String clOrdId) {
+        String text = "duplicate: ClOrdID(11) already names order " + order.id() + ", which is unchanged";
+        return report(ExecType.REJECTED, execId, clOrdId, null, null, text);
     }
 
     Report pendingCancel(String cancelId) {
@@ -94,7 +122,7 @@ public final class Story {
         if (requested > replaced) {
             return OrdStatus.PENDING_REPLACE;
         }
-        if (paused) {
+        if (paused != null) {
             return OrdStatus.SUSPENDED;
         }
         return filled > 0 ? OrdStatus.PARTIALLY_FILLED : OrdStatus.NEW;
@@ -103,14 +131,13 @@ public final class Story {
     private void catchUp(List<Report> reports, @Nullable String cancelId) {
         int effective = effectiveAmendments();
         // No fill may seem to break the terms that it is reported under, so wider terms go first and tighter ones last.
-        Terms now = order.terms();
-        if (now.size() > terms.size() || now.side().cost(now.limit() - terms.limit()) > 0) {
+        if (widens(terms, order.terms())) {
             tellReplaced(reports, effective);
         }
         while (fills < order.fills().size()) {
-            Fill fill = countNextFill();
+            Trade fill = countNextFill();
             endIfFilled(effective);
-            reports.add(report(ExecType.TRADE, Report.execId(fill), clOrdId(replaced), null, fill, null));
+            reports.add(report(fill, null));
         }
         tellReplaced(reports, effective);
         if (!order.isFinal()) {
@@ -118,13 +145,25 @@ public final class Story {
         } else if (!ended) {
             tellEnd(reports, cancelId);
         }
+        List<Trade> all = Trade.correctionsOf(order);
+        while (corrections < all.size()) {
+            Trade correction = count(all.get(corrections++));
+            reports.add(report(correction, correction.type() == ExecType.TRADE ? Trade.LATE_FILL : null));
+        }
     }
 
-    private Fill countNextFill() {
-        Fill fill = order.fills().get(fills++);
-        filled += fill.size();
-        grossMicros += fill.price() * Dollars.MICROS_PER_PRICE_UNIT * fill.size();
-        return fill;
+    private Trade countNextFill() {
+        return count(Trade.of(order.fills().get(fills++)));
+    }
+
+    private Trade count(Trade trade) {
+        if (trade.type() == ExecType.TRADE) {
+            filled += trade.sizeChange();
+        } else {
+            busted -= trade.sizeChange();
+        }
+        grossMicros += trade.grossChangeMicros();
+        return trade;
     }
 
     private int effectiveAmendments() {
@@ -156,7 +195,7 @@ public final class Story {
     }
 
     private void endIfFilled(int effective) {
-        ended = order.status() == Status.FILLED && fills == order.fills().size() && replaced == effective;
+        ended |= order.status() == Status.FILLED && fills == order.fills().size() && replaced == effective;
     }
 
     private void tellOpen(List<Report> reports) {
@@ -166,10 +205,11 @@ public final class Story {
                     ExecType.PENDING_REPLACE, "replacing:" + requested, clOrdId(requested), clOrdId(replaced), null));
         }
         cancelling |= order.stop() == Stop.TRADER;
-        if (paused != (order.status() == Status.PAUSED)) {
-            paused = !paused;
-            ExecType type = paused ? ExecType.SUSPENDED : ExecType.RESTATED;
-            reports.add(event(type, "v" + order.version(), clOrdId(replaced), null, paused ? cause() : "resumed"));
+        String why = order.status() == Status.PAUSED ? cause() : null;
+        if (!Objects.equals(paused, why)) {
+            paused = why;
+            ExecType type = why != null ? ExecType.SUSPENDED : ExecType.RESTATED;
+            reports.add(event(type, "v" + order.version(), clOrdId(replaced), null, why != null ? why : "resumed"));
         }
     }
 
@@ -189,10 +229,13 @@ public final class Story {
     }
 
     private @Nullable String cause() {
-        if (order.status() == Status.PAUSED) {
-            return order.unanswered()
-                    ? "paused: a venue has not said what became of a child order"
-                    : "paused until an operator resumes it";
+        Hold hold = order.hold();
+        if (order.status() == Status.PAUSED && order.unanswered()) {
+            return "paused: a venue has not said what became of a child order";
+        } else if (hold != null) {
+            return "held: " + words(hold);
+        } else if (order.status() == Status.PAUSED) {
+            return "paused until an operator resumes it";
         }
         if (order.stop() == null || order.status() == Status.FILLED) {
             return null;
@@ -208,6 +251,17 @@ public final class Story {
         };
     }
 
+    private static String words(Hold hold) {
+        return switch (hold) {
+            case NOT_LISTED -> "no venue knows the contract's symbol";
+            case NO_VENUE -> "its venues are out of reach, or switched off";
+            case VENUES_HALTED -> "its venues have halted trading";
+            case VENUES_REJECTING -> "its venues keep rejecting its child orders";
+            case BELOW_MIN_SIZE -> "what is left is below its venues' minimum size";
+            case NO_PRICE -> "no price is both within its limit and short of the other side";
+        };
+    }
+
     /** The order's ClOrdID after this many amendments. */
     private String clOrdId(int amendments) {
         return amendments == 0
@@ -219,13 +273,19 @@ public final class Story {
         return report(type, order.id() + ":" + name, id, origId, null, text);
     }
 
+    private Report report(Trade trade, @Nullable String text) {
+        return report(trade.type(), trade.execId(), clOrdId(replaced), null, trade, text);
+    }
+
     private Report report(
             ExecType type,
             String execId,
             String id,
             @Nullable String origId,
-            @Nullable Fill fill,
+            @Nullable Trade trade,
             @Nullable String text) {
-        return new Report(order, type, execId, ordStatus(), id, origId, terms, filled, grossMicros, fill, text);
+        long leaves = ended ? 0 : Math.max(0, terms.size() - filled);
+        return new Report(
+                order, type, execId, ordStatus(), id, origId, terms, filled - busted, leaves, grossMicros, trade, text);
     }
 }

@@ -11,13 +11,15 @@ import java.time.LocalDate;
 import java.time.format.DateTimeFormatter;
 import java.util.concurrent.TimeUnit;
 
-/** The answers to one TradeCaptureReportRequest: a report for each fill, between two acknowledgements. */
+/** The answers to one TradeCaptureReportRequest: a report for each fill and correction, between two acknowledgements. */
 public record TradeCapture(Outbox outbox, Request.Trades request) {
     private static final int ACCEPTED = 0;
     private static final int COMPLETED = 1;
     private static final int REJECTED = 2;
     private static final int SUCCESSFUL = 0;
     private static final int OTHER = 99;
+    private static final int CANCEL = 1;
+    private static final int REPLACE = 2;
 
     public void accepted() {
         outbox.send("AQ", out -> acknowledge(out, SUCCESSFUL, ACCEPTED));
@@ -31,32 +33,44 @@ public record TradeCapture(Outbox outbox, Request.Trades request) {
         outbox.send("AQ", out -> acknowledge(out, OTHER, REJECTED).text(Tag.TEXT, why));
     }
 
-    public void report(Order order, Fill fill, boolean last) {
+    public void report(Order order, Trade trade, boolean last) {
+        Fill fill = trade.figures();
+        Trade corrected = trade.corrected();
         outbox.send("AE", out -> {
-            LocalDate day = LocalDate.ofEpochDay(TimeUnit.MICROSECONDS.toDays(fill.atMicros()));
-            out.text(Tag.TRADE_REPORT_ID, Report.execId(fill))
+            LocalDate day = LocalDate.ofEpochDay(TimeUnit.MICROSECONDS.toDays(fill.tradedAtMicros()));
+            request.origin()
+                    .address()
+                    .writeTo(out)
+                    .text(Tag.TRADE_REPORT_ID, trade.execId())
                     .text(Tag.TRADE_REQUEST_ID, request.origin().id())
-                    .character(Tag.EXEC_TYPE, ExecType.TRADE.code)
+                    .character(Tag.EXEC_TYPE, trade.type().code)
                     .character(Tag.LAST_RPT_REQUESTED, last ? 'Y' : 'N')
-                    .text(Tag.EXEC_ID, Report.execId(fill))
+                    .text(Tag.EXEC_ID, trade.execId())
                     .character(Tag.PREVIOUSLY_REPORTED, 'Y')
                     .text(Tag.SYMBOL, order.key().contract())
                     .text(Tag.SECURITY_SUB_TYPE, order.terms().outcome().name())
                     .text(Tag.TRADE_DATE, DateTimeFormatter.BASIC_ISO_DATE.format(day))
-                    .micros(Tag.TRANSACT_TIME, fill.atMicros());
-            Report.writeTrade(out, fill);
+                    .micros(Tag.TRANSACT_TIME, fill.tradedAtMicros());
+            if (corrected != null) {
+                out.number(Tag.TRADE_REPORT_TRANS_TYPE, trade.type() == ExecType.TRADE_CANCEL ? CANCEL : REPLACE)
+                        .text(Tag.TRADE_REPORT_REF_ID, corrected.execId());
+            }
+            trade.writeFigures(out);
             // Inside a group, fields must come in the dictionary's order.
             out.number(Tag.NO_SIDES, 1)
                     .character(Tag.SIDE, Codes.of(order.terms().side()))
                     .text(Tag.ORDER_ID, order.id())
                     .text(Tag.SECONDARY_ORDER_ID, fill.childId())
                     .text(Tag.CL_ORD_ID, order.key().clientOrderId());
-            Report.writeFee(out, fill);
+            trade.writeFee(Report.writeAccount(out, order.terms().options().account()));
         });
     }
 
     private FixWriter acknowledge(FixWriter out, int result, int status) {
-        return out.text(Tag.TRADE_REQUEST_ID, request.origin().id())
+        return request.origin()
+                .address()
+                .writeTo(out)
+                .text(Tag.TRADE_REQUEST_ID, request.origin().id())
                 .number(Tag.TRADE_REQUEST_TYPE, request.type())
                 .number(Tag.TRADE_REQUEST_RESULT, result)
                 .number(Tag.TRADE_REQUEST_STATUS, status);

@@ -1,15 +1,38 @@
 package io.crossvenue.api.fix.request;
 
+import io.crossvenue.api.fix.session.Header;
 import io.crossvenue.api.fix.session.Inbound;
+import io.crossvenue.api.fix.session.ReturnAddress;
+import io.crossvenue.wire.fix.Tag;
 
 /**
  * The message that a request came in, for its answers to refer to.
  *
  * @param id the request's own ClOrdID or request id
  * @param resent the trader says that it may have sent this before, perhaps to another router
+ * @param replayed the trader's engine has sent it again by number, perhaps long after the trader wanted it
  */
-public record Origin(String type, long sequence, String id, boolean resent) {
+public record Origin(
+        String type,
+        long sequence,
+        String id,
+        boolean resent,
+        boolean replayed,
+        long staleAtMicros,
+        ReturnAddress address) {
+
     static Origin of(Inbound message, int idTag) {
-        return new Origin(message.type(), message.sequence(), message.text(idTag), message.resent());
+        return named(message, message.text(idTag));
+    }
+
+    static Origin named(Inbound message, String id) {
+        return new Origin(
+                message.type(),
+                message.sequence(),
+                id,
+                message.resent(),
+                message.flag(Tag.POSS_DUP_FLAG),
+                message.firstSentMicros() + Header.AGE_MICROS_MAX,
+                ReturnAddress.of(message));
     }
 }

@@ -40,7 +40,7 @@ public sealed interface Request {
                                 && message.oneOf(Tag.SUBSCRIPTION_REQUEST_TYPE, "012") != '0',
                         Filter.read(message),
                         message.has(Tag.TRANSACT_TIME) ? message.times(Tag.NO_DATES, Tag.TRANSACT_TIME) : List.of());
-            default -> new Other(new Origin(message.type(), message.sequence(), "", false));
+            default -> new Other(Origin.named(message, ""));
         };
     }
 
@@ -79,7 +79,7 @@ public sealed interface Request {
      */
     record Trades(Origin origin, long type, boolean subscribes, Filter filter, List<Long> period) implements Request {
         public boolean wants(Fill fill) {
-            long millis = fill.atMicros() / 1_000;
+            long millis = fill.tradedAtMicros() / 1_000;
             return (period.isEmpty() || millis >= period.get(0) / 1_000)
                     && (period.size() < 2 || millis <= period.get(1) / 1_000);
         }

@@ -5,6 +5,7 @@ import io.crossvenue.core.Refusal;
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderOptions;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Terms;
@@ -30,6 +31,7 @@ public record Ticket(
         @Nullable BigDecimal size,
         @Nullable BigDecimal limit,
         long expireAtMicros,
+        Instructions instructions,
         @Nullable String unsupported) {
 
     static Ticket read(Inbound message) {
@@ -42,6 +44,7 @@ public record Ticket(
                 message.has(Tag.ORDER_QTY) ? message.decimal(Tag.ORDER_QTY) : null,
                 message.has(Tag.PRICE) ? message.decimal(Tag.PRICE) : null,
                 message.has(Tag.EXPIRE_TIME) ? message.micros(Tag.EXPIRE_TIME) : 0,
+                Instructions.read(message),
                 Unsupported.firstIn(message));
     }
 
@@ -54,12 +57,23 @@ public record Ticket(
         Refusal.require(
                 (lasting == TimeInForce.GTD) == (expireAtMicros != 0),
                 "ExpireTime(126) is required when TimeInForce(59) is 6, and not allowed otherwise");
-        return new Terms(buyOrSell(), yesOrNo(), wholeSize(), limitPrice(), lasting, expireAtMicros);
+        return new Terms(
+                buyOrSell(),
+                yesOrNo(),
+                wholeSize(),
+                limitPrice(),
+                lasting,
+                expireAtMicros,
+                instructions.over(OrderOptions.NONE));
     }
 
+    /** An order that an earlier release took has no account, whatever its message said. */
     public boolean states(Terms terms) {
         try {
-            return terms().equals(terms);
+            Terms stated = terms();
+            String account = stated.options().account();
+            boolean unlabelled = terms.options().account().isEmpty() && !account.isEmpty();
+            return stated.sameAs(unlabelled ? terms.with(terms.options().withAccount(account)) : terms);
         } catch (Refusal refusal) {
             return false;
         }
@@ -74,7 +88,13 @@ public record Ticket(
         keep("SecuritySubType(762)", yesOrNo() == terms.outcome());
         keep("TimeInForce(59)", timeInForce == 0 || lasting() == terms.timeInForce());
         keep("ExpireTime(126)", expireAtMicros == 0 || expireAtMicros / 1_000 == terms.expireAtMicros() / 1_000);
-        return new Amendment(id, wholeSize(), limitPrice());
+        OrderOptions options = terms.options();
+        OrderOptions stated = instructions.over(options);
+        keep("Account(1)", options.account().isEmpty() || stated.account().equals(options.account()));
+        keep("ExecInst(18)", stated.postOnly() == options.postOnly());
+        keep("ExDestination(100)", stated.venues().equals(options.venues()));
+        keep("WorkForMs(" + Tag.WORK_FOR_MS + ")", stated.workForMillis() == options.workForMillis());
+        return new Amendment(id, wholeSize(), limitPrice(), limit != null);
     }
 
     private static void keep(String field, boolean same) {
@@ -120,6 +140,6 @@ public record Ticket(
     }
 
     private int limitPrice() {
-        return limit == null ? 0 : Dollars.price("Price(44)", limit);
+        return limit == null ? 0 : Dollars.limit("Price(44)", limit);
     }
 }

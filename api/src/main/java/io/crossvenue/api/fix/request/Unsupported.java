@@ -5,10 +5,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Instructions that would change what or how an order trades. To ignore one would be to trade something else. */
 enum Unsupported {
-    EXEC_INST("ExecInst", 18),
     SYMBOL_SFX("SymbolSfx", 65),
     STOP_PX("StopPx", 99),
-    EX_DESTINATION("ExDestination", 100),
     MIN_QTY("MinQty", 110),
     MAX_FLOOR("MaxFloor", 111),
     CASH_ORDER_QTY("CashOrderQty", 152),

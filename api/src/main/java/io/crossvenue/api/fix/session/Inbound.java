@@ -1,7 +1,6 @@
 package io.crossvenue.api.fix.session;
 
 import io.crossvenue.wire.MalformedException;
-import io.crossvenue.wire.fix.Defect;
 import io.crossvenue.wire.fix.FixFields;
 import io.crossvenue.wire.fix.Tag;
 import java.math.BigDecimal;
@@ -15,13 +14,6 @@ public record Inbound(FixFields fields) {
     private static final Pattern DECIMAL = Pattern.compile("-?([0-9]+\\.?[0-9]*|\\.[0-9]+)");
     private static final char NOT_UTF_8 = '\uFFFD';
 
-    void requireWellFormed() {
-        Defect defect = fields.defect();
-        if (defect != null) {
-            throw new BadField(defect.tag(), defect.reason(), defect.text());
-        }
-    }
-
     public String type() {
         return text(Tag.MSG_TYPE);
     }
@@ -33,6 +25,12 @@ public record Inbound(FixFields fields) {
     /** Whether the trader says that it may have sent this before. */
     public boolean resent() {
         return flag(Tag.POSS_DUP_FLAG) || flag(Tag.POSS_RESEND);
+    }
+
+    /** When the message was first numbered. A SequenceReset stands for others, and need not say. */
+    public long firstSentMicros() {
+        boolean replayed = flag(Tag.POSS_DUP_FLAG) && !type().equals("4");
+        return micros(replayed ? Tag.ORIG_SENDING_TIME : Tag.SENDING_TIME);
     }
 
     public boolean has(int tag) {

@@ -5,17 +5,57 @@ import io.crossvenue.router.front.Cursor;
 import io.crossvenue.wire.fix.Tag;
 
 /**
- * Who a Logon says that it is, and where it wants its reports to begin.
+ * What a Logon says.
  *
  * @param trader the Username, or else the SenderCompID
+ * @param reset its ResetSeqNumFlag
+ * @param nextExpected its NextExpectedMsgSeqNum, or 0
  */
-public record Logon(String trader, String key, Cursor cursor) {
+public record Logon(
+        String trader,
+        String senderCompId,
+        String key,
+        Cursor cursor,
+        long sequence,
+        boolean reset,
+        long nextExpected,
+        int heartbeatSec) {
+
+    private static final int HEARTBEAT_SEC_MAX = 120;
+
     static Logon read(Inbound logon) {
+        long sequence = logon.number(Tag.MSG_SEQ_NUM, 1, Numbering.SEQUENCE_MAX);
+        boolean reset = logon.flag(Tag.RESET_SEQ_NUM_FLAG);
+        Refusal.require(
+                reset || sequence <= Numbering.LOGON_SEQUENCE_MAX,
+                "MsgSeqNum(34) is above " + Numbering.LOGON_SEQUENCE_MAX + "; log on with ResetSeqNumFlag(141)=Y");
+        Refusal.require(logon.number(Tag.ENCRYPT_METHOD) == 0, "EncryptMethod(98) must be 0; use TLS");
+        int heartbeatSec = heartbeatSec(logon);
         Refusal.require(logon.has(Tag.PASSWORD), "Password(554) must be the trader's key");
         return new Logon(
                 logon.text(logon.has(Tag.USERNAME) ? Tag.USERNAME : Tag.SENDER_COMP_ID),
+                logon.text(Tag.SENDER_COMP_ID),
                 logon.text(Tag.PASSWORD),
-                logon.has(Tag.RAW_DATA) ? Cursor.parse(logon.text(Tag.RAW_DATA)) : Cursor.START);
+                logon.has(Tag.RAW_DATA) ? Cursor.parse(logon.text(Tag.RAW_DATA)) : Cursor.START,
+                sequence,
+                reset,
+                logon.has(Tag.NEXT_EXPECTED_MSG_SEQ_NUM)
+                        ? logon.number(Tag.NEXT_EXPECTED_MSG_SEQ_NUM, 1, Numbering.SEQUENCE_MAX)
+                        : 0,
+                heartbeatSec);
+    }
+
+    static int heartbeatSec(Inbound logon) {
+        return (int) logon.number(Tag.HEART_BT_INT, 1, HEARTBEAT_SEC_MAX);
+    }
+
+    /** Whether the trader's sequence numbers begin here. */
+    public boolean restarts() {
+        return reset || sequence == 1;
+    }
+
+    public boolean hasCursor() {
+        return !cursor.equals(Cursor.START);
     }
 
     @Override

@@ -5,7 +5,7 @@ import java.util.function.Consumer;
 
 /** Where a session's messages to its trader go. */
 public interface Outbox {
-    /** Never blocks. The body may be written later, so it must read nothing that changes. */
+    /** Never blocks. The body writes its header fields first, beginning with PossResend if it has that. */
     void send(String type, Consumer<FixWriter> body);
 
     /** Whether bulk answers should wait for the trader to read. */

@@ -1,0 +1,225 @@
+package io.crossvenue.api.fix;
+
+import io.crossvenue.api.fix.session.Logon;
+import io.crossvenue.api.fix.session.Session;
+import io.crossvenue.core.session.FixSession;
+import io.crossvenue.core.session.FixSession.Checkpoint;
+import io.crossvenue.router.call.Call;
+import io.crossvenue.router.front.Cursor;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One connection's part of a {@link FixSession}: where it goes on from, and how far it has come. No order and no report
+ * waits for it to be saved. Only a refusal may, because a replay must not enter an order that its trader thinks is dead.
+ */
+final class Checkpoints {
+    private static final long CONFIRM_AFTER_NS = TimeUnit.SECONDS.toNanos(2);
+    private static final long CONFIRM_WAIT_NS = TimeUnit.SECONDS.toNanos(30);
+    /** For so long after a refusal the saved session says that there may be more, and those need not wait. */
+    private static final long REFUSING_NS = TimeUnit.SECONDS.toNanos(5);
+
+    private final Tasks tasks;
+    private final Session session;
+    private final SessionSaver saver;
+    private final FixSession.Id id;
+    private final long connection;
+    /** Its engine will hardly be asked for a replay, so its refusals never wait, and it is always saved as refusing. */
+    private final boolean recoversItself;
+
+    private final Cursor from;
+    private final long firstWanted;
+    /** How many requests with each of the trader's numbers have no answer yet. */
+    private NavigableMap<Long, Integer> unanswered = new TreeMap<>();
+
+    private Checkpoint origin;
+    private Checkpoint confirmed;
+    /** What the TestRequest on its way will confirm. */
+    private @Nullable Checkpoint asked;
+
+    private List<Long> cursor;
+    private long serial;
+    private long askedNs;
+    private boolean confirming;
+    /** An earlier connection may have refused the trader's messages through this number. */
+    private long refusedEarlier;
+
+    private long refusedThrough;
+    private long refusedNs;
+    private int refusalsWaiting;
+    private boolean refusing;
+    private boolean refusingSaved;
+
+    /** {@code nextExpected} is the first of our numbers that the trader has not read, or 0 if it did not say. */
+    Checkpoints(Tasks tasks, SessionSaver saver, FixSession was, long connection, Logon logon, long nextExpected) {
+        this.tasks = tasks;
+        this.session = tasks.session();
+        this.saver = saver;
+        this.id = was.id();
+        this.connection = connection;
+        recoversItself = logon.reset() || logon.hasCursor();
+        if (logon.restarts()) {
+            origin = withOpenOrders(was.confirmed().renumbered());
+            confirmed = origin;
+        } else {
+            origin = was.origin();
+            confirmed = lastRead(was, nextExpected);
+            boolean readOn = nextExpected == 0 ? was.connection() != 0 : nextExpected > was.nextOut();
+            refusedEarlier = was.refusing() && readOn ? logon.sequence() : was.refusedThrough();
+            if (logon.sequence() < confirmed.nextIn() || logon.sequence() < refusedEarlier) {
+                // The engine has lost numbers, so ours for its messages mean nothing.
+                confirmed = new Checkpoint(1, confirmed.nextOut(), confirmed.cursor());
+                refusedEarlier = logon.sequence();
+            }
+        }
+        refusedThrough = refusedEarlier;
+        cursor = confirmed.cursor();
+        from = logon.hasCursor() ? logon.cursor() : new Cursor(cursor);
+        firstWanted = recoversItself ? logon.sequence() : confirmed.nextIn();
+    }
+
+    private static Checkpoint lastRead(FixSession was, long nextExpected) {
+        Checkpoint latest = was.latest();
+        if (latest != null && nextExpected >= latest.nextOut()) {
+            return latest;
+        }
+        // An engine that has lost part of its store asks for what it once confirmed.
+        return nextExpected == 0 || nextExpected >= was.confirmed().nextOut()
+                ? was.confirmed()
+                : withOpenOrders(was.origin());
+    }
+
+    /** From here a stream gives every open order from its beginning, as well as all that has changed. */
+    private static Checkpoint withOpenOrders(Checkpoint checkpoint) {
+        return checkpoint.at(checkpoint.cursor().stream()
+                .map(position -> position < 0 ? position : Call.Follow.openingSince(position))
+                .toList());
+    }
+
+    /** Where the stream of orders goes on from. */
+    Cursor from() {
+        return from;
+    }
+
+    /** The first of the trader's numbers that may not have been answered. */
+    long firstWanted() {
+        return firstWanted;
+    }
+
+    /** Every report through this cursor has been sent. */
+    void reached(Cursor at) {
+        boolean first = cursor.isEmpty();
+        cursor = at.positions();
+        if (first) {
+            origin = withOpenOrders(origin.at(cursor));
+            confirmed = withOpenOrders(confirmed.at(cursor));
+            saver.saveNow(this, saved -> {});
+        }
+    }
+
+    /** Notes a request, and returns the task to run once it has been answered. */
+    Runnable began(long sequence) {
+        NavigableMap<Long, Integer> counts = unanswered;
+        counts.merge(sequence, 1, Integer::sum);
+        return () -> {
+            counts.computeIfPresent(sequence, (unused, count) -> count == 1 ? null : count - 1);
+            changed();
+        };
+    }
+
+    int unanswered() {
+        return unanswered.size();
+    }
+
+    void changed() {
+        saver.saveSoon(this);
+        if (!confirming) {
+            confirming = true;
+            tasks.later(CONFIRM_AFTER_NS, this::confirm);
+        }
+    }
+
+    /** The trader has answered the TestRequest. */
+    void read() {
+        if (asked != null) {
+            confirmed = asked;
+            asked = null;
+            saver.saveSoon(this);
+        }
+    }
+
+    void renumbered() {
+        origin = confirmed.renumbered();
+        confirmed = origin;
+        asked = null;
+        unanswered = new TreeMap<>();
+        refusedEarlier = 0;
+        refusedThrough = 0;
+        saver.saveNow(this, saved -> {});
+    }
+
+    /** Whether the trader may have been told, on an earlier connection, that this message was refused. */
+    boolean mayHaveRefused(long sequence) {
+        return sequence <= refusedEarlier;
+    }
+
+    /** Refuses a message once every router will know not to act on its replay. If that cannot be saved, it may not. */
+    void refuse(long sequence, Runnable refusal, Runnable otherwise) {
+        refusedThrough = Math.max(refusedThrough, Math.min(sequence, session.nextIn()));
+        refusedNs = tasks.loop().nowNs();
+        if (recoversItself || refusingSaved) {
+            refusal.run();
+            return;
+        }
+        if (!refusing) {
+            refusing = true;
+            tasks.later(REFUSING_NS, this::stopRefusing);
+        }
+        refusalsWaiting++;
+        saver.saveNow(
+                this,
+                saved -> tasks.run(() -> {
+                    refusalsWaiting--;
+                    refusingSaved |= saved;
+                    (saved ? refusal : otherwise).run();
+                }));
+    }
+
+    /** The session as it stands, to be saved. */
+    FixSession next() {
+        boolean more = session.active() && (recoversItself || refusing);
+        return new FixSession(
+                id, connection, ++serial, origin, confirmed, now(), session.nextSequence(), refusedThrough, more);
+    }
+
+    private void stopRefusing() {
+        long leftNs = refusedNs + REFUSING_NS - tasks.loop().nowNs();
+        if (leftNs > 0 || refusalsWaiting > 0) {
+            tasks.later(REFUSING_NS, this::stopRefusing);
+        } else {
+            refusing = false;
+            refusingSaved = false;
+            saver.saveSoon(this);
+        }
+    }
+
+    private void confirm() {
+        long nowNs = tasks.loop().nowNs();
+        if (asked != null && nowNs - askedNs < CONFIRM_WAIT_NS) {
+            tasks.later(CONFIRM_AFTER_NS, this::confirm);
+            return;
+        }
+        confirming = false;
+        asked = now();
+        askedNs = nowNs;
+        session.askIfRead();
+    }
+
+    private Checkpoint now() {
+        long nextIn = unanswered.isEmpty() ? session.nextIn() : unanswered.firstKey();
+        return new Checkpoint(nextIn, Math.max(confirmed.nextOut(), session.lastReport() + 1), cursor);
+    }
+}

@@ -1,0 +1,75 @@
+package io.crossvenue.api.fix;
+
+import io.crossvenue.api.Lane;
+import io.crossvenue.core.session.FixSession;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** Saves one lane's sessions together, so that however many there are, they cost the log a few entries a second. */
+final class SessionSaver {
+    private static final long SOON_NS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final int BATCH_MAX = 200;
+
+    private final Lane lane;
+    /** Sessions that have changed, each with those who wait to hear whether it was saved. */
+    private final Map<Checkpoints, List<Consumer<Boolean>>> changed = new LinkedHashMap<>();
+
+    private boolean timed;
+    private boolean hurried;
+
+    SessionSaver(Lane lane) {
+        this.lane = lane;
+    }
+
+    /** It is tried until it succeeds. */
+    void saveSoon(Checkpoints session) {
+        changed.putIfAbsent(session, List.of());
+        if (!timed) {
+            timed = true;
+            lane.loop().schedule(SOON_NS, () -> {
+                timed = false;
+                flush();
+            });
+        }
+    }
+
+    /** Also tells how the first try went. */
+    void saveNow(Checkpoints session, Consumer<Boolean> saved) {
+        changed.compute(session, (unused, others) -> others == null || others.isEmpty() ? new ArrayList<>() : others)
+                .add(saved);
+        if (!hurried) {
+            hurried = true;
+            lane.loop().execute(() -> {
+                hurried = false;
+                flush();
+            });
+        }
+    }
+
+    private void flush() {
+        List<Map.Entry<Checkpoints, List<Consumer<Boolean>>>> all =
+                List.copyOf(new LinkedHashMap<>(changed).entrySet());
+        changed.clear();
+        for (int first = 0; first < all.size(); first += BATCH_MAX) {
+            save(all.subList(first, Math.min(all.size(), first + BATCH_MAX)));
+        }
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored")
+    private void save(List<Map.Entry<Checkpoints, List<Consumer<Boolean>>>> batch) {
+        List<FixSession> sessions =
+                batch.stream().map(each -> each.getKey().next()).toList();
+        lane.front()
+                .saveSessions(sessions)
+                .whenComplete((unused, failure) -> batch.forEach(each -> {
+                    if (failure != null) {
+                        saveSoon(each.getKey());
+                    }
+                    each.getValue().forEach(waiting -> waiting.accept(failure == null));
+                }));
+    }
+}
