@@ -1,10 +1,5 @@
 package io.crossvenue.core.desk;
 
-import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
-
 /**
  * A revision's number, and a hash that chains it to every revision before it. The number alone is not enough: a shard 0
  * that was restored from a backup gives its next revision a number that others already hold.
@@ -18,18 +13,19 @@ public record DeskVersion(int revision, long hash) {
      * whose encoding may differ between releases. Stored data depends on this, so it may never change.
      */
     DeskVersion next(Revision next) {
-        try {
-            MessageDigest sha = MessageDigest.getInstance("SHA-256");
-            sha.update(ByteBuffer.allocate(4 * Long.BYTES)
-                    .putLong(hash)
-                    .putLong(next.number())
-                    .putLong(next.token())
-                    .putLong(next.atMicros())
-                    .array());
-            byte[] digest = sha.digest(next.by().getBytes(StandardCharsets.UTF_8));
-            return new DeskVersion(next.number(), ByteBuffer.wrap(digest).getLong() | 1);
-        } catch (NoSuchAlgorithmException e) {
-            throw new IllegalStateException("every JDK has SHA-256", e);
+        long mixed = hash;
+        for (long part : new long[] {
+            next.number(), next.token(), next.atMicros(), next.by().hashCode()
+        }) {
+            mixed = mix(mixed + part);
         }
+        return new DeskVersion(next.number(), mixed | 1);
+    }
+
+    /** SplitMix64's finaliser. It guards against accidents: those who could forge a revision are trusted anyway. */
+    private static long mix(long value) {
+        long first = (value ^ (value >>> 30)) * 0xBF58476D1CE4E5B9L;
+        long second = (first ^ (first >>> 27)) * 0x94D049BB133111EBL;
+        return second ^ (second >>> 31);
     }
 }

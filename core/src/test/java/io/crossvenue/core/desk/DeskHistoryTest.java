@@ -1,0 +1,81 @@
+package io.crossvenue.core.desk;
+
+import static io.crossvenue.core.desk.Desks.FIRST;
+import static io.crossvenue.core.desk.Desks.after;
+import static io.crossvenue.core.desk.Desks.ring;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.crossvenue.core.Refusal;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class DeskHistoryTest {
+    private static final DeskChange ON = new DeskChange.SetKill(Kill.DESK, true);
+    private static final DeskChange OFF = new DeskChange.SetKill(Kill.DESK, false);
+
+    @Test
+    void aRevisionFollowsOnlyItsOwnParent() {
+        Desk one = after(FIRST, ON);
+        Desk other = after(FIRST, OFF);
+
+        assertThat(one.past().includes(FIRST.version())).isTrue();
+        assertThat(one.past().supersedes(other.version())).isFalse();
+        assertThatThrownBy(() -> one.after(Revision.following(other.version(), 1, "olga", 0, OFF)))
+                .isInstanceOf(Refusal.class);
+        assertThatThrownBy(() -> after(one, new DeskChange.IfStillAt(other.version())))
+                .isInstanceOf(Refusal.class);
+    }
+
+    /** Snapshots hold these hashes, and a replica that replays the log must come to the same. */
+    @Test
+    void theHashNeverChanges() {
+        assertThat(DeskVersion.NONE.next(new Revision(1, 2, "olga", 3, ON)))
+                .isEqualTo(new DeskVersion(1, 263905688420394581L));
+    }
+
+    @Test
+    void historyHasABoundAndKeepsEveryRevisionOfTheFirstRelease() {
+        List<Revision> old = new ArrayList<>(List.of(FIRST.history().get(0)));
+        for (int number = 2; number <= 50; number++) {
+            old.add(new Revision(number, number, "olga", number, ON));
+        }
+        Desk desk = after(Desk.of(old), OFF);
+        DeskVersion dropped = desk.version();
+        for (int i = 0; i < DeskHistory.LINES_MAX + 5; i++) {
+            desk = after(desk, ON);
+        }
+
+        assertThat(desk.revision()).isEqualTo(DeskHistory.LINES_MAX + 56);
+        assertThat(desk.history()).hasSize(DeskHistory.LINES_MAX + 50).startsWith(old.toArray(Revision[]::new));
+        assertThat(desk.past().supersedes(dropped)).isTrue();
+        assertThat(desk.past().since(dropped)).isNull();
+        assertThat(desk.past().nextFor(dropped)).isNull();
+    }
+
+    @Test
+    void rowsLeaveTheHistoryOnceOthersHaveHadTimeToCopyThem() {
+        Desk desk = after(FIRST, ring(100, 0));
+        assertThat(desk.past().nextFor(FIRST.version()).change()).isEqualTo(ring(100, 0));
+
+        for (int i = 0; i < 16; i++) {
+            desk = after(desk, ON);
+        }
+        assertThat(desk.history().get(1).change()).isEqualTo(new DeskChange.Abridged("contracts", 100));
+        assertThat(desk.past().nextFor(FIRST.version())).isNull();
+    }
+
+    @Test
+    void rowsThatAreValidOnlyTogetherSurviveSlicingAndSoDoesAWholeDesk() {
+        List<DeskChange> slices = DeskChanges.slices(ring(1_200, 1));
+        assertThat(slices).hasSize(3).allMatch(DeskChanges::fitsOneSlice);
+        Desk desk = after(FIRST, ring(1_200, 0), DeskChanges.join(slices), ON, new DeskChange.RevokeKey("ann", ""));
+        assertThat(desk.contract("R1199").on("A").symbol()).isEqualTo("T0");
+
+        assertThat(DeskChanges.slices(desk.whole())).allMatch(DeskChanges::fitsOneSlice);
+        assertThat(Desk.of(DeskChanges.join(DeskChanges.slices(desk.whole()))))
+                .usingRecursiveComparison()
+                .isEqualTo(desk);
+    }
+}

@@ -1,0 +1,91 @@
+package io.crossvenue.core.desk;
+
+import static io.crossvenue.core.desk.Desks.FIRST;
+import static io.crossvenue.core.desk.Desks.after;
+import static io.crossvenue.core.desk.Desks.contract;
+import static io.crossvenue.core.desk.Desks.trader;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.crossvenue.core.Refusal;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class DeskRepairTest {
+    private static final Kill ANN = new Kill(Kill.Scope.TRADER, "ann");
+    private static final Limits TIGHT = new Limits(5, 0, 0, 0, 0, 0);
+
+    @Test
+    void bothBranchesKeepWhatTheyDid() {
+        Desk lost = after(
+                FIRST,
+                new DeskChange.SetKill(ANN, true),
+                new DeskChange.RevokeKey("ann", ""),
+                new DeskChange.SetLimits("", TIGHT),
+                contract("C1", "S1"));
+        Desk kept = after(FIRST, trader("bob", false, "bob-1"), new DeskChange.SetKill(Kill.DESK, true));
+
+        Desk repaired = repair(kept, lost);
+
+        assertThat(repaired.kills()).containsExactly(Kill.DESK, ANN);
+        assertThat(repaired.traderWithKeyHash("ann-1")).isNull();
+        assertThat(repaired.traderWithKeyHash("bob-1")).isNotNull();
+        assertThat(repaired.limits()).isEqualTo(TIGHT);
+        assertThat(repaired.contract("C1")).isEqualTo(lost.contract("C1"));
+        assertThat(repaired.past().supersedes(lost.version())).isTrue();
+    }
+
+    @Test
+    void aLaterChangeToATraderStandsButBringsBackNoKeyOrRole() {
+        Desk shared = after(FIRST, trader("ann", true));
+        Desk lost = after(shared, new DeskChange.RevokeKey("ann", "ann-1"), trader("ann", false));
+        Desk kept = after(shared, new DeskChange.AddKey("ann", "ann-2"), new DeskChange.SetLimits("ann", TIGHT));
+
+        assertThat(repair(kept, lost).trader("ann")).isEqualTo(new Trader("ann", false, List.of("ann-2"), TIGHT));
+    }
+
+    @Test
+    void aSwitchGoesOffOnlyIfAnOperatorHasTurnedItOffSinceTheFork() {
+        Desk shared = after(FIRST, new DeskChange.SetKill(ANN, true), new DeskChange.SetKill(Kill.DESK, true));
+        Desk lost = after(shared, new DeskChange.SetKill(ANN, false));
+        Desk kept = after(shared, new DeskChange.SetKill(Kill.DESK, false));
+
+        assertThat(repair(kept, lost).kills()).containsExactly(ANN);
+    }
+
+    @Test
+    void aRevocationSurvivesWhicheverOfTwoShardsIsRepairedFirst() {
+        Desk shorter = after(FIRST, new DeskChange.SetLimits("ann", TIGHT));
+        Desk longer = after(shorter, new DeskChange.RevokeKey("ann", "ann-1"));
+
+        assertThat(repair(repair(FIRST, shorter), longer).trader("ann").keyHashes())
+                .isEmpty();
+        assertThat(repair(repair(FIRST, longer), shorter).trader("ann").keyHashes())
+                .isEmpty();
+    }
+
+    @Test
+    void whatCannotBePutBackIsNamedAndUndoneRevocationsStopTheDesk() {
+        Desk shared = after(FIRST, trader("ann", true));
+        Desk lost = after(shared, new DeskChange.RevokeKey("ann", ""), contract("C1", "S1"));
+        Desk kept = after(shared, new DeskChange.RevokeKey("olga", ""), contract("C2", "S1"));
+
+        assertThat(DeskChanges.each(DeskRepair.of(kept, lost), DeskChange.Repaired.class))
+                .singleElement()
+                .extracting(DeskChange.Repaired::note)
+                .asString()
+                .contains("revisions 3 to 4", "Not put back: 1 contract", "same symbol", "no operator");
+        assertThat(repair(kept, lost).kills()).containsExactly(Kill.DESK);
+    }
+
+    @Test
+    void aRepairWorkedOutFromACopyThatWasOnlyBehindIsRefused() {
+        Desk current = after(FIRST, contract("C1", "S1"));
+
+        assertThatThrownBy(() -> after(current, DeskRepair.of(FIRST, current))).isInstanceOf(Refusal.class);
+    }
+
+    private static Desk repair(Desk kept, Desk lost) {
+        return after(kept, DeskRepair.of(kept, lost));
+    }
+}
