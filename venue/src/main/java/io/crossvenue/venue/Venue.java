@@ -8,6 +8,7 @@ import io.crossvenue.platform.Network;
 import io.crossvenue.venue.book.Matcher;
 import io.crossvenue.venue.child.FinishedChildren;
 import io.crossvenue.venue.config.Faults;
+import io.crossvenue.venue.config.Listing;
 import io.crossvenue.venue.config.OtherOrders;
 import io.crossvenue.venue.config.SettingsChange;
 import io.crossvenue.venue.config.VenueConfig;
@@ -72,6 +73,14 @@ public final class Venue {
         market = new Market(context, fair, makers, matcher(), feed);
         givenBooks = new GivenBooks(context, feed.books(), makers, matcher());
 
+        config.venue().listings().forEach((symbol, terms) -> {
+            if (context.contract(symbol) < 0) {
+                throw new IllegalArgumentException("listings names " + symbol + ", which is no contract");
+            }
+            feed.books()
+                    .listings()
+                    .change(context.contract(symbol), terms, config.market().updatesPerSec() > 0);
+        });
         loop().execute(() -> start(earlier));
         Network network = host.network(config.tls());
         fixAddress = network.listen(loop(), config.fix(), gateway::accept).address();
@@ -107,6 +116,8 @@ public final class Venue {
             market.jump(jump);
         } else if (event instanceof VenueEvent.Close close) {
             closeContract(contract(close.contract()));
+        } else if (event instanceof VenueEvent.SetListing listing) {
+            setListing(contract(listing.contract()), listing.set());
         } else if (event instanceof VenueEvent.Start start) {
             market.startAt(start.startMicros());
         } else if (event instanceof VenueEvent.Resend) {
@@ -179,8 +190,16 @@ public final class Venue {
         }
         givenBooks.resumeUnlessHalted();
         gateway.stall(inForce.has(VenueEvent.Stall.class));
+        feed.halt(inForce.halted());
         feed.freeze(inForce.has(VenueEvent.FeedFreeze.class));
         market.wake();
+    }
+
+    private void setListing(int contract, Listing change) {
+        boolean quoted = context.inForce().updatesPerSec() > 0;
+        feed.termsChanged(
+                contract,
+                feed.books().listings().change(contract, change, quoted).published());
     }
 
     private void closeContract(int contract) {

@@ -2,6 +2,7 @@ package io.crossvenue.venue;
 
 import io.crossvenue.wire.feed.FeedSession;
 import io.crossvenue.wire.feed.FeedSession.Trading;
+import io.crossvenue.wire.feed.ListedTerms;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -14,6 +15,8 @@ final class Screen implements FeedSession.Listener {
     final Map<Integer, NavigableMap<Integer, Long>> bids = new HashMap<>();
     final Map<Integer, NavigableMap<Integer, Long>> asks = new HashMap<>();
     final Map<Integer, Long> updates = new HashMap<>();
+    final Map<Integer, ListedTerms> terms = new HashMap<>();
+    boolean halted;
     Runnable afterBatch = () -> {};
     long caughtUpMicros;
     long batches;
@@ -52,6 +55,16 @@ final class Screen implements FeedSession.Listener {
     public void level(int key, boolean bid, int price, long size) {
         updates.merge(key, 1L, Long::sum);
         (bid ? bids : asks).get(key).compute(price, (unused, old) -> size == 0 ? null : size);
+    }
+
+    @Override
+    public void terms(int key, ListedTerms listed) {
+        terms.put(key, listed);
+    }
+
+    @Override
+    public void halted(boolean now) {
+        halted = now;
     }
 
     @Override

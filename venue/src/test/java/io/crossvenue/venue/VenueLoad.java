@@ -6,6 +6,7 @@ import io.crossvenue.venue.config.VenueConfig;
 import io.crossvenue.venue.random.Zipf;
 import io.crossvenue.wire.feed.FeedClient;
 import io.crossvenue.wire.feed.FeedSession;
+import io.crossvenue.wire.feed.ListedTerms;
 import io.crossvenue.wire.orders.OrderClient;
 import io.crossvenue.wire.orders.OrderSession;
 import io.crossvenue.wire.orders.Reply;
@@ -151,6 +152,12 @@ public final class VenueLoad {
         public void level(int key, boolean bid, int price, long size) {
             levels++;
         }
+
+        @Override
+        public void terms(int key, ListedTerms listed) {}
+
+        @Override
+        public void halted(boolean now) {}
 
         @Override
         public void caughtUp(long venueMicros) {

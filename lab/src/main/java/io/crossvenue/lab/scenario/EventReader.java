@@ -9,8 +9,9 @@ import java.util.List;
 
 /** Reads a scenario's {@code events}, and checks that what they name exists. */
 final class EventReader {
-    private static final String KINDS = "burst, rate, jump, faults, settings, close, clockSkew, kill, pause, isolate, "
-            + "venueIsolate, venueCut, venueStall, venueHalt, resend, feedGap, feedFreeze";
+    private static final String KINDS =
+            "burst, rate, jump, faults, settings, listing, close, clockSkew, kill, pause, isolate, "
+                    + "venueIsolate, venueCut, venueStall, venueHalt, resend, feedGap, feedFreeze";
 
     private final Scenario scenario;
     private final Outline outline;
@@ -47,8 +48,15 @@ final class EventReader {
                 check(!item.has("venue"), path + ".venue", "is not a key of this event, which is at every venue");
                 yield atVenues(atSec, Event.ALL, item, path);
             }
-            case "faults", "settings", "venueCut", "venueStall", "venueHalt", "resend", "feedGap", "feedFreeze" ->
-                atVenues(atSec, item.path("venue").asText(), item, path);
+            case "faults",
+                    "settings",
+                    "listing",
+                    "venueCut",
+                    "venueStall",
+                    "venueHalt",
+                    "resend",
+                    "feedGap",
+                    "feedFreeze" -> atVenues(atSec, item.path("venue").asText(), item, path);
             default -> throw outline.complaint(path + ".do", path + ".do must be one of " + KINDS);
         };
     }

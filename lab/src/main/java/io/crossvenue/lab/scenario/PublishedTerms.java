@@ -24,7 +24,8 @@ public final class PublishedTerms {
                 whole(venue.messagesPerSec()),
                 whole(venue.queriesPerSec()),
                 null,
-                null);
+                null,
+                JSON.convertValue(venue.selfTrade(), String.class));
     }
 
     private static @Nullable Integer whole(@Nullable Double perSec) {

@@ -1,6 +1,7 @@
 package io.crossvenue.router.config;
 
 import io.crossvenue.core.desk.Finality;
+import io.crossvenue.core.desk.SelfTrade;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.platform.Address;
@@ -23,7 +24,8 @@ public record VenueEntry(
         @Nullable Integer messagesPerSec,
         @Nullable Integer queriesPerSec,
         @Nullable Boolean tls,
-        @Nullable String authority) {
+        @Nullable String authority,
+        @Nullable String selfTrade) {
     private static final int UNLIMITED_PER_SEC = 1_000_000;
 
     public VenueEntry {
@@ -33,16 +35,22 @@ public record VenueEntry(
         tick = Objects.requireNonNullElse(tick, new BigDecimal("0.01"));
         Dollars.price("tick", tick);
         Values.required("fee", fee);
+        handling(selfTrade);
     }
 
     public VenueTerms terms(String name) {
         return new VenueTerms(
-                name,
-                Values.choice("finality", finality, Finality.class),
-                Dollars.price("tick", tick),
-                Objects.requireNonNullElse(messagesPerSec, UNLIMITED_PER_SEC),
-                Objects.requireNonNullElse(queriesPerSec, 0),
-                fee.schedule());
+                        name,
+                        Values.choice("finality", finality, Finality.class),
+                        Dollars.price("tick", tick),
+                        Objects.requireNonNullElse(messagesPerSec, UNLIMITED_PER_SEC),
+                        Objects.requireNonNullElse(queriesPerSec, 0),
+                        fee.schedule())
+                .with(handling(selfTrade));
+    }
+
+    private static SelfTrade handling(@Nullable String word) {
+        return word == null ? SelfTrade.CANCEL_NEW : Values.choice("selfTrade", word, SelfTrade.class);
     }
 
     boolean secured(@Nullable Boolean everywhere) {

@@ -1,9 +1,13 @@
 package io.crossvenue.router.venues;
 
 import io.crossvenue.core.Time;
+import io.crossvenue.core.desk.ListingTerms;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.market.Feed;
 import io.crossvenue.core.market.Market;
+import io.crossvenue.core.money.FeeRates;
+import io.crossvenue.core.money.FeeSchedule;
+import io.crossvenue.core.money.Rounding;
 import io.crossvenue.platform.Address;
 import io.crossvenue.platform.Host;
 import io.crossvenue.platform.Loop;
@@ -11,6 +15,7 @@ import io.crossvenue.platform.Network;
 import io.crossvenue.router.RouterEvent;
 import io.crossvenue.wire.feed.FeedClient;
 import io.crossvenue.wire.feed.FeedSession;
+import io.crossvenue.wire.feed.ListedTerms;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -101,6 +106,18 @@ public final class FeedReader implements FeedSession.Listener {
     }
 
     @Override
+    public void terms(int key, ListedTerms terms) {
+        ListedTerms.Fee fee = terms.fee();
+        feed.publish(key, new ListingTerms(terms.tick(), terms.minSize(), fee == null ? null : schedule(fee)));
+    }
+
+    @Override
+    public void halted(boolean halted) {
+        LOG.warn("{} says that it {}", feed.venue(), halted ? "has halted" : "trades again");
+        feed.halt(halted);
+    }
+
+    @Override
     public void caughtUp(long venueMicros) {
         checksLeft = SILENT_CHECKS;
         feed.caughtUp(venueMicros);
@@ -129,5 +146,19 @@ public final class FeedReader implements FeedSession.Listener {
     private void close() {
         open = false;
         session.close();
+    }
+
+    private static FeeSchedule schedule(ListedTerms.Fee fee) {
+        Rounding rounding = switch (fee.rounding()) {
+            case FLOOR -> Rounding.DOWN;
+            case HALF_UP -> Rounding.HALF_UP;
+            case HALF_EVEN -> Rounding.HALF_EVEN;
+            default -> Rounding.UP;
+        };
+        return new FeeSchedule(rates(fee.taker()), rates(fee.maker()), fee.roundToMicros(), rounding);
+    }
+
+    private static FeeRates rates(ListedTerms.Rates rates) {
+        return new FeeRates(rates.quadratic(), rates.notional(), rates.flat());
     }
 }

@@ -70,7 +70,8 @@ public final class VenueSession {
                     child.price(),
                     child.size(),
                     child.immediate(),
-                    child.lastEntryMicros()));
+                    child.lastEntryMicros(),
+                    child.postOnly()));
         }
 
         @Override

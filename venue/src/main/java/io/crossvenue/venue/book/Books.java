@@ -14,14 +14,14 @@ public final class Books {
 
     private final BookSide[] sides;
     private final Trading[] trading;
-    private final int tick;
+    private final Listings listings;
 
     public Books(VenueConfig config, IntPredicate listed, BookSide.Watcher watcher) {
         sides = new BookSide[2 * config.contracts()];
         Arrays.setAll(sides, i -> new BookSide(i / 2, i % 2 == 0, watcher));
         trading = new Trading[config.contracts()];
         Arrays.setAll(trading, contract -> listed.test(contract) ? Trading.OPEN : Trading.UNLISTED);
-        tick = config.venue().tick().movePointRight(4).intValueExact();
+        listings = new Listings(config.venue());
     }
 
     public BookSide side(int contract, boolean bid) {
@@ -37,12 +37,8 @@ public final class Books {
         trading[contract] = Trading.CLOSED;
     }
 
-    public int tick() {
-        return tick;
-    }
-
-    public boolean validPrice(int price) {
-        return inRange(price) && price % tick == 0;
+    public Listings listings() {
+        return listings;
     }
 
     public static boolean inRange(int price) {

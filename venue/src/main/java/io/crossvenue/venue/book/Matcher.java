@@ -2,6 +2,7 @@ package io.crossvenue.venue.book;
 
 import io.crossvenue.venue.child.Child;
 import io.crossvenue.wire.orders.Request;
+import java.util.function.Predicate;
 
 /** Price-time matching. Every trade is at the resting order's price, and only the desk's trades are reported. */
 public final class Matcher {
@@ -19,9 +20,10 @@ public final class Matcher {
      * Trades a child as far as it goes.
      *
      * @param realShare how much of other firms' size, on each level that it gets to, is really there
+     * @param makeWay is given each of the desk's own orders that it reaches, and says whether it has removed it
      * @return whether it stopped at one of the desk's own orders
      */
-    public boolean take(Child taker, double realShare) {
+    public boolean take(Child taker, double realShare, Predicate<Child> makeWay) {
         Request.NewOrder order = taker.order();
         int contract = taker.contract();
         BookSide side = books.side(contract, !order.buy());
@@ -34,7 +36,9 @@ public final class Matcher {
                 others.lost(contract, !order.buy(), price, side.others(0) - real);
                 side.setOthers(price, real);
             } else if (side.frontChild() != null) {
-                return true;
+                if (!makeWay.test(side.frontChild())) {
+                    return true;
+                }
             } else {
                 long size =
                         Math.min(Math.min(taker.history().left(), side.frontSize()), others.nextOrderSize(contract));

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(name = "jump", value = VenueEvent.Jump.class),
     @JsonSubTypes.Type(name = "faults", value = VenueEvent.SetFaults.class),
     @JsonSubTypes.Type(name = "settings", value = VenueEvent.SetSettings.class),
+    @JsonSubTypes.Type(name = "listing", value = VenueEvent.SetListing.class),
     @JsonSubTypes.Type(name = "close", value = VenueEvent.Close.class),
     @JsonSubTypes.Type(name = "venueCut", value = VenueEvent.Cut.class),
     @JsonSubTypes.Type(name = "venueStall", value = VenueEvent.Stall.class),
@@ -72,6 +73,14 @@ public sealed interface VenueEvent {
         }
     }
 
+    /** Changes a contract's terms for good. */
+    record SetListing(String contract, Listing set) implements VenueEvent {
+        public SetListing {
+            Checks.present("contract", contract);
+            Checks.present("set", set);
+        }
+    }
+
     /** Closes a contract for good. */
     record Close(String contract) implements VenueEvent {
         public Close {
@@ -120,6 +129,6 @@ public sealed interface VenueEvent {
         }
     }
 
-    /** Ends every event still in force. Jumps and closes stay. */
+    /** Ends every event still in force. Jumps, closes and listings' terms stay. */
     record Undo() implements VenueEvent {}
 }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.math.BigDecimal;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param messagesPerSec absent for no limit
  * @param queriesPerSec absent for no limit of their own
  * @param faults overrides the scenario's
+ * @param listings by symbol, for those whose terms are not the venue's own
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record VenueSettings(
@@ -27,7 +29,9 @@ public record VenueSettings(
         SecondLogon secondLogon,
         boolean cancelOnDisconnect,
         double clockOffsetMs,
-        Faults faults) {
+        Faults faults,
+        SelfTrade selfTrade,
+        Map<String, Listing> listings) {
     public VenueSettings {
         finality = Objects.requireNonNullElse(finality, Finality.ORDERED);
         tick = Objects.requireNonNullElse(tick, new BigDecimal("0.01"));
@@ -35,12 +39,44 @@ public record VenueSettings(
         latencyMs = Objects.requireNonNullElse(latencyMs, Latency.NONE);
         secondLogon = Objects.requireNonNullElse(secondLogon, SecondLogon.REPLACES);
         faults = Objects.requireNonNullElse(faults, Faults.NONE);
+        selfTrade = Objects.requireNonNullElse(selfTrade, SelfTrade.CANCEL_NEW);
+        listings = Objects.requireNonNullElse(listings, Map.of());
         Checks.decimal("tick", tick, 4, 0.0001, 0.25);
         Checks.millis("feedLagMs", feedLagMs);
         Checks.millis("statusLagMs", statusLagMs);
         Checks.within("messagesPerSec", messagesPerSec, 0, 1e9);
         Checks.within("queriesPerSec", queriesPerSec, 0, 1e9);
         Checks.within("clockOffsetMs", clockOffsetMs, -1e9, 1e9);
+    }
+
+    public VenueSettings(
+            Finality finality,
+            BigDecimal tick,
+            Fee fee,
+            Latency latencyMs,
+            double feedLagMs,
+            double statusLagMs,
+            @Nullable Double messagesPerSec,
+            @Nullable Double queriesPerSec,
+            SecondLogon secondLogon,
+            boolean cancelOnDisconnect,
+            double clockOffsetMs,
+            Faults faults) {
+        this(
+                finality,
+                tick,
+                fee,
+                latencyMs,
+                feedLagMs,
+                statusLagMs,
+                messagesPerSec,
+                queriesPerSec,
+                secondLogon,
+                cancelOnDisconnect,
+                clockOffsetMs,
+                faults,
+                SelfTrade.CANCEL_NEW,
+                Map.of());
     }
 
     /** These settings, with the keys that the change gives replaced. */
@@ -57,7 +93,9 @@ public record VenueSettings(
                 secondLogon,
                 cancelOnDisconnect,
                 clockOffsetMs,
-                faults);
+                faults,
+                selfTrade,
+                listings);
     }
 
     /** When the venue's "not found" is final. */
@@ -76,5 +114,13 @@ public record VenueSettings(
         REPLACES,
         @JsonProperty("refused")
         REFUSED
+    }
+
+    /** Which of the desk's orders is cancelled when one reaches another. */
+    public enum SelfTrade {
+        @JsonProperty("cancel-new")
+        CANCEL_NEW,
+        @JsonProperty("cancel-resting")
+        CANCEL_RESTING
     }
 }

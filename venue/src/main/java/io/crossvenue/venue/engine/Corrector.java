@@ -1,6 +1,7 @@
 package io.crossvenue.venue.engine;
 
 import io.crossvenue.venue.book.Books;
+import io.crossvenue.venue.book.Listings;
 import io.crossvenue.venue.child.Child;
 import io.crossvenue.venue.child.CorrectionLog;
 import io.crossvenue.venue.child.Fill;
@@ -55,8 +56,9 @@ final class Corrector {
     /** By a cent, and only if the desk gains net of the new fee, so that a correction breaks no limit. */
     private void improve(Child child, Fill fill) {
         int price = fill.price() + (child.order().buy() ? -CENT : CENT);
-        if (books.validPrice(price)) {
-            long feeMicros = context.settings().fee().chargeMicros(price, fill.size(), fill.maker());
+        Listings.Terms terms = books.listings().of(child.contract());
+        if (terms.validPrice(price)) {
+            long feeMicros = terms.chargeMicros(context.settings().fee(), price, fill.size(), fill.maker());
             if (feeMicros - fill.feeMicros() <= CENT * MICROS_PER_PRICE_UNIT * fill.size()) {
                 later(
                         child,

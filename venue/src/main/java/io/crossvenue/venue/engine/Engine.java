@@ -2,6 +2,7 @@ package io.crossvenue.venue.engine;
 
 import io.crossvenue.venue.book.BookSide;
 import io.crossvenue.venue.book.Books;
+import io.crossvenue.venue.book.Listings;
 import io.crossvenue.venue.book.Matcher;
 import io.crossvenue.venue.child.Child;
 import io.crossvenue.venue.child.CorrectionLog;
@@ -118,7 +119,7 @@ public final class Engine {
         child.history().enter(context.clock().now());
         arrivalReports = new ArrayList<>();
         arrivalReports.add(report(child, State.WORKING, null, Reason.NONE));
-        if (matcher.take(child, realShare)) {
+        if (matcher.take(child, realShare, this::makeWay)) {
             context.host().count(VenueBranch.SELF_TRADE);
             arrivalReports.add(end(child, State.CANCELLED, Reason.SELF_TRADE));
         } else if (child.history().left() > 0 && child.order().immediate()) {
@@ -187,18 +188,40 @@ public final class Engine {
         if (open.containsKey(order.id())) {
             return Reason.DUPLICATE;
         }
-        if (!books.validPrice(order.price()) || order.size() < 1 || order.size() > Books.SIZE_MAX) {
+        Listings.Terms terms = books.listings().of(child.contract());
+        if (!terms.validPrice(order.price())
+                || order.size() < (order.immediate() ? 1 : terms.minSize())
+                || order.size() > Books.SIZE_MAX) {
             return Reason.INVALID;
         }
         return switch (books.trading(child.contract())) {
             case UNLISTED -> Reason.INVALID;
             case CLOSED -> Reason.CLOSED;
-            case OPEN -> context.inForce().halted() ? Reason.HALTED : Reason.NONE;
+            case OPEN ->
+                context.inForce().halted()
+                        ? Reason.HALTED
+                        : order.postOnly()
+                                        && books.side(child.contract(), !order.buy())
+                                                .reachedBy(order.price())
+                                ? Reason.WOULD_TAKE
+                                : Reason.NONE;
         };
     }
 
+    /** Returns whether a resting child that another of the desk's has reached is now out of its way. */
+    private boolean makeWay(Child resting) {
+        if (context.settings().selfTrade() == VenueSettings.SelfTrade.CANCEL_NEW) {
+            return false;
+        }
+        context.host().count(VenueBranch.SELF_TRADE);
+        unasked.accept(resting, withdraw(resting, Reason.SELF_TRADE));
+        return true;
+    }
+
     private void filled(Child child, int price, long size, boolean maker) {
-        long feeMicros = context.settings().fee().chargeMicros(price, size, maker);
+        long feeMicros = books.listings()
+                .of(child.contract())
+                .chargeMicros(context.settings().fee(), price, size, maker);
         Fill fill = new Fill(++lastFill, context.clock().now(), price, size, feeMicros, maker);
         child.history().add(fill);
         recorder.fill(child, fill);

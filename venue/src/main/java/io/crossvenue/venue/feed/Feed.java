@@ -8,10 +8,12 @@ import io.crossvenue.venue.config.VenueSettings;
 import io.crossvenue.venue.runtime.Context;
 import io.crossvenue.venue.runtime.Lane;
 import io.crossvenue.wire.feed.FeedSession.Trading;
+import io.crossvenue.wire.feed.ListedTerms;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntPredicate;
@@ -40,6 +42,7 @@ public final class Feed implements BookSide.Watcher {
     private boolean started;
     private boolean sealing;
     private boolean snapshotting;
+    private boolean halted;
 
     public Feed(Context context, IntPredicate listed) {
         this.context = context;
@@ -88,6 +91,17 @@ public final class Feed implements BookSide.Watcher {
         sealAfterThisTurn();
     }
 
+    public void termsChanged(int contract, ListedTerms terms) {
+        seal(List.of(), false, Map.of(contract, terms));
+    }
+
+    public void halt(boolean now) {
+        if (halted != now) {
+            halted = now;
+            seal(List.of(), true);
+        }
+    }
+
     public void freeze(boolean frozen) {
         serverLoop.execute(() -> server.freeze(frozen));
     }
@@ -130,7 +144,13 @@ public final class Feed implements BookSide.Watcher {
                 }
             }
         }
-        return new Batch.Snapshot(want.subscriber, want.key, want.contract, trading, levels);
+        return new Batch.Snapshot(
+                want.subscriber,
+                want.key,
+                want.contract,
+                trading,
+                levels,
+                books.listings().of(want.contract).published());
     }
 
     private void heartbeat() {
@@ -149,7 +169,11 @@ public final class Feed implements BookSide.Watcher {
     }
 
     private void seal(List<Batch.Snapshot> snapshots, boolean heartbeat) {
-        Batch batch = new Batch(changes, snapshots, context.clock().seal(), heartbeat);
+        seal(snapshots, heartbeat, Map.of());
+    }
+
+    private void seal(List<Batch.Snapshot> snapshots, boolean heartbeat, Map<Integer, ListedTerms> terms) {
+        Batch batch = new Batch(changes, snapshots, context.clock().seal(), heartbeat, halted, terms);
         int count = changes.count();
         changes = new Changes(count);
         unpublished.addAndGet(count);

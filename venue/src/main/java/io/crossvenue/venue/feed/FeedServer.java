@@ -53,8 +53,14 @@ final class FeedServer {
                 changes.write(change, route.subscriber, route.key);
             }
         }
+        batch.terms().forEach((contract, terms) -> {
+            for (Route route = routes[contract]; route != null; route = route.next) {
+                route.subscriber.terms(route.key, terms);
+            }
+        });
         batch.snapshots().forEach(this::publish);
         for (Subscriber subscriber : subscribers) {
+            subscriber.halted(batch.halted());
             if (subscriber.skipsNextChanges && subscriber.hasEntries()) {
                 subscriber.skipsNextChanges = false;
                 subscriber.mute(true);
@@ -76,6 +82,7 @@ final class FeedServer {
             snapshot.levels().write(level, subscriber, snapshot.key());
         }
         if (snapshot.trading() == Trading.OPEN) {
+            subscriber.terms(snapshot.key(), snapshot.terms());
             int contract = snapshot.contract();
             if (!subscriber.contracts.add(contract)) {
                 unroute(contract, route -> route.subscriber.equals(subscriber) && route.key == snapshot.key());

@@ -1,10 +1,12 @@
 package io.crossvenue.venue.market;
 
 import io.crossvenue.venue.book.Books;
+import io.crossvenue.venue.book.Listings;
 import io.crossvenue.venue.book.Matcher;
 import io.crossvenue.venue.config.OtherOrders;
 import io.crossvenue.venue.runtime.Context;
 import io.crossvenue.wire.feed.FeedSession.Trading;
+import java.math.BigDecimal;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -30,10 +32,11 @@ public final class GivenBooks {
             throw new IllegalArgumentException(
                     context.config().contractName(contract) + " does not trade on this venue");
         }
+        Listings.Terms terms = books.listings().of(contract);
         Stream.concat(orders.bids().stream(), orders.asks().stream()).forEach(order -> {
-            if (!books.validPrice(order.tenThousandths())) {
+            if (!terms.validPrice(order.tenThousandths())) {
                 throw new IllegalArgumentException("price " + order.price() + " is not a multiple of the tick, "
-                        + context.settings().tick());
+                        + BigDecimal.valueOf(terms.tick(), 4).stripTrailingZeros());
             }
         });
         makers.leave(contract);

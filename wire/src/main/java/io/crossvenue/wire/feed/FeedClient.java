@@ -5,6 +5,7 @@ import io.crossvenue.platform.Loop;
 import io.crossvenue.platform.Network;
 import io.crossvenue.wire.feed.sbe.BatchDecoder;
 import io.crossvenue.wire.feed.sbe.BatchDecoder.EntriesDecoder;
+import io.crossvenue.wire.feed.sbe.BatchDecoder.TermsDecoder;
 import io.crossvenue.wire.feed.sbe.EntryKind;
 import io.crossvenue.wire.feed.sbe.MessageHeaderDecoder;
 import io.crossvenue.wire.feed.sbe.MessageHeaderEncoder;
@@ -29,9 +30,11 @@ public final class FeedClient extends FeedStream implements FeedSession {
     private final IntHashSet keys = new IntHashSet();
     private final Map<Integer, String> unsent = new TreeMap<>();
     private long nextSequence = 1;
+    private boolean halted;
 
     private FeedClient(Listener listener) {
-        super(BatchDecoder.TEMPLATE_ID, BatchDecoder.BLOCK_LENGTH);
+        super(BatchDecoder.TEMPLATE_ID, BatchDecoder.haltedEncodingOffset()); // The block of version 0 ends there.
+
         this.listener = listener;
     }
 
@@ -68,6 +71,9 @@ public final class FeedClient extends FeedStream implements FeedSession {
     @Override
     void message(DirectBuffer message, MessageHeaderDecoder header) {
         batch.wrapAndApplyHeader(message, 0, header);
+        require(
+                header.version() == 0 || header.blockLength() >= BatchDecoder.BLOCK_LENGTH,
+                "a block that is too short");
         if (batch.sequence() != nextSequence) {
             close("a gap in the feed: expected message " + nextSequence + ", not " + batch.sequence());
             return;
@@ -83,8 +89,29 @@ public final class FeedClient extends FeedStream implements FeedSession {
         while (entries.hasNext() && isOpen()) {
             entry(entries.next());
         }
+        if (header.version() > 0 && isOpen()) {
+            stateAndTerms(message);
+        }
         if (batch.partRaw() == Part.LAST.value() && isOpen()) {
             listener.caughtUp(batch.venueMicros());
+        }
+    }
+
+    private void stateAndTerms(DirectBuffer message) {
+        if (halted != (batch.halted() == 1)) {
+            halted = !halted;
+            listener.halted(halted);
+        }
+        int room = message.capacity() - batch.limit() - TermsDecoder.sbeHeaderSize();
+        require(room >= 0, "a batch without terms");
+        TermsDecoder terms = batch.terms();
+        require(
+                terms.actingBlockLength() >= TermsDecoder.sbeBlockLength()
+                        && (long) terms.count() * terms.actingBlockLength() <= room,
+                "terms that do not fit their batch");
+        while (terms.hasNext() && isOpen()) {
+            require(keys.contains(terms.next().key()), "a key that was not subscribed");
+            listener.terms(terms.key(), TermsCodec.read(terms));
         }
     }
 

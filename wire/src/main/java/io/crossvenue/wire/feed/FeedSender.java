@@ -3,24 +3,30 @@ package io.crossvenue.wire.feed;
 import io.crossvenue.wire.feed.FeedSession.Trading;
 import io.crossvenue.wire.feed.sbe.BatchEncoder;
 import io.crossvenue.wire.feed.sbe.BatchEncoder.EntriesEncoder;
+import io.crossvenue.wire.feed.sbe.BatchEncoder.TermsEncoder;
 import io.crossvenue.wire.feed.sbe.EntryKind;
 import io.crossvenue.wire.feed.sbe.MessageHeaderDecoder;
 import io.crossvenue.wire.feed.sbe.MessageHeaderEncoder;
 import io.crossvenue.wire.feed.sbe.Part;
 import io.crossvenue.wire.feed.sbe.SubscribeDecoder;
 import java.nio.ByteBuffer;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** The venue's end of one feed connection. A subscriber that falls too far behind is dropped. */
 public abstract class FeedSender extends FeedStream {
     private static final int ENTRIES_MAX = 1024;
+    private static final int TERMS_MAX = 128;
     private static final int SYMBOLS_MAX = 1 << 20;
     private static final long BACKLOG_BYTES = 4 << 20;
     /** Room for snapshots, on top of that. */
     private static final long BACKLOG_BYTES_PER_SYMBOL = 1024;
 
-    private final ByteBuffer frame = ByteBuffer.allocate(64 + ENTRIES_MAX * EntriesEncoder.sbeBlockLength());
+    private final ByteBuffer frame = ByteBuffer.allocate(
+            64 + ENTRIES_MAX * EntriesEncoder.sbeBlockLength() + TERMS_MAX * TermsEncoder.sbeBlockLength());
+    private final Map<Integer, ListedTerms> terms = new LinkedHashMap<>();
     private final UnsafeBuffer buffer = new UnsafeBuffer(frame);
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
     private final BatchEncoder batch = new BatchEncoder();
@@ -30,6 +36,7 @@ public abstract class FeedSender extends FeedStream {
     private int symbols;
     private long sequence;
     private boolean muted;
+    private boolean halted;
 
     protected FeedSender() {
         super(SubscribeDecoder.TEMPLATE_ID, SubscribeDecoder.BLOCK_LENGTH);
@@ -50,9 +57,21 @@ public abstract class FeedSender extends FeedStream {
         add(key, bid ? EntryKind.BID : EntryKind.ASK, price, size);
     }
 
+    public final void terms(int key, ListedTerms listed) {
+        if (terms.size() == TERMS_MAX) {
+            send(Part.MORE, 0);
+        }
+        terms.put(key, listed);
+    }
+
+    /** Each batch from now on says so. */
+    public final void halted(boolean now) {
+        halted = now;
+    }
+
     /** Whether anything was added since the last batch ended. */
     public final boolean hasEntries() {
-        return count > 0;
+        return count > 0 || !terms.isEmpty();
     }
 
     /** Sends what was added, as all the changes up to this time. */
@@ -87,14 +106,17 @@ public abstract class FeedSender extends FeedStream {
     private void send(Part part, long venueMicros) {
         if (!muted) {
             entries.resetCountToIndex();
-            batch.sequence(++sequence).venueMicros(venueMicros).part(part);
+            batch.sequence(++sequence).venueMicros(venueMicros).part(part).halted((short) (halted ? 1 : 0));
+            TermsEncoder group = batch.termsCount(terms.size());
+            terms.forEach((key, listed) -> TermsCodec.write(group.next().key(key), listed));
             buffer.putInt(0, batch.limit() - LENGTH_BYTES, BatchEncoder.BYTE_ORDER);
             write(frame.clear().limit(batch.limit()), BACKLOG_BYTES + symbols * BACKLOG_BYTES_PER_SYMBOL);
-        } else if (count > 0) {
+        } else if (hasEntries()) {
             sequence++;
         }
         entries = begin();
         count = 0;
+        terms.clear();
     }
 
     private EntriesEncoder begin() {

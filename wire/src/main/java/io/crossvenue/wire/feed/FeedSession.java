@@ -26,6 +26,12 @@ public interface FeedSession {
         /** A level's new total size; 0 removes it. */
         void level(int key, boolean bid, int price, long size);
 
+        /** A symbol's terms, with its snapshot and whenever they change. A feed of version 0 sends none. */
+        void terms(int key, ListedTerms terms);
+
+        /** The venue has stopped taking orders, or started again. A new connection begins as not halted. */
+        void halted(boolean halted);
+
         /**
          * Ends a batch: every change up to this time on the venue's clock has been delivered, and none after it. An idle
          * feed sends an empty batch every 100 ms.

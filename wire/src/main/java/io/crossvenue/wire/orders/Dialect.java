@@ -26,7 +26,7 @@ public final class Dialect {
     private Dialect() {}
 
     public static FixSettings settings(int logonTimeoutMs, int patienceBeats) {
-        return new FixSettings("FIXT.1.1", 6, 400, 96, 4 << 20, logonTimeoutMs, patienceBeats);
+        return new FixSettings("FIXT.1.1", 6, 400, 256, 4 << 20, logonTimeoutMs, patienceBeats);
     }
 
     public static void sendLogon(FixConnection fix, String senderCompId, String targetCompId) {

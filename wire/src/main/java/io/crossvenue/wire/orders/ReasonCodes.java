@@ -45,6 +45,7 @@ final class ReasonCodes {
             case DUPLICATE -> order || cancel ? 6 : 108;
             case UNAVAILABLE -> 109;
             case REQUESTED -> 110;
+            case WOULD_TAKE -> 111;
         };
     }
 }

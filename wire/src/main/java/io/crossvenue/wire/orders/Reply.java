@@ -114,6 +114,8 @@ public sealed interface Reply {
         TOO_LATE,
         INVALID,
         SELF_TRADE,
+        /** A post-only order would have traded on arrival. */
+        WOULD_TAKE,
         UNKNOWN_ORDER,
         /** Another order with this id is open. */
         DUPLICATE,

@@ -12,10 +12,23 @@ public sealed interface Request {
      * A limit order.
      *
      * @param lastEntryMicros when a {@code deadline} venue stops taking it; 0 for never
+     * @param postOnly the venue rejects it if it would trade on arrival
      */
     record NewOrder(
-            String id, String symbol, boolean buy, int price, long size, boolean immediate, long lastEntryMicros)
-            implements Request {}
+            String id,
+            String symbol,
+            boolean buy,
+            int price,
+            long size,
+            boolean immediate,
+            long lastEntryMicros,
+            boolean postOnly)
+            implements Request {
+        public NewOrder(
+                String id, String symbol, boolean buy, int price, long size, boolean immediate, long lastEntryMicros) {
+            this(id, symbol, buy, price, size, immediate, lastEntryMicros, false);
+        }
+    }
 
     /** Asks to cancel what is left of an order. */
     record Cancel(String id, String symbol, boolean buy) implements Request {}

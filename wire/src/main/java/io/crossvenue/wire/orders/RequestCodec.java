@@ -11,6 +11,7 @@ public final class RequestCodec {
     private static final char LIMIT = '2';
     private static final char IMMEDIATE = '3';
     private static final char UNTIL_CANCELLED = '1';
+    private static final char PARTICIPATE_DONT_INITIATE = '6';
 
     private RequestCodec() {}
 
@@ -23,6 +24,9 @@ public final class RequestCodec {
                     .character(Tag.ORD_TYPE, LIMIT)
                     .decimal(Tag.PRICE, order.price(), Dialect.PRICE_DECIMALS)
                     .character(Tag.TIME_IN_FORCE, order.immediate() ? IMMEDIATE : UNTIL_CANCELLED);
+            if (order.postOnly()) {
+                out.character(Tag.EXEC_INST, PARTICIPATE_DONT_INITIATE);
+            }
             if (order.lastEntryMicros() != 0) {
                 out.micros(Tag.VALID_UNTIL_TIME, order.lastEntryMicros());
             }
@@ -72,7 +76,8 @@ public final class RequestCodec {
                 Dialect.price(in, Tag.PRICE),
                 in.number(Tag.ORDER_QTY),
                 Dialect.either(in, Tag.TIME_IN_FORCE, IMMEDIATE, UNTIL_CANCELLED),
-                in.has(Tag.VALID_UNTIL_TIME) ? in.micros(Tag.VALID_UNTIL_TIME) : 0);
+                in.has(Tag.VALID_UNTIL_TIME) ? in.micros(Tag.VALID_UNTIL_TIME) : 0,
+                in.has(Tag.EXEC_INST) && in.character(Tag.EXEC_INST) == PARTICIPATE_DONT_INITIATE);
     }
 
     private static boolean buy(FixFields in) {

@@ -87,6 +87,7 @@ class FeedTest {
         final FakeSocket desk = new FakeSocket();
         final FakeSocket venue = new FakeSocket();
         final List<String> subscriptions = new ArrayList<>();
+        final List<String> heard = new ArrayList<>();
         final List<Trading> resets = new ArrayList<>();
         final FeedSender sender = new FeedSender() {
             @Override
@@ -133,6 +134,16 @@ class FeedTest {
             impossible |= key != 7 || price < 1 || price > 9999 || size < 0;
             levels++;
             sizes += size;
+        }
+
+        @Override
+        public void terms(int key, ListedTerms listed) {
+            heard.add(key + " " + listed);
+        }
+
+        @Override
+        public void halted(boolean now) {
+            heard.add("halted " + now);
         }
 
         @Override

@@ -1,0 +1,67 @@
+package io.crossvenue.venue;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossvenue.wire.feed.ListedTerms;
+import io.crossvenue.wire.orders.Request;
+import java.math.RoundingMode;
+import org.junit.jupiter.api.Test;
+
+/** Terms for each listing, and the other things that a venue does or says for the desk's sake. */
+class ListingsTest {
+
+    @Test
+    void aListingsTermsArePublishedAndEnforcedAsTheyChange() {
+        Rig rig = new Rig("venue: {listings: {C0: {minSize: 5}}}");
+        Screen screen = rig.watch(2);
+        Desk desk = rig.logOn();
+        assertThat(screen.terms.get(0)).isEqualTo(new ListedTerms(100, 5, null));
+        assertThat(desk.bid("A-1", 40, 4).bid("A-2", 40, 5).news())
+                .containsExactly("A-1 REJECTED 0 INVALID", "A-2 WORKING 0");
+
+        rig.play("do: 'listing', contract: 'C0', set: {tick: '0.001', fee: {taker: {flat: '0.02'}, roundTo: '0.01'}}");
+        rig.book("bids: [], asks: [['0.965', 100]]");
+        desk.take("B-1", 99, 3);
+
+        ListedTerms.Fee fee = new ListedTerms.Fee(
+                new ListedTerms.Rates(0, 0, 20_000), new ListedTerms.Rates(0, 0, 0), 10_000, RoundingMode.CEILING);
+        assertThat(screen.terms.values()).containsExactly(new ListedTerms(10, 5, fee), new ListedTerms(100, 1, null));
+        assertThat(rig.recorded("fill", "price", "size", "fee")).containsExactly("0.965 3 0.06");
+    }
+
+    @Test
+    void theFeedSaysWhenTheVenueHaltsAndWhenItTradesAgain() {
+        Rig rig = new Rig("");
+        Screen screen = rig.watch(1);
+
+        rig.play("do: 'venueHalt', forSec: 1");
+        assertThat(screen.halted).isTrue();
+        assertThat(rig.watch(1).halted).isTrue();
+        rig.run(1_000);
+
+        assertThat(screen.halted).isFalse();
+    }
+
+    @Test
+    void aVenueMayCancelTheRestingOrderAndLetTheNewOneGoOn() {
+        Rig rig = new Rig("venue: {selfTrade: 'cancel-resting'}");
+        Desk desk = rig.logOn();
+        rig.book("bids: [], asks: [['0.55', 100]]");
+        desk.send(new Request.NewOrder("A-1", "C0", false, 5_400, 1, false, 0)).news();
+
+        assertThat(desk.take("B-1", 55, 10).news())
+                .containsExactlyInAnyOrder("A-1 CANCELLED 0 SELF_TRADE", "B-1 WORKING 0", "B-1 FILLED 10 10@55");
+    }
+
+    @Test
+    void aPostOnlyOrderThatWouldTradeIsRejected() {
+        Rig rig = new Rig("");
+        Desk desk = rig.logOn();
+        rig.book("bids: [], asks: [['0.55', 100]]");
+
+        desk.send(new Request.NewOrder("A-1", "C0", true, 5_500, 1, false, 0, true));
+        desk.send(new Request.NewOrder("A-2", "C0", true, 5_400, 1, false, 0, true));
+
+        assertThat(desk.news()).containsExactly("A-1 REJECTED 0 WOULD_TAKE", "A-2 WORKING 0");
+    }
+}
