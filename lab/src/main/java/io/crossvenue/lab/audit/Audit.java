@@ -48,8 +48,9 @@ public final class Audit {
             }
             int piles = (int) (bytes / bytesPerPile) + 1;
             try (Piles byKey = new Piles(piles, folder, line -> line.key);
-                    Piles byOrder = new Piles(piles, folder, Line::orderId)) {
-                return judge(client, venues, options, found, byKey, byOrder);
+                    Piles byOrder = new Piles(piles, folder, Line::orderId);
+                    Piles byContract = new Piles(piles, folder, line -> line.contract)) {
+                return judge(client, venues, options, found, byKey, byOrder, byContract);
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -57,7 +58,13 @@ public final class Audit {
     }
 
     private static Report judge(
-            Path client, List<Path> venues, Options options, Violations violations, Piles byKey, Piles byOrder)
+            Path client,
+            List<Path> venues,
+            Options options,
+            Violations violations,
+            Piles byKey,
+            Piles byOrder,
+            Piles byContract)
             throws IOException {
         RunFacts run = new RunFacts();
         Records records = new Records(byKey, byOrder, run, violations);
@@ -77,11 +84,13 @@ public final class Audit {
         byOrder.drain(lines -> {
             Parent parent = new Parent(lines, violations);
             promises.check(parent);
+            Crossings.file(parent, options.clockSlackMicros(), byContract);
             figures.add(parent, promises.isHeld(parent));
             if (parent.submit == null && !(parent.children.isEmpty() && parent.reports.isEmpty())) {
                 orphans.add(parent);
             }
         });
+        byContract.drain(steps -> Crossings.check(steps, violations));
         return figures.report(violations.list());
     }
 

@@ -113,6 +113,7 @@ final class Line {
         CANCEL_DUE,
         REPORT,
         CHILD,
+        REST,
         FILL,
         DONE,
         CANCEL,

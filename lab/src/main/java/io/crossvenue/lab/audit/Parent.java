@@ -95,6 +95,8 @@ final class Parent {
             if (child.filled > child.order.size && !child.repeat) {
                 violations.add("bad-record", child + " has filled " + child.filled + " of " + child.order.size);
             }
+        } else if (line.kind == Line.Kind.REST) {
+            child.restedAt = line.t;
         } else if (line.kind == Line.Kind.DONE) {
             child.done = line;
         } else {
@@ -113,6 +115,7 @@ final class Parent {
         boolean repeat;
         long filled;
         long queries;
+        long restedAt = Line.NEVER;
         long answeredAt = Long.MAX_VALUE;
 
         Child(Line order) {

@@ -70,6 +70,7 @@ final class Records {
                     done.status = fields.oneOf("status", ENDINGS);
                     byOrder.add(done);
                 }
+                case "rest" -> byOrder.add(ofChild(Kind.REST, venue, fields));
                 case "cancel" -> byOrder.add(ofChild(Kind.CANCEL, venue, fields));
                 case "query" -> byOrder.add(ofChild(Kind.QUERY, venue, fields));
                 case "answered" -> byOrder.add(ofChild(Kind.ANSWERED, venue, fields));
@@ -133,6 +134,7 @@ final class Records {
         child.buy = fields.oneOf("side", SIDES).equals("buy");
         child.size = fields.whole("size", 1);
         child.ioc = fields.text("timeInForce").matches("ioc|fok");
+        child.price = child.ioc ? 0 : fields.money("price");
         return child;
     }
 

@@ -74,6 +74,7 @@ public final class Shapes {
             sets.add("events=[{atSec: " + Upheavals.BURST_AT_SEC + ", do: burst, contract: " + Scenario.contractName(0)
                     + ", orders: 150, withinMs: 20, side: buy}]");
         }
+        base.venueNames().forEach(this::drawTerms);
         return new Setup(
                 ScenarioFile.of(base.source(), sets),
                 policy,
@@ -101,6 +102,15 @@ public final class Shapes {
                 0.1,
                 key + "queriesPerSec",
                 Math.max(15, Math.round(base.orders().perSec() / 2)));
+    }
+
+    /** Terms that the desk is not told of, and has to learn from the venue. */
+    private void drawTerms(String name) {
+        String key = "venues." + name + ".";
+        perhaps(0.3, key + "selfTrade", "cancel-resting");
+        perhaps(0.2, key + "listings.C0.minSize", pick(5, 50, 500));
+        perhaps(0.2, key + "listings.C0.tick", "'0.001'");
+        perhaps(0.2, key + "listings.C0.fee", "{taker: {quadratic: '0.1'}, maker: {flat: '0.01'}, roundTo: '0.01'}");
     }
 
     private Conditions conditions() {

@@ -2,6 +2,7 @@ package io.crossvenue.lab.sim;
 
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderOptions;
 import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Status;
@@ -11,13 +12,15 @@ import io.crossvenue.lab.traffic.PlannedOrder;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.virtual.World;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /**
  * What a campaign's traders do beyond the scenario, in ways that leave the audit's view of an order true. Some send an
- * order as its mirror image in NO, which venues cannot tell apart. Some amend, always within the submitted terms.
+ * order as its mirror image in NO, which venues cannot tell apart. Some choose venues or a time, or only post. Some amend, always within the submitted terms.
  * Some submit an order again just after it has finished, when it may be leaving memory. Some look up
  * what they have just heard on any router, paused and cut-off ones included.
  */
@@ -25,6 +28,9 @@ final class Whims implements FrontDialer.Habits {
     /** What traders did. */
     enum Whim {
         ORDER_FOR_NO,
+        WORKED_FOR_A_TIME,
+        CHOSE_VENUES,
+        POST_ONLY,
         LATE_REPEAT,
         READ_ELSEWHERE,
         AMENDED,
@@ -40,6 +46,8 @@ final class Whims implements FrontDialer.Habits {
     private final Referee referee;
     private final RandomGenerator random;
     private final boolean mirrors;
+    private final boolean choosy;
+    private final List<String> venues;
     private final double amendShare;
     private final double lateRepeatShare;
     private final double readShare;
@@ -55,12 +63,14 @@ final class Whims implements FrontDialer.Habits {
         amendShare = drawShare(setup);
         lateRepeatShare = drawShare(setup);
         readShare = drawShare(setup);
+        choosy = setup.varied() && setup.scenario().seed() % 2 == 0;
+        venues = setup.scenario().venueNames();
     }
 
     @Override
     public Terms terms(PlannedOrder order) {
         referee.submitting(order.clientOrderId());
-        Terms yes = order.terms();
+        Terms yes = choosy ? withChoices(order) : order.terms();
         if (!mirrors || order.clientOrderId().hashCode() % 2 == 0) {
             return yes;
         }
@@ -94,6 +104,23 @@ final class Whims implements FrontDialer.Habits {
                 && order.terms().size() < order.submitted().size();
         return new Heard(
                 order.key().clientOrderId(), order.id(), reduced ? Status.CANCELLED : order.status(), order.filled());
+    }
+
+    /** By the order's id, so that a repeat has the same terms. */
+    private Terms withChoices(PlannedOrder order) {
+        Terms terms = order.terms();
+        OrderOptions options = terms.options();
+        RandomGenerator own = new SplittableRandom(order.clientOrderId().hashCode());
+        if (own.nextInt(4) == 0) {
+            world.count(Whim.CHOSE_VENUES);
+            options = options.withVenues(
+                    List.of(venues.get(own.nextInt(venues.size())), venues.get(own.nextInt(venues.size()))));
+        }
+        if (own.nextInt(4) == 0) {
+            world.count(terms.immediate() ? Whim.WORKED_FOR_A_TIME : Whim.POST_ONLY);
+            options = terms.immediate() ? options.withWorkForMillis(500 * own.nextInt(4)) : options.withPostOnly(true);
+        }
+        return terms.with(options);
     }
 
     private double drawShare(Setup setup) {

@@ -26,8 +26,34 @@ class PromisesTest {
         return withL().fill(22, "birch", "L-1", 60, "0.50", "0").done(22, "birch", "L-1", "filled");
     }
 
+    /** L bids 0.50 on birch from 21 to 40 ms, and M offers on elm from that time to 50 ms. */
+    private static RunRecords bidAndOffer(long offerMs, String price) {
+        String keys = "'contract':'C0','size':5,'timeInForce':'gtc','side':";
+        return oneGoodOrder()
+                .order(18, "L", 5)
+                .venue(20, "birch", "order", "L-1", keys + "'buy','price':'0.50'")
+                .venue(21, "birch", "rest", "L-1", "")
+                .done(40, "birch", "L-1", "cancelled")
+                .report(41, "L", "cancelled", 0)
+                .client(18, "submit", "'key':'M','limit':'0.40'," + keys + "'sell'")
+                .ack(19, "M", "M")
+                .venue(offerMs, "elm", "order", "M-1", keys + "'sell','price':'" + price + "'")
+                .venue(offerMs, "elm", "rest", "M-1", "")
+                .done(50, "elm", "M-1", "cancelled")
+                .report(51, "M", "cancelled", 0);
+    }
+
+    @Test
+    void anOfferAboveTheBidOrAfterItCrossesNothing() {
+        assertThat(Audit.of(bidAndOffer(30, "0.501").writeTo(folder)).violations())
+                .isEmpty();
+        assertThat(Audit.of(bidAndOffer(40, "0.40").writeTo(folder)).violations())
+                .isEmpty();
+    }
+
     static Stream<Arguments> brokenRuns() {
         return Stream.of(
+                arguments("desk-crossed", bidAndOffer(39, "0.50")),
                 arguments("vacuous", new RunRecords().order(1, "L", 5).report(3, "L", "cancelled", 0)),
                 arguments(
                         "overfill",
