@@ -137,7 +137,26 @@ public final class Cluster {
         current.put(router, startOn(router, machine(router)));
     }
 
+    /** For a router whose history the others have given up, so that the true referee would object to its replay. */
+    void startOnItsOwnHistory(int router) {
+        Referee lenient = new Referee() {
+            @Override
+            void applied(long count, long hash) {}
+        };
+        current.put(router, startOn(router, machine(router), List.of(lenient)));
+    }
+
+    /** An operator vouches, once the router has had time to begin its recovery. */
+    void vouch(int at, int without) {
+        world.runFor(Duration.ofMillis(500));
+        ledger(at).onLoop(() -> ledger(at).replica.vouchWithout(without));
+    }
+
     Run startOn(int router, Machine machine) {
+        return startOn(router, machine, referees);
+    }
+
+    private Run startOn(int router, Machine machine, List<Referee> judges) {
         Run process = new Run();
         runs.add(process);
         process.host = machine.start();
@@ -150,7 +169,7 @@ public final class Cluster {
                     .forEach(shard -> {
                         Loop loop = process.host.newLoop("shard");
                         loop.execute(() -> {
-                            Ledger ledger = new Ledger(referees.get(shard), router, loop);
+                            Ledger ledger = new Ledger(judges.get(shard), router, loop);
                             ledger.recoveryNs = recoveryTime.toNanos();
                             ledger.replica = process.replication.join(shard, loop, ledger);
                             process.ledgers.put(shard, ledger);

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossvenue.platform.Address;
+import io.crossvenue.replication.log.WholeFiles;
 import io.crossvenue.replication.node.Replication;
 import io.crossvenue.virtual.VirtualHost;
 import io.crossvenue.virtual.World;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -37,6 +39,16 @@ class DataFolderTest {
         assertThatThrownBy(() -> open(new Membership(0, ROUTERS, 4, 3), Cluster.WITNESSES))
                 .hasMessageContaining("shards=2")
                 .hasMessageContaining("shards=4");
+    }
+
+    @Test
+    void aFolderOfALaterReleaseIsRefusedWithNoAdviceToDeleteAnything() {
+        byte[] later = "crossvenue data folder, version 3\n".getBytes(StandardCharsets.UTF_8);
+        WholeFiles.replace(host.disk(), Cluster.DATA, "identity", later);
+
+        assertThatThrownBy(() -> open(FIRST, Cluster.WITNESSES))
+                .hasMessage("/data was written by a later release, in version 3 of the format."
+                        + " Start this router with that release.");
     }
 
     @Test

@@ -48,13 +48,13 @@ class RecoveryTest {
         commitOnTwoDisksThenLoseOne(Loss.OLD_DISK);
         cluster.start(forgetful);
         cluster.start(stale);
-        vouch(forgetful, leader);
+        cluster.vouch(forgetful, leader);
 
         assertThat(cluster.commitsAnything()).isFalse();
         assertThat(cluster.status(forgetful).waitingFor()).contains("which this router once synced");
 
         cluster.referees.get(0).forgive(50);
-        vouch(forgetful, forgetful);
+        cluster.vouch(forgetful, forgetful);
         assertThat(cluster.commitsAnything()).isTrue();
     }
 
@@ -80,7 +80,7 @@ class RecoveryTest {
         cluster.start(forgetful);
         assertThat(cluster.commitsAnything()).isFalse();
 
-        vouch(forgetful, leader);
+        cluster.vouch(forgetful, leader);
 
         assertThat(cluster.commitsAnything()).isTrue();
     }
@@ -110,7 +110,7 @@ class RecoveryTest {
         assertThat(cluster.status(stale).waitingFor()).contains("an operator", "empty");
         assertThat(cluster.count(ReplicationEvent.TOO_MANY_DISKS_LOST)).isPositive();
 
-        vouch(forgetful, stale);
+        cluster.vouch(forgetful, stale);
         cluster.commit(10).awaitReady();
     }
 
@@ -152,7 +152,7 @@ class RecoveryTest {
             cluster.machine(router).start().disk().delete(Cluster.DATA.resolve("shard-0"));
         }
         cluster.startAll();
-        IntStream.range(0, 3).forEach(router -> IntStream.range(0, 3).forEach(other -> vouch(router, other)));
+        IntStream.range(0, 3).forEach(router -> IntStream.range(0, 3).forEach(other -> cluster.vouch(router, other)));
 
         assertThat(cluster.commitsAnything()).isFalse();
         assertThat(cluster.status(leader).waitingFor()).contains("every disk is empty");
@@ -206,10 +206,5 @@ class RecoveryTest {
     private void wipe(int router) {
         cluster.machine(router).powerOff();
         cluster.machine(router).disk().erase();
-    }
-
-    private void vouch(int at, int without) {
-        cluster.world.runFor(Duration.ofMillis(500));
-        cluster.ledger(at).onLoop(() -> cluster.ledger(at).replica.vouchWithout(without));
     }
 }

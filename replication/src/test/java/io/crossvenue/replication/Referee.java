@@ -6,7 +6,7 @@ import java.util.Set;
 import java.util.TreeSet;
 
 /** One shard's true history. It outlives every process, and fails the test when a replica departs from it. */
-final class Referee {
+class Referee {
     private final List<Long> hashes = new ArrayList<>();
     final Set<Long> terms = new TreeSet<>();
     int snapshotBytes = 100;

@@ -3,9 +3,13 @@ package io.crossvenue.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.virtual.Machine;
+import io.crossvenue.virtual.Storage;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A router number never has two votes, whatever becomes of the machine that it was on. */
 class ReplacementTest {
@@ -71,6 +75,81 @@ class ReplacementTest {
         assertThat(cluster.count(ReplicationEvent.SUPERSEDED)).isOne();
         cluster.start(2);
         cluster.commit(10).awaitReady();
+    }
+
+    /** Only its own configuration has the new address, and its peers have higher and lower numbers. */
+    @Test
+    void aFolderThatIsRestoredOnAnotherMachineTakesTheNumberThere() {
+        Machine old = cluster.machine(1);
+        Storage.Image backup = old.disk().copy();
+        cluster.commit(20).host(1).kill();
+        cluster.replaceMachine(1);
+        cluster.machine(1).disk().restore(backup);
+        cluster.start(1);
+        cluster.commit(20).awaitReady();
+
+        old.powerOff();
+        Cluster.Run returned = cluster.startOn(1, old);
+
+        cluster.warm().warm().commit(20).awaitReady();
+        assertThat(returned.ledgers.get(0).replica.status().waitingFor())
+                .contains("router 1 has been replaced", "Next: stop whichever");
+        assertThat(cluster.count(ReplicationEvent.SUPERSEDED)).isZero();
+    }
+
+    @Test
+    void anEmptyMachineDoesNotPutOutARouterThatIsRunning() {
+        Machine working = cluster.machine(1);
+        cluster.replaceMachine(1);
+        Cluster.Run mistake = cluster.startOn(1, cluster.machine(1));
+
+        cluster.warm().commit(20).awaitReady();
+
+        assertThat(mistake.replication.unidentifiedStatus().waitingFor())
+                .contains("router 1 is already running at " + working.name(), "Next: stop whichever");
+        assertThat(cluster.count(ReplicationEvent.PEER_MOVED)).isZero();
+    }
+
+    /** The mistake gets as far as a seat, or a whole recovery, while the real router is cut off. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 4_000})
+    void aRouterTakesItsNumberBackFromAnEmptyMachineThatRanByMistake(int forMillis) {
+        Machine old = cluster.machine(1);
+        old.powerOff();
+        old.disk().erase();
+        cluster.replaceMachine(1);
+        cluster.start(1);
+        cluster.commit(20).awaitReady();
+        List.of(0, 2).forEach(peer -> cluster.world.partition(cluster.machine(1), cluster.machine(peer)));
+
+        Cluster.Run mistake = cluster.startOn(1, old);
+        cluster.await(() -> cluster.count(ReplicationEvent.PEER_MOVED) > 2);
+        cluster.world.runFor(Duration.ofMillis(forMillis));
+        mistake.host.kill();
+        cluster.world.healAll();
+
+        cluster.warm().commit(20).awaitReady().host(0).kill();
+        assertThat(cluster.commitsAnything()).isTrue();
+        assertThat(cluster.count(ReplicationEvent.SEAT_TAKEN_BACK)).isOne();
+    }
+
+    /** The last entries are only on the replacement, which is down, and were on the disk that is now empty. */
+    @Test
+    void anOldMachineThatTakesItsNumberBackDoesNotPassForAnIntactDisk() {
+        Machine old = cluster.machine(1);
+        cluster.host(1).kill();
+        cluster.replaceMachine(1);
+        cluster.start(1);
+        cluster.awaitReady().host(2).kill();
+        cluster.commit(20).host(1).kill();
+        cluster.machine(0).powerOff();
+        cluster.machine(0).disk().erase();
+
+        List.of(0, 2).forEach(cluster::start);
+        cluster.startOn(1, old);
+
+        assertThat(cluster.warm().warm().commitsAnything()).isFalse();
+        assertThat(cluster.status(0).waitingFor()).contains("the disks of routers [0, 1]");
     }
 
     @Test

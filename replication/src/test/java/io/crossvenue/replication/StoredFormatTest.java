@@ -3,8 +3,10 @@ package io.crossvenue.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.platform.Disk;
+import io.crossvenue.replication.log.WholeFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
@@ -30,5 +32,10 @@ class StoredFormatTest {
 
         assertThat(cluster.ledger(0).restores).isEqualTo(1);
         assertThat(cluster.ledger(0).hash).isEqualTo(-6772599405112992302L);
+        assertThat(StandardCharsets.UTF_8
+                        .decode(WholeFiles.read(cluster.host(0).disk(), Cluster.DATA.resolve("identity")))
+                        .toString())
+                .as("so that the release that wrote it now refuses it")
+                .startsWith("crossvenue data folder, version 2\n");
     }
 }

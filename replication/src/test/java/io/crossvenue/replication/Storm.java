@@ -18,11 +18,15 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
 /**
  * One seed's cluster, load and faults. Any number of routers may crash or lose power at once, but only a minority may
  * have lost their disks and not yet recovered. The {@link Referee} judges throughout, and at the end all must agree.
+ *
+ * <p>A storm with one of five routers dead for good has no one to ask but a working majority. So only one other router
+ * at a time may lose its witness or its disk, and it often does so just after it has voted or acknowledged.
  */
 final class Storm {
     /** Routers, shards and replicas. */
@@ -37,15 +41,25 @@ final class Storm {
     private final Set<Integer> forgotten = new TreeSet<>();
     private final Map<Machine, Storage.Image> backups = new HashMap<>();
     private final List<Machine> machines = new ArrayList<>();
+    private final List<Threat> threats = new ArrayList<>();
+    private final int dead;
     private boolean raging = true;
 
+    /** Something that has been set going, and may yet make a router forget. */
+    private record Threat(int router, BooleanSupplier lasts) {}
+
     Storm(long seed) {
+        this(seed, false);
+    }
+
+    Storm(long seed, boolean oneDead) {
         random = new SplittableRandom(seed);
-        int[] shape = SHAPES[random.nextInt(SHAPES.length)];
+        int[] shape = oneDead ? new int[] {5, 1, 5} : SHAPES[random.nextInt(SHAPES.length)];
+        dead = oneDead ? random.nextInt(5) : -1;
         Options options = Cluster.SMALL.withSnapshotEntries(random.nextInt(10, 400));
         cluster = new Cluster(seed, shape[0], shape[1], shape[2], options);
         world = cluster.world;
-        lossesMax = shape[2] / 2;
+        lossesMax = oneDead ? 1 : shape[2] / 2;
         IntStream.range(0, cluster.size()).forEach(router -> machines.add(cluster.machine(router)));
         Duration spike = Duration.ofMillis(random.nextInt(1, 80));
         world.setConditions(new Conditions(
@@ -64,11 +78,14 @@ final class Storm {
 
     World run() {
         cluster.startAll();
+        if (dead >= 0) {
+            cluster.awaitReady().machine(dead).powerOff();
+        }
         load();
         supervise();
         for (int fault = 0; fault < FAULTS; fault++) {
             world.runFor(Duration.ofMillis(random.nextBoolean() ? random.nextInt(30) : random.nextInt(1200)));
-            forgotten.removeIf(cluster::hasRecovered);
+            forgotten.removeIf(this::isWholeAgain);
             strike(random.nextBoolean() ? Math.max(0, cluster.leader(0)) : random.nextInt(cluster.size()));
         }
         raging = false;
@@ -96,7 +113,7 @@ final class Storm {
     /** Restarts dead routers, sooner or later. */
     private void supervise() {
         for (int router = 0; router < cluster.size(); router++) {
-            if (!cluster.host(router).alive() && (!raging || random.nextInt(6) == 0)) {
+            if (router != dead && !cluster.host(router).alive() && (!raging || random.nextInt(6) == 0)) {
                 cluster.start(router);
             }
         }
@@ -104,15 +121,24 @@ final class Storm {
     }
 
     private void strike(int router) {
+        if (router == dead) {
+            return;
+        }
         Machine machine = cluster.machine(router);
         VirtualHost host = cluster.host(router);
         Step step = List.of(Step.values()).get(random.nextInt(Step.values().length));
-        switch (random.nextInt(16)) {
+        switch (random.nextInt(dead < 0 ? 18 : 22)) {
             case 0 -> host.kill();
-            case 1 -> machine.powerOff();
-            case 2 -> machines.forEach(Machine::powerOff);
+            case 1 -> powerOff(router);
+            case 2 -> {
+                if (dead < 0) {
+                    machines.forEach(Machine::powerOff);
+                } else {
+                    cluster.runs.forEach(run -> run.host.kill());
+                }
+            }
             case 3 -> host.atStep((at, peer) -> at == step, random.nextInt(10), host::kill);
-            case 4 -> host.atStep((at, peer) -> at == step, random.nextInt(10), machine::powerOff);
+            case 4 -> host.atStep((at, peer) -> at == step, random.nextInt(10), () -> powerOff(router));
             case 5 -> during(host::pause, host::resume);
             case 6 -> cut(machine, machines.get(random.nextInt(machines.size())));
             case 7 -> isolate(machine);
@@ -124,20 +150,79 @@ final class Storm {
                         () -> machine.disk().setSyncDelay(null));
             case 10 -> cluster.run(router).ledgers.values().forEach(ledger -> ledger.onLoop(ledger.replica::handOver));
             case 11 -> backups.put(machine, machine.disk().copy());
-            default -> loseDisk(router);
+            case 12, 13, 14, 15 -> loseDisk(router);
+            case 16 -> rebuild(router);
+            default -> haunt(router);
         }
     }
 
-    private void loseDisk(int router) {
-        if (!forgotten.contains(router) && forgotten.size() == lossesMax) {
+    private boolean mayForget(int router) {
+        return forgotten.contains(router) || (forgotten.size() < lossesMax && forgotten.add(router));
+    }
+
+    private void powerOff(int router) {
+        if (dead < 0 || mayForget(router)) {
+            cluster.machine(router).powerOff();
+        }
+    }
+
+    /** A paused process looks ready until it gets to the request, so it counts as forgetful from now. */
+    private void rebuild(int router) {
+        Cluster.Run run = cluster.run(router);
+        if (cluster.hasRecovered(router) && mayForget(router)) {
+            for (Ledger ledger : run.ledgers.values()) {
+                int restores = ledger.restores;
+                threats.add(new Threat(router, () -> run.host.alive() && ledger.restores == restores));
+                ledger.onLoop(() -> ledger.replica.rebuild("a storm"));
+            }
+        }
+    }
+
+    /**
+     * Leaves a leader or candidate holding the word of a router's earlier life. At first it reaches only that router,
+     * which then reboots out of its sight on an empty disk. The others come back in touch with it one by one.
+     */
+    private void haunt(int router) {
+        int counter = cluster.leader(0);
+        if (counter < 0 || counter == router || !mayForget(router)) {
             return;
         }
-        boolean wasWhole = forgotten.add(router);
+        Machine haunted = cluster.machine(counter);
+        Machine rebooted = cluster.machine(router);
+        if (random.nextInt(3) == 0) {
+            cluster.run(counter).ledgers.values().forEach(ledger -> ledger.onLoop(ledger.replica::handOver));
+            world.runFor(Duration.ofNanos(random.nextLong(8_000_000)));
+        }
+        for (Machine other : machines) {
+            if (other != rebooted) {
+                partition(haunted, other, 30 + random.nextInt(600));
+            }
+        }
+        world.runFor(Duration.ofMillis(random.nextInt(30)));
+        partition(haunted, rebooted, random.nextInt(2000));
+        rebooted.powerOff();
+        rebooted.disk().erase();
+        cluster.start(router);
+        world.schedule(random.nextLong(700_000_000), () -> isolate(haunted));
+    }
+
+    private void partition(Machine one, Machine other, int millis) {
+        world.partition(one, other);
+        world.schedule(millis * 1_000_000L, () -> {
+            world.heal(one, other);
+            world.heal(other, one);
+        });
+    }
+
+    private void loseDisk(int router) {
+        boolean wasWhole = !forgotten.contains(router);
+        if (!mayForget(router)) {
+            return;
+        }
         Machine machine = cluster.machine(router);
         int kind = random.nextInt(5);
-        // An old machine that came back with an empty disk would itself be a replacement, and the later one wins.
-        if (kind == 0 && wasWhole) {
-            replace(router);
+        if (kind == 0) {
+            replace(router, wasWhole);
             return;
         }
         cluster.host(router).kill();
@@ -156,17 +241,35 @@ final class Storm {
         }
     }
 
-    /** The old machine is not dead, only out of touch for a while. */
-    private void replace(int router) {
+    /**
+     * The old machine is not dead, only out of touch for a while. If it keeps or takes the number, the operator stops it
+     * in the end, as the new one's status asks. One that had lost its data could take the number as an empty replacement
+     * at any time, so the router counts as forgetful until then.
+     */
+    private void replace(int router, boolean wasWhole) {
         VirtualHost old = cluster.host(router);
+        int awayMillis = random.nextInt(5_000);
         if (random.nextBoolean()) {
-            during(old::pause, old::resume);
+            old.pauseFor(Duration.ofMillis(awayMillis));
         } else {
-            isolate(old.machine());
+            machines.forEach(other -> partition(old.machine(), other, awayMillis));
         }
+        if (!wasWhole) {
+            threats.add(new Threat(router, old::alive));
+        }
+        world.schedule(8_000_000_000L, () -> {
+            if (!wasWhole || !cluster.hasRecovered(router)) {
+                old.kill();
+            }
+        });
         cluster.replaceMachine(router);
         machines.add(cluster.machine(router));
         cluster.start(router);
+    }
+
+    private boolean isWholeAgain(int router) {
+        threats.removeIf(threat -> !threat.lasts.getAsBoolean());
+        return cluster.hasRecovered(router) && threats.stream().noneMatch(threat -> threat.router == router);
     }
 
     private void isolate(Machine machine) {

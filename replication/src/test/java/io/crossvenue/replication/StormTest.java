@@ -18,6 +18,19 @@ import org.slf4j.LoggerFactory;
 
 /** For a longer campaign, pass {@code -Dseeds=5000}, and {@code -DfirstSeed=N} to start elsewhere or replay one. */
 class StormTest {
+    private static final String[] REACHED_BY_ALL = Stream.of(
+                    ReplicationEvent.TORN_TAIL_CUT,
+                    ReplicationEvent.LOG_DAMAGED,
+                    ReplicationEvent.DISK_BEHIND_WITNESS,
+                    ReplicationEvent.RECOVERED_PEER_LOG,
+                    ReplicationEvent.SNAPSHOT_FETCHED,
+                    ReplicationEvent.FOLLOWER_REWOUND,
+                    ReplicationEvent.PEER_MOVED,
+                    ReplicationEvent.DISK_FAILED,
+                    ReplicationEvent.HANDED_OVER)
+            .map(Host::nameOf)
+            .toArray(String[]::new);
+
     private final Logger microRaft = (Logger) LoggerFactory.getLogger("io.microraft");
     /** MicroRaft logs what its handlers throw, its own assertions included, and carries on. */
     private final ListAppender<ILoggingEvent> swallowed = new ListAppender<>();
@@ -35,10 +48,21 @@ class StormTest {
 
     @Test
     void noFaultLosesACommittedEntryAndAllAgreeOnceTheFaultsStop() {
+        assertThat(play(false)).containsKeys(REACHED_BY_ALL);
+    }
+
+    @Test
+    void withOneOfFiveDeadForGoodNoOperatorIsEverNeeded() {
+        assertThat(play(true))
+                .containsKeys(REACHED_BY_ALL)
+                .containsKey(Host.nameOf(ReplicationEvent.RECOVERED_FROM_A_MAJORITY));
+    }
+
+    private Map<String, Long> play(boolean oneDead) {
         long first = Long.getLong("firstSeed", 0);
         Map<String, Long> counts = new TreeMap<>();
         LongStream.range(first, first + Long.getLong("seeds", 60)).forEach(seed -> {
-            assertThatCode(() -> new Storm(seed)
+            assertThatCode(() -> new Storm(seed, oneDead)
                             .run()
                             .counts()
                             .forEach((event, count) -> counts.merge(event, count, Long::sum)))
@@ -46,20 +70,7 @@ class StormTest {
                     .doesNotThrowAnyException();
             assertThat(swallowed.list).as("seed %d", seed).isEmpty();
         });
-
-        assertThat(counts)
-                .containsKeys(Stream.of(
-                                ReplicationEvent.TORN_TAIL_CUT,
-                                ReplicationEvent.LOG_DAMAGED,
-                                ReplicationEvent.DISK_BEHIND_WITNESS,
-                                ReplicationEvent.RECOVERED_PEER_LOG,
-                                ReplicationEvent.SNAPSHOT_FETCHED,
-                                ReplicationEvent.FOLLOWER_REWOUND,
-                                ReplicationEvent.PEER_MOVED,
-                                ReplicationEvent.DISK_FAILED,
-                                ReplicationEvent.HANDED_OVER)
-                        .map(Host::nameOf)
-                        .toArray(String[]::new));
+        return counts;
     }
 
     @Test

@@ -83,7 +83,7 @@ final class Upheavals {
         }
     }
 
-    /** The old machine may come back before its successor has started, or long after. */
+    /** The old machine may come back before its successor has started or long after, and perhaps with an empty disk. */
     private void replaceMachine() {
         SimRouter router = anyRouter();
         if (!cluster.mayForget(router)) {
@@ -95,6 +95,9 @@ final class Upheavals {
         world.schedule(withinNs(1_000), restart);
         if (random.nextBoolean()) {
             world.schedule(withinNs(2_000), () -> visit(Upheaval.OLD_MACHINE_BACK, old));
+            if (random.nextInt(3) == 0) {
+                old.tamper(Storage::erase);
+            }
         }
     }
 

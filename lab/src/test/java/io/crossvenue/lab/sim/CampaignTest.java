@@ -15,6 +15,8 @@ class CampaignTest {
             "ArchiveEvent.COPY_INTERRUPTED",
             "ReplicationEvent.LOG_BACKED_UP",
             "ReplicationEvent.OLD_GENERATION_REFUSED",
+            "ReplicationEvent.SEAT_TAKEN_BACK",
+            "ReplicationEvent.SUPERSEDED",
             "ReplicationEvent.TOO_MANY_DISKS_LOST",
             "ReplicationEvent.WITNESS_AHEAD_OF_ALL",
             "RoutingEvent.SUCCESSORS_CHILD_HEARD_OF",

@@ -78,19 +78,21 @@ final class Directory {
             // identity.
             hear(new Identity.Replacement(from, hello.seat(), listeningAt(hello)));
             return Welcome.refused(Trouble.ITS_DISK_IS_EMPTY);
-        } else if (hello.identity().isEmpty()) {
-            return new Welcome(Trouble.OWN_DISK_IS_EMPTY, identity.cluster(), List.copyOf(replacements.values()));
-        } else if (!hello.identity().equals(identity.cluster())) {
+        } else if (!hello.identity().isEmpty() && !hello.identity().equals(identity.cluster())) {
             return refuse("it belongs to another cluster");
         }
         Address address = listeningAt(hello);
-        if (hello.seat() < seatOf(from) && !address.equals(addressOf(from))) {
+        boolean elsewhere = !address.equals(addressOf(from));
+        boolean holderAbsent = presences.getOrDefault(from, 0) == 0;
+        if (elsewhere && !hello.identity().isEmpty() && hello.seat() < seatOf(from)) {
             host.count(ReplicationEvent.PEER_REFUSED);
-            return new Welcome(
-                    "router " + from + Trouble.REPLACED + addressOf(from),
-                    "",
-                    List.copyOf(replacements.values()),
-                    presences.getOrDefault(from, 0) == 0);
+            String why = "router " + from + Trouble.REPLACED + addressOf(from);
+            return new Welcome(why, "", List.copyOf(replacements.values()), holderAbsent);
+        } else if (elsewhere && !holderAbsent && (hello.identity().isEmpty() || hello.seat() > seatOf(from))) {
+            // A machine that is started under the wrong number must not put out a router that works.
+            return refuse("router " + from + Trouble.RUNNING + addressOf(from));
+        } else if (hello.identity().isEmpty()) {
+            return new Welcome(Trouble.OWN_DISK_IS_EMPTY, identity.cluster(), List.copyOf(replacements.values()));
         }
         if (hello.seat() > 0 && hello.seat() >= seatOf(from)) {
             note(new Identity.Replacement(from, hello.seat(), address));

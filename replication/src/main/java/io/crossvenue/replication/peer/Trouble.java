@@ -9,11 +9,13 @@ record Trouble(Kind kind, String text) {
     static final String ITS_DISK_IS_EMPTY = "its disk is empty";
     static final String OWN_DISK_IS_EMPTY = "this router's disk is empty";
     static final String REPLACED = " has been replaced by the one at ";
+    static final String RUNNING = " is already running at ";
     static final String OTHER_VERSION = "it speaks peer protocol ";
 
     /** What kind of step clears it. */
     enum Kind {
         REPLACED,
+        SEAT_IN_USE,
         OTHER_RELEASE,
         MISCONFIGURED,
         UNREACHABLE,
@@ -21,7 +23,7 @@ record Trouble(Kind kind, String text) {
 
         String step(int self, List<Integer> routers) {
             return switch (this) {
-                case REPLACED -> NextStep.stopOneOfTwo(self);
+                case REPLACED, SEAT_IN_USE -> NextStep.stopOneOfTwo(self);
                 case OTHER_RELEASE -> NextStep.MATCH_RELEASES;
                 case MISCONFIGURED -> NextStep.matchConfigurations(routers);
                 case UNREACHABLE -> NextStep.start(routers);
@@ -37,6 +39,8 @@ record Trouble(Kind kind, String text) {
             return new Trouble(Kind.STARTING, why);
         } else if (why.contains(REPLACED)) {
             return new Trouble(Kind.REPLACED, why);
+        } else if (why.contains(RUNNING)) {
+            return new Trouble(Kind.SEAT_IN_USE, why);
         }
         return new Trouble(why.startsWith(OTHER_VERSION) ? Kind.OTHER_RELEASE : Kind.MISCONFIGURED, why);
     }

@@ -1,6 +1,7 @@
 package io.crossvenue.replication.peer;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossvenue.platform.Address;
 import io.crossvenue.platform.Connection;
@@ -118,10 +119,22 @@ class PeerPortTest {
     }
 
     @Test
+    void aRouterOfTheFirstReleaseIsToldWhyItCannotLink() {
+        byte[] hello = new Hello("CLUSTER1", "shape", 1, 0, 0, ROUTERS.get(1), "test").encode();
+        ByteBuffer.wrap(hello).putInt(Integer.BYTES, 1);
+
+        assertThatThrownBy(() -> Hello.decode(hello))
+                .hasMessage("it speaks peer protocol 2, not 1: routers of different releases do not link");
+        assertThat(Trouble.after(Welcome.refused("it speaks peer protocol 1, not 2"))
+                        .kind())
+                .isEqualTo(Trouble.Kind.OTHER_RELEASE);
+    }
+
+    @Test
     void aDamagedHandshakeIsNeverWorseThanMalformed() {
         Fuzz.parser(new Hello("CLUSTER1", "shape", 1, 0, 2, ROUTERS.get(1), "test"), Hello::encode, Hello::decode);
         Fuzz.parser(
-                new Welcome("no", "CLUSTER1", List.of(new Identity.Replacement(2, 1, ROUTERS.get(2)))),
+                new Welcome("no", "CLUSTER1", List.of(new Identity.Replacement(2, 1, ROUTERS.get(2))), true),
                 Welcome::encode,
                 Welcome::decode);
     }

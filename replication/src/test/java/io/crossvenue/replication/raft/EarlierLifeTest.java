@@ -1,0 +1,135 @@
+package io.crossvenue.replication.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossvenue.platform.Loop;
+import io.crossvenue.replication.Cluster;
+import io.crossvenue.replication.log.Doubts;
+import io.crossvenue.replication.log.Position;
+import io.crossvenue.replication.peer.Link;
+import io.crossvenue.replication.peer.PeerPort;
+import io.crossvenue.virtual.Delay;
+import io.crossvenue.virtual.VirtualHost;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Router 4 of five is real. Scripts play lives of the others, whose votes and ballots must not be mixed up. */
+class EarlierLifeTest {
+    private static final int REAL = 4;
+    private static final long EARLIER = 1L << 60;
+    private static final long LATER = 1L << 61;
+    private static final Message LONG_LOG = new Message.Ballot(Message.Poll.HANDOVER, 50, new Position(49, 1000));
+    private static final Message SHORT_LOG = new Message.Ballot(Message.Poll.HANDOVER, 50, Position.START);
+    private static final Message GRANTED = new Message.Vote(false, 50, true);
+
+    private final Cluster cluster = Cluster.running(5).warm();
+
+    @BeforeEach
+    void leaveOne() {
+        List.of(0, 1, 2, 3).forEach(router -> cluster.host(router).kill());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCandidateCountsNoVoteOfALifeThatAnotherVoterKnowsToBeOver(boolean superseded) {
+        Life first = new Life(0, EARLIER);
+        Life second = new Life(1, EARLIER);
+        int trialTerm = first.awaitBallot(Message.Poll.TRIAL);
+        List.of(first, second).forEach(voter -> voter.say(new Message.Vote(true, trialTerm, true)));
+        int term = first.awaitBallot(Message.Poll.ELECTION);
+
+        first.say(new Message.Vote(false, term, true));
+        second.say(new Message.Known(List.of(superseded ? LATER : EARLIER, EARLIER, 0L, 0L, 0L), Doubts.NONE));
+        second.say(new Message.Vote(false, term, true));
+
+        assertThat(cluster.status(REAL).role()).isEqualTo(superseded ? "follower" : "leader");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aVoteForOneLifesLogIsNotRepeatedToTheNext(boolean voterRestarts) {
+        Life earlier = new Life(0, EARLIER);
+        earlier.say(LONG_LOG);
+        assertThat(earlier.heard).contains(GRANTED);
+        earlier.host.kill();
+        if (voterRestarts) {
+            new Life(0, LATER).host.kill();
+            cluster.host(REAL).kill();
+            cluster.start(REAL);
+            cluster.world.runFor(Duration.ofMillis(100));
+        }
+
+        Life later = new Life(0, LATER);
+        later.say(SHORT_LOG);
+
+        assertThat(later.heard).contains(new Message.Vote(false, 50, false)).doesNotContain(GRANTED);
+    }
+
+    @Test
+    void aVoteThatWaitedForTheDiskDoesNotGoToTheNextLife() {
+        cluster.machine(REAL).disk().setSyncDelay(Delay.micros(300_000, 300_001));
+        Life earlier = new Life(0, EARLIER);
+        earlier.say(LONG_LOG);
+        earlier.host.kill();
+
+        Life later = new Life(0, LATER);
+        cluster.world.runFor(Duration.ofSeconds(1));
+
+        assertThat(cluster.status(REAL).term()).isEqualTo(50);
+        assertThat(later.heard).isNotEmpty().doesNotContain(GRANTED);
+    }
+
+    private final class Life implements Link.Handler {
+        final List<Message> heard = new ArrayList<>();
+        final VirtualHost host;
+        private final Loop loop;
+        private Link link;
+
+        Life(int router, long generation) {
+            host = cluster.machine(router).start();
+            loop = host.newLoop("script");
+            PeerPort port =
+                    Cluster.barePort(host, cluster.membership(router, cluster.machine(router)), Cluster.IDENTITY);
+            loop.execute(() -> port.dial(REAL, "replication/raft/0", loop, this));
+            assertThat(cluster.world.runUntil(() -> link != null, Duration.ofSeconds(1)))
+                    .isTrue();
+            say(new Message.Greeting(generation, 0));
+        }
+
+        void say(Message message) {
+            loop.execute(() -> link.send(MessageCodec.encode(message)));
+            cluster.world.runFor(Duration.ofMillis(5));
+        }
+
+        int awaitBallot(Message.Poll poll) {
+            cluster.world.runUntil(() -> termOf(poll) > 0, Duration.ofSeconds(5));
+            return termOf(poll);
+        }
+
+        private int termOf(Message.Poll poll) {
+            return heard.stream()
+                    .mapToInt(message ->
+                            message instanceof Message.Ballot ballot && ballot.poll() == poll ? ballot.term() : 0)
+                    .max()
+                    .orElse(0);
+        }
+
+        @Override
+        public void opened(Link opened) {
+            link = opened;
+        }
+
+        @Override
+        public void received(byte[] frame) {
+            heard.add(MessageCodec.decode(frame));
+        }
+
+        @Override
+        public void closed() {}
+    }
+}
