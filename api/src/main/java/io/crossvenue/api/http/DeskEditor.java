@@ -53,7 +53,7 @@ final class DeskEditor {
      * @param basis the desk that it was worked out from
      */
     CompletableFuture<Desk> amend(Call call, Desk basis, DeskChange change) {
-        return change(call, new DeskChange.Together(List.of(new DeskChange.IfStillAt(basis.revision()), change)))
+        return change(call, new DeskChange.Together(List.of(new DeskChange.IfStillAt(basis.version()), change)))
                 .exceptionally(failure -> {
                     throw failure.getCause() instanceof Refusal refusal && refusal.kind() == Refusal.Kind.CONFLICT
                             ? new Problem(503, refusal.detail() + "; repeat this one")

@@ -29,7 +29,7 @@ final class OrderCalls {
 
     CompletableFuture<Answer> submit(Call call) {
         Fields body = call.body(OrderJson.ORDER_FIELDS);
-        OrderKey key = new OrderKey(call.trader().name(), body.text("contract"), body.text("clientOrderId"));
+        OrderKey key = new OrderKey(call.trader().name(), body.text("contract"), body.text("clientOrderId")).checked();
         Terms terms = OrderJson.terms(body, body.choice("timeInForce", TimeInForce.class));
         return front.submit(key, terms).thenApply(accepted -> answer(accepted.changed() ? 201 : 200, accepted.order()));
     }
@@ -51,10 +51,13 @@ final class OrderCalls {
     CompletableFuture<Answer> amend(Call call) {
         Fields body = call.body("amendId", "size", "limit");
         Amendment amendment = new Amendment(
-                body.has("amendId") ? body.text("amendId") : UUID.randomUUID().toString(),
-                body.has("size") ? body.size("size") : 0,
-                body.has("limit") ? body.limit("limit") : 0,
-                body.has("limit"));
+                        body.has("amendId")
+                                ? body.text("amendId")
+                                : UUID.randomUUID().toString(),
+                        body.has("size") ? body.size("size") : 0,
+                        body.has("limit") ? body.limit("limit") : 0,
+                        body.has("limit"))
+                .checked();
         return front.amend(call.trader(), named(call), amendment)
                 .thenApply(accepted -> answer(accepted.changed() ? 202 : 200, accepted.order()));
     }

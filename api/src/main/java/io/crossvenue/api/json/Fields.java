@@ -83,6 +83,9 @@ public final class Fields {
         if (!value.isTextual()) {
             throw invalid(path + name + " must be a string");
         }
+        if (value.textValue().codePoints().anyMatch(c -> Character.getType(c) == Character.SURROGATE)) {
+            throw invalid(path + name + " is not valid Unicode: it holds half of a surrogate pair");
+        }
         return value.textValue();
     }
 

@@ -38,13 +38,14 @@ public final class OrderJson {
 
     public static Terms terms(Fields body, TimeInForce timeInForce) {
         return new Terms(
-                body.choice("side", Side.class),
-                body.choice("outcome", Outcome.YES),
-                body.size("size"),
-                body.limit("limit"),
-                timeInForce,
-                body.has("expireAt") ? body.time("expireAt") : 0,
-                options(body));
+                        body.choice("side", Side.class),
+                        body.choice("outcome", Outcome.YES),
+                        body.size("size"),
+                        body.limit("limit"),
+                        timeInForce,
+                        body.has("expireAt") ? body.time("expireAt") : 0,
+                        options(body))
+                .checked();
     }
 
     private static OrderOptions options(Fields body) {

@@ -49,6 +49,7 @@ class BadInputTest {
             "0.53"   | NaN                                        | not valid JSON
             "buy"    | "BUY"                                      | side must be one of buy, sell
             "C0"     | 7                                          | contract must be a string
+            "C0"     | "C0\\ud83d"                               | contract is not valid Unicode
             "a"      | ""                                         | clientOrderId must have 1 to 64
             "a"      | "a\\u0001b"                                | clientOrderId must be text without control characters
             "ioc"    | "gtd"                                      | expireAt is required for gtd

@@ -4,6 +4,7 @@ import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.DeskChanges;
 import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.desk.Revision;
 import io.crossvenue.core.desk.Trader;
@@ -134,6 +135,7 @@ final class ScriptedFront implements Front {
     @Override
     public CompletableFuture<Desk> change(String by, DeskChange change) {
         try {
+            DeskChanges.check(change);
             for (DeskChange next : savedFirst == null ? List.of(change) : List.of(savedFirst, change)) {
                 savedFirst = null;
                 desk = desk.after(new Revision(desk.revision() + 1, 0, by, 1, next));

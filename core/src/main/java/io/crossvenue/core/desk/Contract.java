@@ -1,6 +1,7 @@
 package io.crossvenue.core.desk;
 
 import io.crossvenue.core.Refusal;
+import io.crossvenue.core.money.FeeSchedule;
 import io.crossvenue.core.order.Listing;
 import io.crossvenue.core.order.Outcome;
 import java.util.HashSet;
@@ -22,7 +23,14 @@ public record Contract(String name, String title, List<Listing> listings, Map<St
 
     public Contract {
         terms = Objects.requireNonNullElse(terms, Map.of()); // Format version 1 has none.
+    }
 
+    public Contract(String name, String title, List<Listing> listings) {
+        this(name, title, listings, Map.of());
+    }
+
+    /** Throws a {@link Refusal} unless it is valid as input. Stored data is never checked. */
+    public Contract checked() {
         Names.check("contract", name);
         Refusal.require(
                 title.length() <= TITLE_LENGTH_MAX, "title may have at most " + TITLE_LENGTH_MAX + " characters");
@@ -31,10 +39,8 @@ public record Contract(String name, String title, List<Listing> listings, Map<St
             Names.checkSymbol(listing.symbol());
             Refusal.require(venues.add(listing.venue()), name + " is listed twice on " + listing.venue());
         }
-    }
-
-    public Contract(String name, String title, List<Listing> listings) {
-        this(name, title, listings, Map.of());
+        terms.values().stream().map(ListingTerms::fee).filter(Objects::nonNull).forEach(FeeSchedule::checked);
+        return this;
     }
 
     public ListingTerms termsOn(String venue) {

@@ -1,5 +1,6 @@
 package io.crossvenue.core.desk;
 
+import io.crossvenue.core.Refusal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -21,6 +22,16 @@ public final class DeskChanges {
         return change instanceof DeskChange.Together all
                 ? all.changes().stream().flatMap(part -> each(part, kind))
                 : Stream.of(change).filter(kind::isInstance).map(kind::cast);
+    }
+
+    /** Throws a {@link Refusal} unless every part is valid as input. Whether it fits the desk is the desk's to say. */
+    public static void check(DeskChange change) {
+        each(change, DeskChange.PutVenues.class).forEach(put -> put.venues().forEach(VenueTerms::checked));
+        each(change, DeskChange.PutContracts.class)
+                .forEach(put -> put.contracts().forEach(Contract::checked));
+        each(change, DeskChange.PutTraders.class).forEach(put -> put.traders().forEach(Trader::checked));
+        each(change, DeskChange.SetLimits.class).forEach(set -> set.limits().checked());
+        each(change, DeskChange.AnnounceFee.class).forEach(set -> set.fee().checked());
     }
 
     public static boolean fitsOneSlice(DeskChange change) {

@@ -19,11 +19,13 @@ public record Limits(
     /** The cap when none is set, and the highest that can be: it bounds an order's size in memory and on the wire. */
     public static final int CHILDREN_MAX = 5_000;
 
-    public Limits {
+    /** Throws a {@link Refusal} unless it is valid as input. Stored data is never checked. */
+    public Limits checked() {
         Refusal.require(
                 orderSize >= 0 && orderValueMicros >= 0 && distance >= 0 && position >= 0 && messagesPerSec >= 0,
                 "a limit must not be negative");
         Refusal.require(children >= 0 && children <= CHILDREN_MAX, "children must be from 0 to " + CHILDREN_MAX);
+        return this;
     }
 
     public int childrenCap() {

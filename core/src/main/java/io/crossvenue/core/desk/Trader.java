@@ -1,5 +1,6 @@
 package io.crossvenue.core.desk;
 
+import io.crossvenue.core.Refusal;
 import java.util.List;
 
 /**
@@ -9,7 +10,10 @@ import java.util.List;
  * @param keyHashes SHA-256 of each valid key, in hex; with none, nobody can act as this trader
  */
 public record Trader(String name, boolean operator, List<String> keyHashes, Limits limits) {
-    public Trader {
+    /** Throws a {@link Refusal} unless it is valid as input. Stored data is never checked. */
+    public Trader checked() {
         Names.check("trader", name);
+        limits.checked();
+        return this;
     }
 }

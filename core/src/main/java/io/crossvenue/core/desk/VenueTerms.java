@@ -42,10 +42,6 @@ public record VenueTerms(
     private static final int ANNOUNCED_MAX = 32;
 
     public VenueTerms {
-        Names.check("venue", name);
-        Refusal.require(tick >= 1 && tick <= Dollars.ONE / 2, "tick must be from 0.0001 to 0.5");
-        Refusal.require(messagesPerSec >= 1, "messagesPerSec must be at least 1");
-        Refusal.require(queriesPerSec >= 0, "queriesPerSec must not be negative");
         laterFees = Objects.requireNonNullElse(laterFees, List.of());
         selfTrade = Objects.requireNonNullElse(selfTrade, SelfTrade.CANCEL_NEW);
     }
@@ -53,6 +49,15 @@ public record VenueTerms(
     public VenueTerms(
             String name, Finality finality, int tick, int messagesPerSec, int queriesPerSec, FeeSchedule fee) {
         this(name, finality, tick, messagesPerSec, queriesPerSec, fee, null, 0, List.of(), SelfTrade.CANCEL_NEW);
+    }
+
+    /** Throws a {@link Refusal} unless it is valid as input. Stored data is never checked. */
+    public VenueTerms checked() {
+        Names.check("venue", name);
+        Refusal.require(tick >= 1 && tick <= Dollars.ONE / 2, "tick must be from 0.0001 to 0.5");
+        Refusal.require(messagesPerSec >= 1, "messagesPerSec must be at least 1");
+        Refusal.require(queriesPerSec >= 0, "queriesPerSec must not be negative");
+        return this;
     }
 
     public FeeSchedule feeAt(long wallMicros) {

@@ -9,10 +9,12 @@ public record FeeRates(long quadratic, long notional, long flat) {
     /** How many units of {@link #perContract} make a millionth of a dollar. */
     static final long FINE_PER_MICRO = 100_000_000;
 
-    public FeeRates {
+    /** Throws a {@link Refusal} unless it is valid as input. Stored data is never checked. */
+    public FeeRates checked() {
         for (long term : new long[] {quadratic, notional, flat}) {
             Refusal.require(term >= -1_000_000 && term <= 1_000_000, "a fee rate must be between -1 and 1");
         }
+        return this;
     }
 
     /** Exact, in units of 10^-14 dollars. */

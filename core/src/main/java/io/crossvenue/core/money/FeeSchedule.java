@@ -6,8 +6,12 @@ import io.crossvenue.core.Refusal;
 
 /** What a venue charges for a fill. Prices here are the venue's own. */
 public record FeeSchedule(FeeRates taker, FeeRates maker, long roundToMicros, Rounding rounding) {
-    public FeeSchedule {
+    /** Throws a {@link Refusal} unless it is valid as input. Stored data is never checked. */
+    public FeeSchedule checked() {
         Refusal.require(roundToMicros >= 1 && roundToMicros <= 1_000_000, "roundTo must be from 0.000001 to 1");
+        taker.checked();
+        maker.checked();
+        return this;
     }
 
     /** The exact fee of one fill. */

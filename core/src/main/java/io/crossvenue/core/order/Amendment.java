@@ -11,16 +11,21 @@ import io.crossvenue.core.Refusal;
 public record Amendment(String id, long size, int limit, boolean setsLimit) {
     public Amendment {
         setsLimit |= limit != 0;
-        OrderKey.checkId("amendId", id);
-        Refusal.require(size != 0 || setsLimit, "give a new size or a new limit");
-        if (size != 0) {
-            Terms.checkSize(size);
-        }
     }
 
     /** A limit of 0 leaves the limit as it is. */
     public Amendment(String id, long size, int limit) {
         this(id, size, limit, false);
+    }
+
+    /** Throws a {@link Refusal} unless it is valid as input. Stored data is never checked. */
+    public Amendment checked() {
+        OrderKey.checkId("amendId", id);
+        Refusal.require(size != 0 || setsLimit, "give a new size or a new limit");
+        if (size != 0) {
+            Terms.checkSize(size);
+        }
+        return this;
     }
 
     public Terms applyTo(Terms terms) {

@@ -6,8 +6,10 @@ import io.crossvenue.core.Refusal;
 public record OrderKey(String trader, String contract, String clientOrderId) {
     public static final int ID_LENGTH_MAX = 64;
 
-    public OrderKey {
+    /** Throws a {@link Refusal} unless it is valid as input. Stored data is never checked. */
+    public OrderKey checked() {
         checkId("clientOrderId", clientOrderId);
+        return this;
     }
 
     /** Ids may hold any text but control characters, which FIX could not carry back. */

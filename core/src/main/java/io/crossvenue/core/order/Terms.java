@@ -22,15 +22,20 @@ public record Terms(
 
     public Terms {
         options = Objects.requireNonNullElse(options, OrderOptions.NONE); // Format version 1 has none.
+    }
+
+    public Terms(Side side, Outcome outcome, long size, int limit, TimeInForce timeInForce, long expireAtMicros) {
+        this(side, outcome, size, limit, timeInForce, expireAtMicros, OrderOptions.NONE);
+    }
+
+    /** Throws a {@link Refusal} unless it is valid as input. Stored data is never checked. */
+    public Terms checked() {
         options.check(timeInForce);
         checkSize(size);
         checkLimit(side, limit);
         Refusal.require(timeInForce != TimeInForce.GTD || expireAtMicros != 0, "expireAt is required for gtd");
         Refusal.require(timeInForce == TimeInForce.GTD || expireAtMicros == 0, "expireAt is only for gtd");
-    }
-
-    public Terms(Side side, Outcome outcome, long size, int limit, TimeInForce timeInForce, long expireAtMicros) {
-        this(side, outcome, size, limit, timeInForce, expireAtMicros, OrderOptions.NONE);
+        return this;
     }
 
     static void checkSize(long size) {

@@ -56,6 +56,7 @@ public record ContractEdit(
                     "opposite names " + venue + ", where " + name + " has no symbol");
             listings.computeIfPresent(venue, (same, listing) -> new Listing(venue, listing.symbol(), outcome));
         });
-        return before.with(Objects.requireNonNullElse(title, before.title()), List.copyOf(listings.values()));
+        return before.with(Objects.requireNonNullElse(title, before.title()), List.copyOf(listings.values()))
+                .checked();
     }
 }

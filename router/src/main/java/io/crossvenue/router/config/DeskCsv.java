@@ -126,10 +126,11 @@ public final class DeskCsv {
         Trader given = new TraderEntry(name(row), row.text("role"), keyHash, null).trader();
         Limits limits = limits(row).over(old == null ? Limits.UNSET : old.limits());
         return new Trader(
-                given.name(),
-                (old == null || row.text("role") != null) ? given.operator() : old.operator(),
-                (old != null && old.keyHashes().containsAll(given.keyHashes())) ? List.of() : given.keyHashes(),
-                limits);
+                        given.name(),
+                        (old == null || row.text("role") != null) ? given.operator() : old.operator(),
+                        (old != null && old.keyHashes().containsAll(given.keyHashes())) ? List.of() : given.keyHashes(),
+                        limits)
+                .checked();
     }
 
     private static LimitsEntry limits(Sheet.Row row) {

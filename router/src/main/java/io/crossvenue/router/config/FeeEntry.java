@@ -24,10 +24,11 @@ public record FeeEntry(
     private static FeeSchedule schedule(
             @Nullable Rates taker, @Nullable Rates maker, @Nullable BigDecimal roundTo, @Nullable String rounding) {
         return new FeeSchedule(
-                taker == null ? FeeRates.FREE : taker.rates(),
-                maker == null ? FeeRates.FREE : maker.rates(),
-                roundTo == null ? 1 : Dollars.micros("roundTo", roundTo),
-                rounding == null ? Rounding.UP : Values.choice("rounding", rounding, Rounding.class));
+                        taker == null ? FeeRates.FREE : taker.rates(),
+                        maker == null ? FeeRates.FREE : maker.rates(),
+                        roundTo == null ? 1 : Dollars.micros("roundTo", roundTo),
+                        rounding == null ? Rounding.UP : Values.choice("rounding", rounding, Rounding.class))
+                .checked();
     }
 
     /** One contract at price p costs quadratic × p × (1 − p) + notional × p + flat. */
@@ -36,7 +37,8 @@ public record FeeEntry(
             @Nullable BigDecimal notional,
             @Nullable BigDecimal flat) {
         FeeRates rates() {
-            return new FeeRates(micros("quadratic", quadratic), micros("notional", notional), micros("flat", flat));
+            return new FeeRates(micros("quadratic", quadratic), micros("notional", notional), micros("flat", flat))
+                    .checked();
         }
 
         private static long micros(String key, @Nullable BigDecimal rate) {

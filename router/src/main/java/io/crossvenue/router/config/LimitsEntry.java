@@ -22,11 +22,12 @@ public record LimitsEntry(
             units = distance.signum() == 0 ? 0 : Dollars.price("distance", distance);
         }
         return new Limits(
-                Objects.requireNonNullElse(orderSize, defaults.orderSize()),
-                orderValue == null ? defaults.orderValueMicros() : Dollars.micros("orderValue", orderValue),
-                units,
-                Objects.requireNonNullElse(position, defaults.position()),
-                Objects.requireNonNullElse(messagesPerSec, defaults.messagesPerSec()),
-                Objects.requireNonNullElse(children, defaults.children()));
+                        Objects.requireNonNullElse(orderSize, defaults.orderSize()),
+                        orderValue == null ? defaults.orderValueMicros() : Dollars.micros("orderValue", orderValue),
+                        units,
+                        Objects.requireNonNullElse(position, defaults.position()),
+                        Objects.requireNonNullElse(messagesPerSec, defaults.messagesPerSec()),
+                        Objects.requireNonNullElse(children, defaults.children()))
+                .checked();
     }
 }

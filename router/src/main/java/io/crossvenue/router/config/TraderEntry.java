@@ -22,10 +22,11 @@ public record TraderEntry(
     private static Trader trader(
             String name, @Nullable String role, @Nullable String keyHash, @Nullable LimitsEntry limits) {
         return new Trader(
-                name,
-                role != null && Values.choice("role", role, Role.class) == Role.OPERATOR,
-                keyHash == null ? List.of() : List.of(Keys.checkedHash(keyHash)),
-                limits == null ? Limits.UNSET : limits.over(Limits.UNSET));
+                        name,
+                        role != null && Values.choice("role", role, Role.class) == Role.OPERATOR,
+                        keyHash == null ? List.of() : List.of(Keys.checkedHash(keyHash)),
+                        limits == null ? Limits.UNSET : limits.over(Limits.UNSET))
+                .checked();
     }
 
     private enum Role {

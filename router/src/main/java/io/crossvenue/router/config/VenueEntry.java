@@ -46,6 +46,7 @@ public record VenueEntry(
                         Objects.requireNonNullElse(messagesPerSec, UNLIMITED_PER_SEC),
                         Objects.requireNonNullElse(queriesPerSec, 0),
                         fee.schedule())
+                .checked()
                 .with(handling(selfTrade));
     }
 

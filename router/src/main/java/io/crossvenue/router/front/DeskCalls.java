@@ -47,6 +47,11 @@ final class DeskCalls {
     /** See {@link Front#change}. */
     CompletableFuture<Desk> change(String by, DeskChange change) {
         CompletableFuture<Desk> done = new CompletableFuture<>();
+        try {
+            DeskChanges.check(change);
+        } catch (Refusal refusal) {
+            return CompletableFuture.failedFuture(refusal);
+        }
         Futures.when(save(by, change), saved -> awaitShards(saved.version(), done), done::completeExceptionally);
         return done;
     }

@@ -3,6 +3,7 @@ package io.crossvenue.router.front;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.router.Codec;
 import io.crossvenue.router.call.Ask;
+import io.crossvenue.router.call.Call;
 import java.io.UncheckedIOException;
 
 /** The one place where a call becomes bytes. What fails here never waits for a leader, so it cannot fail again later. */
@@ -14,6 +15,7 @@ final class Requests {
 
     /** Throws a {@link Refusal} for a call that no leader could take. */
     static byte[] encode(Ask ask) {
+        check(ask.call());
         byte[] frame;
         try {
             frame = Codec.encode(ask);
@@ -22,5 +24,17 @@ final class Requests {
         }
         Refusal.require(frame.length <= BYTES_MAX, "the request is larger than " + BYTES_MAX + " bytes");
         return frame;
+    }
+
+    /** A change to the desk is checked whole, before {@link DeskCalls} slices it. */
+    private static void check(Call call) {
+        if (call instanceof Call.Submit submit) {
+            submit.key().checked();
+            submit.terms().checked();
+        } else if (call instanceof Call.Amend amend) {
+            amend.amendment().checked();
+        } else if (call instanceof Call.ShowQuote quote) {
+            quote.terms().checked();
+        }
     }
 }

@@ -92,6 +92,7 @@ final class OrderCalls {
                         throw new Refusal(
                                 Kind.CONFLICT, earlier != null ? "amendId is already in use" : "the order has ended");
                     }
+                    amendment.applyTo(order.terms()).checked(); // Which limits are valid depends on the side.
                     answer(caller, order, term.leader.amend(order, amendment, checked, caller.by()));
                 }));
     }

@@ -31,6 +31,6 @@ public record Target(
 
     public OrderKey key(String trader) {
         OrderKey.checkId("ClOrdID", clOrdId);
-        return new OrderKey(trader, symbol, clOrdId);
+        return new OrderKey(trader, symbol, clOrdId).checked();
     }
 }

@@ -58,13 +58,14 @@ public record Ticket(
                 (lasting == TimeInForce.GTD) == (expireAtMicros != 0),
                 "ExpireTime(126) is required when TimeInForce(59) is 6, and not allowed otherwise");
         return new Terms(
-                buyOrSell(),
-                yesOrNo(),
-                wholeSize(),
-                limitPrice(),
-                lasting,
-                expireAtMicros,
-                instructions.over(OrderOptions.NONE));
+                        buyOrSell(),
+                        yesOrNo(),
+                        wholeSize(),
+                        limitPrice(),
+                        lasting,
+                        expireAtMicros,
+                        instructions.over(OrderOptions.NONE))
+                .checked();
     }
 
     /** An order that an earlier release took has no account, whatever its message said. */
@@ -94,7 +95,7 @@ public record Ticket(
         keep("ExecInst(18)", stated.postOnly() == options.postOnly());
         keep("ExDestination(100)", stated.venues().equals(options.venues()));
         keep("WorkForMs(" + Tag.WORK_FOR_MS + ")", stated.workForMillis() == options.workForMillis());
-        return new Amendment(id, wholeSize(), limitPrice(), limit != null);
+        return new Amendment(id, wholeSize(), limitPrice(), limit != null).checked();
     }
 
     private static void keep(String field, boolean same) {
