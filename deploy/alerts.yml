@@ -42,6 +42,19 @@ groups:
         annotations:
           summary: "Orders on shard {{ $labels.shard }} wait for a venue or an operator. See 'crossvenue admin orders'."
 
+      - alert: HistoryLost
+        expr: max by (shard) (crossvenue_history_lost) == 1
+        labels: {severity: page}
+        annotations:
+          summary: "Shard {{ $labels.shard }} has lost history, so the desk has stopped. 'crossvenue admin health' says what may be missing."
+
+      - alert: VenuesUnchecked
+        expr: max by (shard) (crossvenue_venues_unchecked) > 0
+        for: 30s
+        labels: {severity: warn}
+        annotations:
+          summary: "After a restart, open orders on shard {{ $labels.shard }} wait for a venue's list. 'crossvenue admin health' names it."
+
       - alert: VenueHalted
         expr: max by (venue) (crossvenue_venue_halted) == 1
         labels: {severity: page}

@@ -65,7 +65,8 @@ class HttpApiTest {
         assertThat(api.mismatch("Order", message.replace("\"fees\"", "\"fee\"")))
                 .as("the check can fail")
                 .contains("fees");
-        assertThat(api.neverSucceeded()).containsExactly("streamOrders");
+        // A pull needs a cluster with no majority, so PullCommandTest checks its two calls.
+        assertThat(api.neverSucceeded()).containsExactly("getPull", "pullChildren", "streamOrders");
     }
 
     private void trade() throws Exception {

@@ -97,6 +97,22 @@ class LoneRouterTest {
     }
 
     @Test
+    void withNoLeaderOnlyTheRescueKeyCanPullAndASilentVenueFailsIt() {
+        String pull = "admin pull 0 --url " + config.httpUrl(0) + " --ca "
+                + config.credentials().authority();
+        Path killRequest = config.dataDir(0).resolve("pull/kill-request");
+
+        assertThat(Terminal.execute(pull + " --key " + operatorKey).err()).contains("rescue.key");
+        assertThat(killRequest).doesNotExist();
+
+        Terminal.Run run =
+                Terminal.execute(pull + " --key-file " + config.dataDir(0).resolve("rescue.key"));
+        assertThat(run.exit()).isEqualTo(1);
+        assertThat(run.out()).contains("alder", "cannot be reached", "may still be live");
+        assertThat(killRequest).exists();
+    }
+
+    @Test
     void aKeySentInTheClearByMistakeStaysOutOfTheLog() throws IOException, JoranException {
         // A simulation in this JVM may have turned logging off.
         LoggerContext logging = (LoggerContext) LoggerFactory.getILoggerFactory();

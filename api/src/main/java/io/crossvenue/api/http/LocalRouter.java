@@ -1,6 +1,7 @@
 package io.crossvenue.api.http;
 
 import io.crossvenue.router.front.Front;
+import io.crossvenue.router.venues.PullReport;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -25,6 +26,12 @@ public interface LocalRouter {
     void handOver();
 
     void vouchWithout(int router);
+
+    /** Begins to cancel all of the desk's children from this router, in an operator's name. */
+    CompletableFuture<PullReport> pull(String operator);
+
+    /** Of the last pull. It has no sessions if there was none. */
+    CompletableFuture<PullReport> pullReport();
 
     /** Null unless the configuration turns them on. */
     @Nullable

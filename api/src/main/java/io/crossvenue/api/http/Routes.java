@@ -131,6 +131,9 @@ final class Routes {
                 POST,
                 "/v1/admin/vouch",
                 new Operation("vouchWithout", Access.RESCUER, null, BODY_BYTES_MAX, cluster::vouch));
+        PullCalls pull = new PullCalls(lane, local);
+        add(POST, "/v1/admin/pull", new Operation("pullChildren", Access.RESCUER, null, BODY_BYTES_MAX, pull::start));
+        add(GET, "/v1/admin/pull", new Operation("getPull", Access.RESCUER, null, 0, pull::report));
         operator(PUT, "/faults/isolate", "isolate", cluster::isolate);
         operator(PUT, "/faults/venue-isolate", "isolateFromVenues", cluster::isolateFromVenues);
         operator(PUT, "/faults/clock", "skewClock", cluster::skewClock);

@@ -30,6 +30,8 @@ public final class HealthJson {
                 .number("openOrders", shard.openOrders())
                 .number("pausedOrders", shard.pausedOrders())
                 .number("unknownChildren", shard.unknownChildren())
+                .textIfAny("lostHistory", shard.lostHistory())
+                .texts("uncheckedVenues", shard.uncheckedVenues())
                 .list("venues", shard.venues(), HealthJson::venue)
                 .list("oldestUnknown", shard.oldestUnknown(), HealthJson::unknown)
                 .list(

@@ -55,6 +55,16 @@ final class ClusterGauges {
             shards.put(shard(health.shard()), health);
             health.venues().forEach(venue -> venues.put(shard(health.shard()).and("venue", venue.name()), venue));
         }
+        set(
+                "history.lost",
+                "1 if lost history has stopped trading",
+                shards,
+                health -> bit(!health.lostHistory().isEmpty()));
+        set(
+                "venues.unchecked",
+                "Venues that have not listed their children since a start with no witness",
+                shards,
+                health -> health.uncheckedVenues().size());
         set("orders.open", "Orders that are not final", shards, ShardHealth::openOrders);
         set("orders.paused", "Orders that wait for a venue or an operator", shards, ShardHealth::pausedOrders);
         set("children.unknown", "Children unanswered for 100 ms or more", shards, ShardHealth::unknownChildren);

@@ -7,6 +7,7 @@ import io.crossvenue.router.config.Keys;
 import io.crossvenue.router.config.RouterConfig;
 import io.crossvenue.router.front.Front;
 import io.crossvenue.router.node.Router;
+import io.crossvenue.router.venues.PullReport;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -103,6 +104,16 @@ final class OwnRouter implements LocalRouter, LocalRouter.FaultHooks {
     @Override
     public void vouchWithout(int gone) {
         router.vouchWithout(gone);
+    }
+
+    @Override
+    public CompletableFuture<PullReport> pull(String operator) {
+        return router.pull(operator);
+    }
+
+    @Override
+    public CompletableFuture<PullReport> pullReport() {
+        return router.pullReport();
     }
 
     @Override

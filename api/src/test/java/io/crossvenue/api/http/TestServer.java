@@ -8,6 +8,7 @@ import io.crossvenue.platform.Address;
 import io.crossvenue.platform.real.RealHost;
 import io.crossvenue.router.config.Keys;
 import io.crossvenue.router.front.Front;
+import io.crossvenue.router.venues.PullReport;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -121,6 +122,16 @@ final class TestServer implements LocalRouter, AutoCloseable {
     @Override
     public void vouchWithout(int router) {
         vouchedWithout.add(router);
+    }
+
+    @Override
+    public CompletableFuture<PullReport> pull(String operator) {
+        throw new AssertionError("these tests have no venues to pull from");
+    }
+
+    @Override
+    public CompletableFuture<PullReport> pullReport() {
+        return CompletableFuture.completedFuture(new PullReport(List.of(), ""));
     }
 
     @Override

@@ -28,6 +28,7 @@ import picocli.CommandLine.Command;
             TraderCommands.RevokeKey.class,
             ClusterCommands.HandOver.class,
             ClusterCommands.Vouch.class,
+            PullCommand.class,
         })
 public final class AdminCommand {
     private AdminCommand() {}

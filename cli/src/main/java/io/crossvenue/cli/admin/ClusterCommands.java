@@ -22,6 +22,11 @@ final class ClusterCommands {
                     api.get(admin("health")),
                     (out, health) -> out.table(
                                     health.path("shards"), "shard leader openOrders pausedOrders unknownChildren")
+                            .section("Trading has stopped", shardsWith(health, "lostHistory"), "shard why=lostHistory")
+                            .section(
+                                    "Open orders wait for these venues to list their children",
+                                    shardsWith(health, "uncheckedVenues"),
+                                    "shard venues=uncheckedVenues")
                             .section("Shards with no leader in reach", health.path("unreachable"), "shard detail")
                             .section(
                                     "Replicas",
@@ -37,6 +42,14 @@ final class ClusterCommands {
                                     "child=childId trader contract venue size ageMs queries")
                             .section("Alerts", ofEachShard(health, "alerts"), "shard at by what=text")
                             .section("Kill switches that are on", health.path("kills"), "scope name"));
+        }
+
+        private static List<JsonNode> shardsWith(JsonNode health, String field) {
+            return health.path("shards")
+                    .valueStream()
+                    .filter(shard ->
+                            shard.path(field).isTextual() || !shard.path(field).isEmpty())
+                    .toList();
         }
 
         private static List<JsonNode> ofEachShard(JsonNode health, String list) {

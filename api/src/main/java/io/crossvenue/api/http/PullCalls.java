@@ -1,0 +1,61 @@
+package io.crossvenue.api.http;
+
+import io.crossvenue.api.Lane;
+import io.crossvenue.api.json.JsonOut;
+import io.crossvenue.router.venues.PullReport;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Cancelling the desk's children from this one router, when the cluster has no majority. */
+final class PullCalls {
+    private static final Logger LOG = LoggerFactory.getLogger(PullCalls.class);
+
+    private final Lane lane;
+    private final LocalRouter local;
+
+    PullCalls(Lane lane, LocalRouter local) {
+        this.lane = lane;
+        this.local = local;
+    }
+
+    CompletableFuture<Answer> start(Call call) {
+        if (lane.front().ready()) {
+            throw new Problem(
+                    409,
+                    "every shard has a leader in reach, and a pull would only displace their logons; use: crossvenue admin kill desk");
+        }
+        LOG.warn(
+                "Operator {} pulls the desk's children, which displaces any leader's logons",
+                call.trader().name());
+        return local.pull(call.trader().name())
+                .thenApplyAsync(report -> Answer.json(202, report, PullCalls::write), lane.loop());
+    }
+
+    CompletableFuture<Answer> report(Call call) {
+        return local.pullReport()
+                .thenApplyAsync(
+                        report -> {
+                            if (report.sessions().isEmpty()) {
+                                throw new Problem(404, "no pull has been made on this router since it started");
+                            }
+                            return Answer.ok(report, PullCalls::write);
+                        },
+                        lane.loop());
+    }
+
+    private static void write(JsonOut out, PullReport report) throws IOException {
+        out.flag("done", report.done())
+                .textIfAny("killRequestUnsaved", report.unsaved())
+                .list(
+                        "sessions",
+                        report.sessions(),
+                        (row, session) -> row.number("shard", session.shard())
+                                .text("venue", session.venue())
+                                .flag("done", session.done())
+                                .number("found", session.found())
+                                .number("live", session.live())
+                                .text("failure", session.failure()));
+    }
+}
