@@ -12,7 +12,7 @@ its child ids can be used again.
 | Recover from all peers at every start | Safe, but after two crashes of three, one restart no longer resumes trading. |
 | Ask only the peers that can be reached | The one that cannot may hold the only other copy. The same tests fail. |
 | Remove the member and add a new one | Needs a working majority, so it is no help after a power cut of all, and someone must first notice the old disk. |
-| A witness in memory, and otherwise ask all | Chosen. A process restart is instant, and everything else is suspect. |
+| A witness in memory, and otherwise ask all | Chosen. A process restart is instant, and everything else is suspect. A working majority was [later shown to be enough](majority-recovery.md). |
 
 ## What the first design missed
 **Asking once is not enough.** B acknowledged an entry and lost its disk. It asks C, which lacks the entry. The leader then

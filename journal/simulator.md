@@ -84,6 +84,7 @@ what it says. We changed the seeds, not the routers:
 | 3,276 | Brought the old machine back with an empty disk, for 14 ms. Of two empty machines, the later keeps the number. | The real replacement was turned away for good. |
 
 None overfilled, repeated a child or diverged. Both mistakes are easy to make, and the unready router needs an operator.
+Narrowing the draws was the wrong answer. They are back, and the routers cope: see [majority-recovery.md](majority-recovery.md#two-machines-under-one-number).
 
 Then 10,000 seeds passed, with four branches unreached and overload in 306 seeds. The new check on holdings can fail: with one
 holding dropped from each copied page, all 6 of the first 300 seeds that copy holdings failed.
