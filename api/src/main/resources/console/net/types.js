@@ -51,7 +51,8 @@
  * @typedef {{venue: string, price: string, netPrice: string, size: number}} Level
  * @typedef {{bids: Level[], asks: Level[]}} Book
  * @typedef {{name: string, title: string}} Contract
- * @typedef {{bestSingleVenue: {venue: string, size: number} | null, saving: string}} Comparison
+ * @typedef {{venue: string, price: string, size: number, why: string}} PassedOver
+ * @typedef {{bestSingleVenue: {venue: string, size: number} | null, saving: string, passedOver: PassedOver[]}} Comparison
  *
  * @typedef {object} Split
  * @property {number} filled
@@ -77,6 +78,8 @@
  * @property {number} appliedIndex
  * @property {boolean} ready
  * @property {string} waitingFor
+ * @property {string[]} venuesInReach
+ * @property {boolean} logonsFailed
  *
  * @typedef {object} VenueHealth
  * @property {string} name

@@ -1,5 +1,5 @@
 import { routers } from "../net/routers.js";
-import { byId, say, tag } from "../ui/dom.js";
+import { byId, element, say, tag } from "../ui/dom.js";
 import { capitalised, count, NONE } from "../ui/format.js";
 import { redraw } from "../ui/redraw.js";
 import { markFresh, markStale } from "../ui/stale.js";
@@ -15,11 +15,8 @@ const COLUMNS = [
   { title: "Role", cell: ({ replica }) => role(replica) },
   { title: "Term", style: "number", cell: ({ replica }) => (replica ? count(replica.term) : NONE) },
   { title: "Applied", style: "number", cell: ({ replica }) => (replica ? count(replica.appliedIndex) : NONE) },
-  {
-    title: "Waiting for",
-    style: "prose",
-    cell: ({ replica }) => (replica?.waitingFor ? excerpt(replica.waitingFor) : tag("span.faint", NONE)),
-  },
+  { title: "Venues", style: "number", cell: ({ replica }) => (replica ? venuesInReach(replica) : NONE) },
+  { title: "Waiting for", style: "prose", cell: ({ replica }) => waitingFor(replica?.waitingFor) },
 ];
 
 /** Health is asked for every second, and may itself take a second. */
@@ -79,4 +76,17 @@ function role(replica) {
   const name = capitalised(replica.role);
   if (!replica.ready) return state("warn", `${name}, not ready`);
   return state(replica.role === "leader" ? "good" : "done", name);
+}
+
+/** @param {Replica} replica */
+function venuesInReach({ venuesInReach: venues, logonsFailed }) {
+  const label = logonsFailed ? state("bad", "No logon") : venues.length ? count(venues.length) : state("bad", "0");
+  return element("span", { title: `Feeds heard: ${venues.join(", ") || "none"}` }, label);
+}
+
+/** The cause may be cut short, but never the step that an operator must take. @param {string | undefined} text */
+function waitingFor(text) {
+  if (!text) return tag("span.faint", NONE);
+  const [cause, ...step] = text.split(". Next: ");
+  return tag("div", excerpt(cause), step.length > 0 && tag("b", `Next: ${step.join(". Next: ")}`));
 }

@@ -10,7 +10,16 @@ import { venueLabel } from "../ui/venues.js";
 import { askToAmend } from "./amend.js";
 import { corrections } from "./corrections.js";
 import { timeline } from "./timeline.js";
-import { childNumber, isOpen, savingSentence, optionsText, standing, statusLabel, termsText } from "./words.js";
+import {
+  childNumber,
+  isOpen,
+  optionsText,
+  passedOverSentence,
+  savingSentence,
+  standing,
+  statusLabel,
+  termsText,
+} from "./words.js";
 
 const EVENTS_SHOWN = 300;
 
@@ -137,6 +146,7 @@ function explain(explanation) {
     timeline(order),
     tag("h3", "Each venue's best free price on arrival"),
     table(SEEN, seen, "No venue showed a price."),
+    tag("p.faint", passedOverSentence(explanation)),
     tag("h3", history.length > EVENTS_SHOWN ? `The last ${EVENTS_SHOWN} of ${count(history.length)} events` : "Events"),
     table(events, history.slice(-EVENTS_SHOWN)),
   ];

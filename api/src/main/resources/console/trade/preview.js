@@ -7,7 +7,7 @@ import { count, duration, money, price } from "../ui/format.js";
 import { redraw } from "../ui/redraw.js";
 import { figures, table } from "../ui/table.js";
 import { splitBar, venueLabel } from "../ui/venues.js";
-import { savingSentence } from "./words.js";
+import { passedOverSentence, savingSentence } from "./words.js";
 
 /** @typedef {import("../net/types.js").Quote} Quote */
 /** @typedef {import("../net/types.js").Terms} Terms */
@@ -50,7 +50,9 @@ function describe(quote, terms) {
   const fate = terms.timeInForce === "ioc" ? unfilled : "rest on a venue";
   if (terms.postOnly) return [tag("p.empty", "A post-only order takes nothing. It would rest on a venue.")];
   const left = terms.size - quote.filled;
-  if (quote.filled === 0) return [tag("p.empty", `No venue has free size within this limit. The order would ${fate}.`)];
+  const passedOver = tag("p.faint", passedOverSentence(quote));
+  if (quote.filled === 0)
+    return [tag("p.empty", `No venue has free size within this limit. The order would ${fate}.`), passedOver];
   return [
     figures([
       ["Fills now", count(quote.filled)],
@@ -61,5 +63,6 @@ function describe(quote, terms) {
     tag("p", savingSentence(quote, "Saves", "Costs"), left > 0 && ` The other ${count(left)} would ${fate}.`),
     splitBar(quote.children, terms.size),
     table(COLUMNS, quote.children),
+    passedOver,
   ];
 }

@@ -28,6 +28,28 @@ const REASONS = {
   settled: "An operator settled one of its children by hand.",
 };
 
+/** Why an order that goes on has nothing working. @type {Record<string, string>} */
+const HOLDS = {
+  "not-listed": "no venue that it may use knows this contract's symbol",
+  "no-venue": "its venues are out of reach, or switched off",
+  "venues-halted": "its venues are halted",
+  "venues-rejecting": "its venues keep rejecting its children",
+  "below-min-size": "its venues rest nothing this small",
+  "no-price": "no price is both within its limit and short of the other side",
+};
+
+/** @type {Record<string, string>} */
+const PASSED_OVER = {
+  "not-chosen": "not among the order's venues",
+  "post-only": "the order is post only",
+  "switched-off": "switched off",
+  halted: "halted",
+  "no-contact": "out of reach",
+  "own-order-ahead": "behind the desk's own order",
+  claimed: "other orders are taking it",
+  terms: "its fee, tick or least size rules it out",
+};
+
 /** @param {Summary} order */
 export const isOpen = ({ status }) => status === "working" || status === "paused" || status === "cancelling";
 
@@ -66,12 +88,23 @@ export function optionsText({ workForMs, postOnly, venues, account }) {
 /** Why an order is not simply working or filled; else "". @param {Summary} order */
 export function standing(order) {
   const { status, reason, amending, size, filled } = order;
+  if (reason && HOLDS[reason] && (status === "working" || status === "paused")) {
+    return `Held, because ${HOLDS[reason]}. It goes on by itself when that changes.`;
+  }
   if (reason) {
     const pending = ` It has not ended: up to ${count(size - filled)} more may fill until its venues confirm.`;
     return (REASONS[reason] ?? reason) + (isOpen(order) ? pending : "");
   }
   if (status === "paused") return "A venue has not answered for a child, or the order is at its cap on children.";
   return amending ? `Changing to ${count(amending.size)} at ${amending.limit} once its open children allow.` : "";
+}
+
+/** Size within the limit that an order does not use, and why; else "". @param {import("../net/types.js").Comparison} comparison */
+export function passedOverSentence({ passedOver }) {
+  const levels = passedOver.map(
+    ({ venue, size, price, why }) => `${count(size)} at ${price} on ${venue} (${PASSED_OVER[why] ?? why})`,
+  );
+  return levels.length ? `Passed over: ${levels.join("; ")}.` : "";
 }
 
 /**
