@@ -112,6 +112,9 @@ public sealed interface Command {
      */
     record HistoryLost(long serial, long order, String evidence) implements Command, OfHistory {}
 
+    /** No archive has some finished orders through this version. The first time, that counts as {@link HistoryLost}. */
+    record ArchiveLost(long through) implements Command, OfHistory {}
+
     /**
      * What the archive said of a request.
      *

@@ -36,6 +36,7 @@ public final class History {
     private Restart restart;
     private long lossSerial;
     private long lostThrough;
+    private long archiveLostThrough;
     private @Nullable Note loss;
 
     History(Ledger ledger, HistoryState state) {
@@ -46,6 +47,7 @@ public final class History {
         restart = state.restart();
         lossSerial = state.lossSerial();
         lostThrough = state.lostThrough();
+        archiveLostThrough = state.archiveLostThrough();
         loss = state.loss();
         state.cancels().forEach(this::remember);
     }
@@ -59,7 +61,8 @@ public final class History {
                 lossSerial,
                 lostThrough,
                 loss,
-                cancels.values().stream().flatMap(List::stream).toList());
+                cancels.values().stream().flatMap(List::stream).toList(),
+                archiveLostThrough);
     }
 
     public long beganMicros() {
@@ -116,6 +119,8 @@ public final class History {
             return begin(begin);
         } else if (command instanceof Command.Restarted restarted) {
             return restarted(restarted, atMicros);
+        } else if (command instanceof Command.ArchiveLost archive) {
+            return archiveLost(archive.through(), atMicros);
         } else if (command instanceof Command.Listed listed) {
             return listed(listed);
         }
@@ -206,6 +211,16 @@ public final class History {
             ledger.rulesChanged();
         }
         return true;
+    }
+
+    private boolean archiveLost(long through, long atMicros) {
+        if (through <= archiveLostThrough) {
+            return false;
+        }
+        archiveLostThrough = through;
+        String evidence = "some finished orders are in no archive, so repeating their submits would trade again,"
+                + " and position limits do not count them";
+        return lost(new Command.HistoryLost(0, 0, evidence), atMicros);
     }
 
     private String describe(String evidence) {

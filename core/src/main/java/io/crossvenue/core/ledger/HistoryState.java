@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param lostThrough orders through this number belong to a loss that has already been declared
  * @param loss why trading is stopped, until an operator goes on
  * @param cancels children whose cancel has been logged, and whose orders go on
+ * @param archiveLostThrough the version at which the last declared loss of finished orders ends
  */
 public record HistoryState(
         long beganMicros,
@@ -24,9 +25,10 @@ public record HistoryState(
         long lossSerial,
         long lostThrough,
         @Nullable Note loss,
-        List<String> cancels) {
+        List<String> cancels,
+        long archiveLostThrough) {
     public static final HistoryState NONE =
-            new HistoryState(0, 0, List.of(), new Restart(0, 0, 0, 0, List.of()), 0, 0, null, List.of());
+            new HistoryState(0, 0, List.of(), new Restart(0, 0, 0, 0, List.of()), 0, 0, null, List.of(), 0);
 
     /** The log accounts for every child that reached the venue by this time on its clock, after so many lists. */
     public record Checkpoint(String venue, long throughMicros, long lists) {}

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderRef;
@@ -16,6 +17,7 @@ import io.crossvenue.router.archive.ArchiveEvent;
 import io.crossvenue.router.front.Cursor;
 import io.crossvenue.router.front.Front;
 import io.crossvenue.virtual.Storage;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -51,24 +53,66 @@ class FinishedOrdersTest {
     }
 
     @Test
-    void aLeaderWhoseArchiveLagsItsSnapshotRefusesARepeatRatherThanTradeItAgain() {
+    void aLeaderWhoseArchiveLagsItsSnapshotIsNotReadyAndHandsOverRatherThanTradeARepeat() {
         routers = Routers.trading(1);
         Routers.Node late = routers.nodes.get(2);
         late.host.kill();
         trade(40);
         late.archiveStalled = true;
         late.start();
-        routers.awaitReady();
-        makeLeader(late);
+        routers.runFor(3_000);
+        assertThat(late.status().ready()).isFalse();
+        assertThat(late.status().waitingFor()).isEqualTo("the finished orders to be copied");
 
-        assertThatThrownBy(() -> routers.ask(front -> front.submit(key("o1"), buy(1))))
-                .hasMessageContaining("archive of finished orders is behind");
+        Routers.Node leader = routers.leader();
+        routers.nodes.get(1 - leader.id).host.kill();
+        routers.runFor(1_000);
+        leader.router.handOver();
+        routers.await(late::leads);
+        CompletableFuture<Front.Accepted> repeat = late.send(front -> front.submit(key("o1"), buy(1)));
+
+        assertThat(routers.result(repeat)).isEqualTo(new Front.Accepted(traded.get(0), false));
+        assertThat(routers.leader()).isSameAs(leader);
         assertThat(routers.childrenAtVenue()).isEqualTo(40);
 
         late.releaseArchive();
-        routers.runFor(1_000);
-        assertThat(routers.leader()).isSameAs(late);
+        routers.awaitReady();
         assertNothingIsForgotten();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void withEveryArchiveLostNoRouterIsReadyUntilAnOperatorAcceptsItAndThenTradingIsStopped(boolean rebooted) {
+        routers = Routers.trading(1);
+        trade(40);
+        for (Routers.Node node : routers.nodes) {
+            node.host.kill();
+            if (rebooted) {
+                node.machine.powerOff();
+            }
+            node.machine.start().disk().delete(Path.of("/data/shard-0/archive"));
+            node.start();
+        }
+        routers.runFor(5_000);
+
+        for (Routers.Node node : routers.nodes) {
+            assertThat(node.status().ready()).isFalse();
+            assertThat(node.status().waitingFor()).endsWith("crossvenue admin vouch " + node.id + " --accept-loss");
+        }
+        assertThatThrownBy(() -> routers.ask(front -> front.submit(key("o1"), buy(1))))
+                .hasMessageContaining(rebooted ? "no leader" : "archive of finished orders is behind");
+
+        routers.nodes.get(1).router.vouchWithout(1);
+        routers.awaitReady();
+        assertThatThrownBy(() -> routers.ask(front -> front.submit(key("o1"), buy(1))))
+                .hasMessageContaining("kill switch");
+        assertThat(routers.ask(front -> front.health(0)).lostHistory()).contains("in no archive");
+        assertThat(routers.childrenAtVenue()).isEqualTo(40);
+
+        routers.ask(front -> front.change("operator", new DeskChange.SetKill(Kill.DESK, false)));
+        routers.leader().router.handOver();
+        routers.runFor(2_000);
+        assertThat(routers.trade("after", 1).status()).isEqualTo(Status.FILLED);
     }
 
     @ParameterizedTest

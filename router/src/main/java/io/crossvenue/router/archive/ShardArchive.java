@@ -48,6 +48,9 @@ public final class ShardArchive implements Archive {
     /** Orders through this position will not come from the ledger. The backlog holds all that have come after it. */
     private long copyThrough;
 
+    /** Known at once, so that trading stops before the store goes on without those orders. */
+    private long acceptedLossThrough;
+
     private int writes;
     private int reads;
     private boolean gathering;
@@ -136,13 +139,14 @@ public final class ShardArchive implements Archive {
             LOG.error(
                     "Shard {} goes on without the finished orders with versions {} to {}", shard, stored + 1, through);
             host.count(ArchiveEvent.LOSS_ACCEPTED);
+            acceptedLossThrough = through;
             write(into -> into.acceptLoss(through), this::announce);
         }
     }
 
     @Override
     public long lostThrough() {
-        return fellows.lostThrough();
+        return Math.max(acceptedLossThrough, fellows.lostThrough());
     }
 
     @Override

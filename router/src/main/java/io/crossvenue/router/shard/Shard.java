@@ -20,6 +20,7 @@ import io.crossvenue.replication.node.Replication;
 import io.crossvenue.router.Codec;
 import io.crossvenue.router.RouterEvent;
 import io.crossvenue.router.archive.Archive;
+import io.crossvenue.router.archive.Gap;
 import io.crossvenue.router.call.Ask;
 import io.crossvenue.router.call.DeskNews;
 import io.crossvenue.router.call.Notice;
@@ -165,6 +166,20 @@ public final class Shard implements StateMachine {
     }
 
     @Override
+    public String waitingFor() {
+        Gap gap = archive.gap(ledger.evictedThrough());
+        return gap == null ? "" : gap.waitingFor(site.settings().membership().self());
+    }
+
+    @Override
+    public void acceptLoss() {
+        archive.acceptLoss();
+        if (service != null) {
+            ArchiveCheck.declareLoss(service.term, archive);
+        }
+    }
+
+    @Override
     public void startLeading(long number) {
         if (!site.clock().ofShard(ids.shard()).known()) {
             // The replicas that elected this one are in reach, so their clocks are a moment away.
@@ -180,6 +195,7 @@ public final class Shard implements StateMachine {
                 new Service(site, new Term(site, loop, replica, ledger, market, number), ledger, market, archive);
         service = leading;
         leading.history.start(replica.doubts(), lastEntryMicros);
+        ArchiveCheck.start(leading.term, archive, replica);
         leading.term.logOn(ledger.desk());
         fronts.announce();
         leading.desk.start(newestDesk);
