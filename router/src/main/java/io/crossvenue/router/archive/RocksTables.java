@@ -157,12 +157,32 @@ final class RocksTables implements Tables {
     /** Left to itself, RocksDB unpacks 15 MB under a new name in the temporary folder, where each kill leaves it. */
     private static synchronized void loadLibrary(Path folder) {
         try {
-            Files.createDirectories(folder);
+            try {
+                loadLibraryIn(Files.createDirectories(folder));
+            } catch (UnsatisfiedLinkError noexec) {
+                // Data disks are often mounted noexec. So is /tmp, which is why it is not the only place.
+                Path temporary = Files.createTempDirectory("crossvenue-rocksdb");
+                try {
+                    loadLibraryIn(temporary);
+                } finally {
+                    Files.delete(temporary);
+                }
+            }
+        } catch (IOException | UnsatisfiedLinkError e) {
+            throw new IllegalStateException(
+                    "cannot load RocksDB's library from " + folder
+                            + " or from java.io.tmpdir; if both are mounted noexec,"
+                            + " put -Djava.io.tmpdir=FOLDER in CROSSVENUE_OPTS: " + e.getMessage(),
+                    e);
+        }
+    }
+
+    private static void loadLibraryIn(Path folder) throws IOException {
+        try {
             NativeLibraryLoader.getInstance().loadLibrary(folder.toString());
             RocksDB.loadLibrary();
+        } finally {
             Files.deleteIfExists(folder.resolve(Environment.getJniLibraryFileName("rocksdb")));
-        } catch (IOException e) {
-            throw new UncheckedIOException("cannot unpack RocksDB's library in " + folder, e);
         }
     }
 }
