@@ -87,6 +87,12 @@ final class RouterWatch {
         return router < 0 ? (not + 1) % routers.length : router;
     }
 
+    /** Whether no router is fit, but one answers. Such a router may well turn every line away. */
+    boolean onlyUnfitAnswer() {
+        int best = another(0, 0);
+        return !fit(best) && answers(best);
+    }
+
     private int find(int last, int turn, IntPredicate good) {
         int others = routers.length - 1;
         for (int i = 0; i < others; i++) {

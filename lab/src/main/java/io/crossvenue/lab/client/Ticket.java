@@ -106,7 +106,9 @@ final class Ticket {
 
     private void submit() {
         TraderLine line = trader.line();
-        if (line != null) {
+        if (!trader.isUp() && floor.watch().onlyUnfitAnswer()) {
+            submitElsewhere(); // A line that is turned away takes its requests' answers with it.
+        } else if (line != null) {
             line.submit(order, new SubmitAnswer());
         }
     }

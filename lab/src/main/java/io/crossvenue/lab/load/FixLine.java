@@ -166,7 +166,11 @@ final class FixLine implements TraderLine, FixConnection.Listener {
         boolean asked = report.has(Tag.ORD_STATUS_REQ_ID);
         Answer answer = asked ? null : unanswered.remove(report.text(Tag.CL_ORD_ID));
         if (report.character(Tag.ORD_STATUS) == '8') {
-            if (answer != null) {
+            if (answer != null
+                    && report.has(Tag.ORD_REJ_REASON)
+                    && report.number(Tag.ORD_REJ_REASON) == Answers.STALE) {
+                answer.neverEntered(report.text(Tag.TEXT));
+            } else if (answer != null) {
                 answer.refused(report.text(Tag.TEXT));
             }
         } else if (type == 'A') {

@@ -23,6 +23,7 @@ class FloorTest implements Dialer {
     private final List<Dial> dials = new ArrayList<>();
     private int pausedRouter = -1;
     private CompletableFuture<Void> finished;
+    private boolean onlyRouterZeroAnswers;
 
     @Test
     void anUnknownOutcomeIsRepeatedOnAnotherRouterUntilAcknowledged() {
@@ -74,6 +75,25 @@ class FloorTest implements Dialer {
 
         step(() -> last().answer.unavailable("503"));
         assertThat(events()).endsWith("refused");
+    }
+
+    @Test
+    void aTraderWhoseLinesAreTurnedAwayStillHearsTheLastRoutersRefusal() {
+        start("iocShare=1");
+        step(() -> last().answer.unavailable("503"));
+        onlyRouterZeroAnswers = true;
+        step(() -> last().answer.unavailable("503"));
+        Request waiting = last();
+
+        step(() -> dials.get(0).listener.down("reset"));
+        world.runFor(Duration.ofMillis(150));
+        requests.stream()
+                .dropWhile(request -> !request.equals(waiting))
+                .toList()
+                .forEach(request -> step(() -> request.answer.unavailable("503")));
+
+        assertThat(last().router()).isZero();
+        assertThat(events()).contains("refused");
     }
 
     @Test
@@ -161,11 +181,14 @@ class FloorTest implements Dialer {
     @Override
     public TraderLine open(int trader, int router, TraderLine.Resume resume, TraderLine.Listener listener) {
         dials.add(new Dial(router, resume, listener));
-        loop.execute(listener::up);
+        boolean turnedAway = onlyRouterZeroAnswers;
+        loop.execute(turnedAway ? () -> listener.down("no leader") : listener::up);
         return new TraderLine() {
             @Override
             public void submit(PlannedOrder order, Answer answer) {
-                submitAside(router, order, answer);
+                if (!turnedAway) {
+                    submitAside(router, order, answer);
+                }
             }
 
             @Override
@@ -194,7 +217,8 @@ class FloorTest implements Dialer {
     @Override
     public void probe(int router, Consumer<Probed> answer) {
         if (router != pausedRouter) {
-            loop.execute(() -> answer.accept(Probed.READY));
+            loop.execute(() ->
+                    answer.accept(!onlyRouterZeroAnswers ? Probed.READY : router == 0 ? Probed.UNREADY : Probed.DOWN));
         }
     }
 

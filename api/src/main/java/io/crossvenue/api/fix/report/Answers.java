@@ -24,7 +24,7 @@ public final class Answers {
     private static final int UNKNOWN_ORDER_TO_CHANGE = 1;
     private static final int UNKNOWN_ORDER = 5;
     private static final int DUPLICATE = 6;
-    private static final int STALE = 8;
+    public static final int STALE = 8;
     private static final int OTHER = 99;
     private static final char UNDISCLOSED_SIDE = '7';
 
