@@ -53,8 +53,8 @@ This is a reading of each assumption against the other side's source, and of the
 
 ## Left as they are
 
-- Expiry, and the minute in which two fee schedules overlap, follow the leader's wall clock. With no leader, a resting
-  child outlives its order's expiry.
+- With no leader, a resting child outlives its order's expiry. (Expiry and fees followed the leader's wall clock at the
+  time. They now follow [a majority's](majority-clock.md).)
 - An immediate order that was held up by an outage goes on taking, within its limit, when the outage ends.
 - Each change copies an order's fills and sends them all to its streams. An order with several hundred thousand fills no
   longer fits a message: calls about it are refused, its trader's streams stall, and copying it between archives halts the source.

@@ -106,8 +106,18 @@ run A. The slowest in the run took 27.5 s. The replacement was ready 21 s after 
 The failed check asks that orders be refused while there is no quorum, and looks for `refused` lines in the load's record.
 There were none in those 7 s. The surviving router did refuse: it gave the outside client's submits 739 answers of 503, and
 nothing was acknowledged or sent to a venue. But the load repeated each 503 at a dead router, and it counts a refused
-connection as "may have been saved", so it never recorded a refusal. In run C the same load did record some; why the two
-differ was not established. The check and the load were left as they are, and the run was not repeated.
+connection as "may have been saved", so it never recorded a refusal. In run C the same load did record some.
+
+**The load was wrong, not the router.** The failure was reproduced later on one machine, with 36 traders and two routers
+killed for 7 s. The load recorded a refusal for all 170 orders of the middle 3 s. With a pause of 300 ms added on the
+survivor it recorded none. A router that is silent for 150 ms becomes suspect until it is next ready, and without a
+quorum it never is. With no fit router, the load sent every repeat to the next router by number, which was dead. In run D
+the likely pause is 1,200 traders dialling the survivor with TLS; that run's records were not examined again.
+
+The load now prefers a router that answers probes, ready or not, and knows that a request which found no connection saved
+nothing. That gave only 50 and 65 refusals of the 170, because a router without a quorum also turns streams and logons
+away, and the submits on those lines stayed in doubt. While no router is fit they now go over plain HTTP, and both runs
+recorded all 170. `RefusalsTest` keeps the check, with each router as the survivor. The run on separate machines was not repeated.
 
 ### `chaos.yaml` again
 
@@ -147,6 +157,5 @@ stopped a router of `up` or `run` from restarting. Ports now stay below 16,384, 
   recovery; in `chaos.yaml` it ran for up to 24 s. The shares of the warm-up, TLS and the load itself were not separated.
   At 0cece4b a router ends its warm-up once it leads open orders, and the repeat's recovery was no faster.
 - A router that is behind still honours a revoked key for books, quotes, a new stream and an operator's lists, until it hears of the revocation.
-- A handover goes to the first follower that keeps up, whether or not that one reaches the venues.
 - Routers sometimes log a stack trace from Netty or Vert.x as connections come and go in a storm. No wrong answer came of it.
 - Not tried here: a full disk, and a venue that reports more than a child's size, which no control call can cause.
