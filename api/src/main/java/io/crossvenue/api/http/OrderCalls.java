@@ -78,7 +78,7 @@ final class OrderCalls {
     }
 
     CompletableFuture<Answer> settleChild(Call call) {
-        Fields body = call.body("note", "fills");
+        Fields body = call.body("note", "fills", "route");
         String note = body.text("note").strip();
         Refusal.require(
                 !note.isEmpty() && note.length() <= NOTE_LENGTH_MAX,
@@ -86,9 +86,12 @@ final class OrderCalls {
         List<Execution> fills = body.objects("fills", List.of("execId", "price", "size", "fee")).stream()
                 .map(OrderCalls::execution)
                 .toList();
-        Refusal.require(
-                fills.stream().map(Execution::execId).distinct().count() == fills.size(), "fills has an execId twice");
-        return front.settleChild(call.trader().name(), call.path("childId"), fills, note)
+        return front.settleChild(
+                        call.trader().name(),
+                        call.path("childId"),
+                        fills,
+                        note,
+                        body.has("route") && body.flag("route"))
                 .thenApply(order -> answer(200, order));
     }
 

@@ -2,6 +2,7 @@ package io.crossvenue.api.json;
 
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.order.Child;
+import io.crossvenue.core.order.Correction;
 import io.crossvenue.core.order.Fill;
 import io.crossvenue.core.order.Intent;
 import io.crossvenue.core.order.Order;
@@ -25,7 +26,8 @@ public final class Explanation {
         FILL,
         ENDED,
         ROUTED,
-        FINISHED
+        FINISHED,
+        CORRECTION
     }
 
     private record Step(long atMicros, Event event, String childId, String text) {}
@@ -76,7 +78,7 @@ public final class Explanation {
             Stop stop = order.stop();
             String why = stop == null || order.status() == Status.FILLED ? "" : ": " + describe(stop);
             steps.add(new Step(
-                    order.updatedAtMicros(),
+                    order.ended().atMicros(),
                     Event.FINISHED,
                     "",
                     "%s with %d of %d%s"
@@ -85,6 +87,10 @@ public final class Explanation {
                                     order.filled(),
                                     order.terms().size(),
                                     why)));
+        }
+        for (Correction correction : order.corrections()) {
+            steps.add(new Step(
+                    correction.trade().atMicros(), Event.CORRECTION, correction.childId(), correction.describe()));
         }
         steps.sort(Comparator.comparingLong(Step::atMicros).thenComparing(Step::event));
         return steps;
@@ -124,6 +130,9 @@ public final class Explanation {
             case NO_LIQUIDITY -> "no venue showed more free size within the limit";
             case NO_VENUE -> "no venue could be reached";
             case CHILD_CAP -> "it reached its cap on children";
+            case TIME_UP -> "it had worked for as long as it may";
+            case SETTLED -> "an operator settled one of its children by hand";
+            case FILL_CAP -> "it reached the cap on fills";
             case KILL_SWITCH -> "a kill switch was turned on";
             case EXPIRY -> "its time ran out";
             case CONTRACT_CLOSED -> "the contract closed";

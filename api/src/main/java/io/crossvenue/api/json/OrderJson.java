@@ -133,6 +133,7 @@ public final class OrderJson {
                 .time("createdAt", child.createdAtMicros())
                 .time("acknowledgedAt", child.acknowledgedAtMicros())
                 .time("endedAt", child.endedAtMicros())
+                .flag("byHand", child.settledByHand())
                 .number("queries", child.queries())
                 .textIfAny("reason", child.reason());
     }

@@ -357,7 +357,8 @@ final class LedgerFront implements Front {
     }
 
     @Override
-    public CompletableFuture<Order> settleChild(String by, String childId, List<Execution> fills, String note) {
+    public CompletableFuture<Order> settleChild(
+            String by, String childId, List<Execution> fills, String note, boolean route) {
         throw new UnsupportedOperationException();
     }
 

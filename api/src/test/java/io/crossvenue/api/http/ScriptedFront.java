@@ -105,6 +105,7 @@ final class ScriptedFront implements Front {
                 2,
                 fills,
                 List.of(),
+                null,
                 null);
     }
 
@@ -240,7 +241,8 @@ final class ScriptedFront implements Front {
     }
 
     @Override
-    public CompletableFuture<Order> settleChild(String by, String childId, List<Execution> fills, String note) {
+    public CompletableFuture<Order> settleChild(
+            String by, String childId, List<Execution> fills, String note, boolean route) {
         return refuse(Refusal.Kind.UNAVAILABLE);
     }
 

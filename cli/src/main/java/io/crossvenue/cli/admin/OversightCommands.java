@@ -50,8 +50,7 @@ final class OversightCommands {
 
     @Command(
             name = "settle",
-            description =
-                    "End a stuck child on your word. What it did not fill is routed again, so get the venue's confirmation first.")
+            description = "End a stuck child on your word. Its order takes no more children, unless you add --route.")
     static final class Settle extends OperatorCommand {
         private static final Pattern FILL = Pattern.compile("(.+):([0-9]{1,18})@([^:]+):([^:]+)");
 
@@ -70,10 +69,16 @@ final class OversightCommands {
         @Option(names = "--no-more-fills", description = "Say so if there are none.")
         boolean none;
 
+        @Option(
+                names = "--route",
+                description =
+                        "Route what the child did not fill. If you are wrong about its fills, the order can overfill.")
+        boolean route;
+
         @Override
         protected void run(ApiClient api) throws IOException, InterruptedException {
             Refusal.require(none == fills.isEmpty(), "give either --fill or --no-more-fills");
-            ObjectNode settlement = body().put("note", note);
+            ObjectNode settlement = body().put("note", note).put("route", route);
             ArrayNode listed = settlement.putArray("fills");
             for (String fill : fills) {
                 Matcher parts = FILL.matcher(fill);

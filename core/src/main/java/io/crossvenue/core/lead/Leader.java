@@ -1,20 +1,22 @@
 package io.crossvenue.core.lead;
 
+import io.crossvenue.core.Refusal;
 import io.crossvenue.core.RoutingEvent;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.ledger.Entry;
 import io.crossvenue.core.ledger.Ledger;
+import io.crossvenue.core.ledger.Stray;
 import io.crossvenue.core.market.Market;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Child;
-import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
+import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.plan.MergedBook;
 import io.crossvenue.core.plan.Quote;
@@ -27,6 +29,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +51,7 @@ public final class Leader {
     private final Admission admission;
     private final Routing routing;
     private final Standing standing;
+    private final Corrections corrections;
     private final Pace pace = new Pace();
     private final Map<String, Gateway> gateways = new LinkedHashMap<>();
     private final Set<Long> undecided = new LinkedHashSet<>();
@@ -62,8 +67,11 @@ public final class Leader {
         /** Runs the task once all that has been proposed is committed, and a majority has shown that we still lead. */
         void whenCommitted(Runnable task);
 
-        /** A report about an order that is not in the ledger. If it was archived, it is for {@link #lateReport}. */
-        void unheld(long order, String venue, VenueReport.Found report);
+        /**
+         * Reads the archive for the order that a report is about. It gives that order or null, and the archive's position,
+         * which has reached all that has been evicted. It gives nothing if the archive cannot be read now.
+         */
+        void findArchived(long order, String venue, VenueReport.Found report, BiConsumer<@Nullable Order, Long> then);
     }
 
     /** Takes over from a ledger that holds every entry of earlier terms. */
@@ -78,9 +86,17 @@ public final class Leader {
         cancels = new CancelLog(committed, proposals, time, listener::whenCommitted);
         liquidity = new Liquidity(market, proposals, this::gateway, tactics, time);
         routing = new Routing(proposals, liquidity, tactics, time, listener::count, this::attend);
+        corrections = new Corrections(
+                proposals,
+                routing.ends,
+                this::gateway,
+                time,
+                listener,
+                (venue, report) -> new Reports().report(venue, report, 0));
         admission = new Admission(proposals.ledger(), liquidity, routing::waiting, time);
         standing = new Standing(proposals, liquidity, routing, time, this::attend);
         committed.orders().open().forEach(this::inherit);
+        committed.followUps().strays().values().forEach(corrections::chase);
     }
 
     /** The ledger as it will be once all that has been proposed commits. Nothing in it may be told to anyone. */
@@ -100,6 +116,7 @@ public final class Leader {
                     pace,
                     new Reports());
             gateways.put(venue, known);
+            known.corrections().start(corrections.readerFor(venue));
         }
         return known;
     }
@@ -124,27 +141,9 @@ public final class Leader {
         return propose(new Command.Amend(order.number(), amendment, checked, by));
     }
 
-    public void settle(Command.Settle settle) {
-        propose(settle);
-        Order order = proposals.order(settle.order());
-        Child child = Objects.requireNonNull(order.child(settle.childId()));
-        gateway(child.venue()).forget(child.id());
-        routing.ends.ended(order.number(), child, 0);
-    }
-
-    /** A final order never changes, so a report that contradicts it only halts the venue and alerts. */
-    public void lateReport(Order ended, String venue, VenueReport.Found report) {
-        Child child = ended.child(report.childId());
-        if (child == null || !child.venue().equals(venue)) {
-            return;
-        }
-        String how = Ledger.contradiction(ended, command(ended, child, report, 0));
-        if (!how.isEmpty()) {
-            propose(new Command.Contradicted(venue, child.id(), how));
-            if (report.state() == ChildState.WORKING) {
-                gateway(venue).cancelStray(ended, child);
-            }
-        }
+    /** Asks the child's venue first, and then gives the refusal, or null if the settlement has been proposed. */
+    public void settle(Command.SettleByHand settle, Consumer<@Nullable Refusal> outcome) {
+        corrections.settle(settle, outcome);
     }
 
     /** The child's venue says that it was cancelled because the desk asked. */
@@ -226,14 +225,11 @@ public final class Leader {
     }
 
     /** The report in the prices of the order's own outcome. */
-    private static Command.Report command(Order order, Child child, VenueReport.Found report, int queries) {
+    static Command.Report command(Order order, Child child, VenueReport.Found report, int queries) {
         Outcome listed = child.intent().listing().outcome();
         List<Execution> executions = report.executions().stream()
-                .map(each -> new Execution(
-                        each.execId(),
-                        listed.price(each.price(), order.terms().outcome()),
-                        each.size(),
-                        each.feeMicros()))
+                .map(each ->
+                        each.withPrice(listed.price(each.price(), order.terms().outcome())))
                 .toList();
         return new Command.Report(
                 order.number(), child.id(), report.state(), report.filled(), executions, queries, report.reason());
@@ -258,6 +254,11 @@ public final class Leader {
         }
 
         @Override
+        public void strayed(Stray stray) {
+            listener.whenCommitted(() -> corrections.chase(stray));
+        }
+
+        @Override
         public void rulesChanged() {
             reconsider();
         }
@@ -268,12 +269,8 @@ public final class Leader {
         public @Nullable Child report(String venue, VenueReport.Found report, int queries) {
             long number = ahead().ids().number(OrderIds.parentOf(report.childId()));
             Order order = ahead().orders().byNumber(number);
-            if (order == null) {
-                listener.unheld(number, venue, report);
-                return null;
-            }
-            if (order.isFinal()) {
-                lateReport(order, venue, report);
+            if (order == null || Corrections.late(order, report.childId())) {
+                corrections.report(venue, report, () -> {});
                 return null;
             }
             Child before = order.child(report.childId());
@@ -284,6 +281,9 @@ public final class Leader {
                 cancelledOnRequest(order, before);
             }
             propose(command(order, before, report, queries));
+            if (proposals.order(number).fills().size() >= Order.FILLS_CAP) {
+                propose(new Command.StopOrder(number, Stop.FILL_CAP, ""));
+            }
             Child after = Objects.requireNonNull(proposals.order(order.number()).child(before.id()));
             if (after.state().ended() && !before.state().ended()) {
                 routing.ends.ended(order.number(), after, report.asOfMicros());

@@ -9,6 +9,7 @@ import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.Hold;
 import io.crossvenue.core.order.Holding;
 import io.crossvenue.core.order.Intent;
+import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.Terms;
@@ -56,8 +57,25 @@ public sealed interface Command {
     /** Something that operators should know, and that stops nothing. */
     record Alert(String by, String text) implements Command {}
 
-    /** An operator's word that a child has ended with these fills and those already known. */
+    /** An operator's word that a child has ended with these fills and those already known. New entries wrap it. */
     record Settle(long order, String childId, List<Execution> executions, String by, String note) implements Command {}
+
+    /** A settlement that must be possible. Unless {@code route} is set, it also stops the order. */
+    record SettleByHand(Settle settle, boolean route) implements Command {}
+
+    /**
+     * A report about a child whose order is final, or which an operator settled. It can add only corrections.
+     *
+     * @param archived the order, if it has left memory
+     * @param through the archive's position when that was read
+     */
+    record Correct(Report report, @Nullable Order archived, long through) implements Command {}
+
+    /** Nothing more is to be learned of a {@link Stray}. */
+    record ForgetStray(String childId) implements Command {}
+
+    /** The ledger has every correction that the venue lists up to this cursor. */
+    record CorrectionsRead(String venue, long cursor) implements Command {}
 
     /** An operator lets an order go on past its cap on children. */
     record Resume(long order, String by) implements Command {}
@@ -86,7 +104,7 @@ public sealed interface Command {
     /** Orders' numbers and versions go on from above this one. */
     record SkipTo(long count) implements Command {}
 
-    /** A venue has contradicted an order that had ended, and so cannot show it. */
+    /** A venue has contradicted an order that had ended. Only older logs have it; see {@link Correct}. */
     record Contradicted(String venue, String childId, String how) implements Command {}
 
     /** Marks the commands that a ledger hands to its {@link History}. */

@@ -5,6 +5,7 @@ import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Correction;
+import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.Fill;
 import io.crossvenue.core.order.Hold;
 import io.crossvenue.core.order.Note;
@@ -12,6 +13,7 @@ import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Status;
 import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.order.TradeList;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -78,6 +80,42 @@ final class Draft {
         children = Collections.unmodifiableList(changed);
     }
 
+    @Nullable
+    Fill fill(String childId, String execId) {
+        return TradeList.find(fills, childId, execId);
+    }
+
+    @Nullable
+    Correction correction(String childId, String id) {
+        return TradeList.find(corrections, childId, id);
+    }
+
+    Fill fillOf(Child child, Execution execution) {
+        return new Fill(
+                child.id(),
+                execution.execId(),
+                child.venue(),
+                execution.price(),
+                execution.size(),
+                execution.feeMicros(),
+                atMicros,
+                version,
+                execution.venueAtMicros(),
+                execution.liquidity());
+    }
+
+    void add(Fill fill) {
+        fills = TradeList.plus(fills, fill);
+    }
+
+    void add(Correction correction) {
+        corrections = TradeList.plus(corrections, correction);
+    }
+
+    boolean corrected() {
+        return corrections.size() > old.corrections().size();
+    }
+
     void note(String by, String text) {
         notes = plus(notes, new Note(atMicros, by, text));
     }
@@ -117,7 +155,8 @@ final class Draft {
                 atMicros,
                 version,
                 corrections,
-                hold);
+                hold,
+                old.isFinal() ? old.ended() : null);
     }
 
     private Status status(boolean settled, long free) {

@@ -83,10 +83,14 @@ final class Interventions {
                 child.acknowledgedAtMicros(),
                 draft.atMicros,
                 child.queries(),
-                "settled by hand"));
-        String text = "settled " + child.id() + " by hand with " + filled + " filled: " + settle.note();
+                Child.BY_HAND));
+        String text = settled(child.id(), filled, settle.note());
         draft.note(settle.by(), text);
         return new Note(draft.atMicros, settle.by(), text);
+    }
+
+    static String settled(String childId, long filled, String note) {
+        return "settled " + childId + " by hand with " + filled + " filled: " + note;
     }
 
     static void resume(Desk desk, Draft draft, String by) {

@@ -11,6 +11,7 @@ import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.desk.Revision;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildState;
+import io.crossvenue.core.order.Holding;
 import io.crossvenue.core.order.Intent;
 import io.crossvenue.core.order.Note;
 import io.crossvenue.core.order.Order;
@@ -41,6 +42,7 @@ public final class Ledger {
     private final FixSessions sessions;
     private final Map<String, Note> halts = new LinkedHashMap<>();
     private List<Note> alerts;
+    private FollowUps followUps;
     private Desk desk;
     private DeskStaging staging;
     private long lastNumber;
@@ -59,12 +61,16 @@ public final class Ledger {
         default void rulesChanged() {}
 
         default void alerted(Note alert) {}
+
+        /** The child is to be cancelled and asked about. */
+        default void strayed(Stray stray) {}
     }
 
     public Ledger(OrderIds ids, Listener listener) {
         this(
                 ids,
-                new LedgerState(0, 0, 0, List.of(), List.of(), List.of(), List.of(), 0, null, null, List.of(), null),
+                new LedgerState(
+                        0, 0, 0, List.of(), List.of(), List.of(), List.of(), 0, null, null, List.of(), null, null),
                 listener);
     }
 
@@ -82,6 +88,7 @@ public final class Ledger {
         history = new History(this, Objects.requireNonNullElse(state.history(), HistoryState.NONE));
         state.halts().forEach(halt -> halts.put(halt.by(), halt));
         alerts = state.alerts();
+        followUps = Objects.requireNonNullElse(state.followUps(), FollowUps.NONE);
         lastNumber = state.lastNumber();
         version = state.version();
         evictedThrough = state.evictedThrough();
@@ -90,7 +97,7 @@ public final class Ledger {
 
     /** Quick, because orders are immutable and shared. */
     public LedgerState state() {
-        return state(List.copyOf(orders.all()), desk.whole(), staging);
+        return state(orders.withSuperseded(), desk.whole(), staging);
     }
 
     /** All but the parts that can be large: the orders and the desk. */
@@ -111,11 +118,12 @@ public final class Ledger {
                 wholeDesk,
                 staged,
                 sessions.all(),
-                history.state());
+                history.state(),
+                followUps);
     }
 
     public Ledger copy(Listener other) {
-        return new Ledger(ids, state(List.copyOf(orders.all()), null, staging), desk, other);
+        return new Ledger(ids, state(orders.withSuperseded(), null, staging), desk, other);
     }
 
     public OrderIds ids() {
@@ -172,6 +180,10 @@ public final class Ledger {
         }
     }
 
+    public FollowUps followUps() {
+        return followUps;
+    }
+
     /** Newest last. */
     public List<Note> alerts() {
         return alerts;
@@ -219,6 +231,16 @@ public final class Ledger {
             Draft draft = draft(settle.order(), atMicros);
             alert(Interventions.settle(draft, settle));
             return save(draft);
+        } else if (command instanceof Command.SettleByHand byHand) {
+            return settle(draft(byHand.settle().order(), atMicros), byHand);
+        } else if (command instanceof Command.Correct correct) {
+            return correct(correct, atMicros);
+        } else if (command instanceof Command.ForgetStray forget) {
+            return follow(forget.childId(), null);
+        } else if (command instanceof Command.CorrectionsRead read) {
+            boolean moves = read.cursor() != followUps.correctionCursor(read.venue());
+            followUps = moves ? followUps.withCursor(read.venue(), read.cursor()) : followUps;
+            return moves;
         } else if (command instanceof Command.Resume resume) {
             Draft draft = draft(resume.order(), atMicros);
             Interventions.resume(desk, draft, resume.by());
@@ -253,7 +275,7 @@ public final class Ledger {
     }
 
     /** How the report goes against what is known of its child. Empty if it does not. */
-    public static String contradiction(Order order, Command.Report report) {
+    static String contradiction(Order order, Command.Report report) {
         Draft draft = new Draft(order, 0, 0);
         ReportMerge merge = new ReportMerge(draft, draft.child(report.childId()), report);
         merge.apply();
@@ -312,6 +334,7 @@ public final class Ledger {
                 atMicros,
                 version + 1,
                 List.of(),
+                null,
                 null));
         return true;
     }
@@ -331,11 +354,51 @@ public final class Ledger {
     private boolean report(Draft draft, Command.Report report) {
         Child child = draft.child(report.childId());
         ReportMerge merge = new ReportMerge(draft, child, report);
-        // A final order never changes, so there the alert alone holds the truth.
+        // Only older logs have reports about final orders, and there the alert alone holds the truth.
         boolean changed = merge.apply() && !draft.old.isFinal() && save(draft);
         return merge.contradiction().isEmpty()
                 ? changed
                 : halt(child.venue(), child.id(), merge.contradiction(), draft.atMicros);
+    }
+
+    private boolean settle(Draft draft, Command.SettleByHand command) {
+        alert(HandSettlement.apply(desk, draft, command));
+        Order order = draft.build();
+        put(order);
+        Child child = Objects.requireNonNull(order.child(command.settle().childId()));
+        return follow(child.id(), new Stray(child, order.terms(), draft.atMicros, false));
+    }
+
+    private boolean correct(Command.Correct command, long atMicros) {
+        Command.Report report = command.report();
+        Order archived = orders.byNumber(report.order()) == null ? command.archived() : null;
+        if (archived != null) {
+            // A newer version may have been evicted since the archive was read, and its corrections would be lost.
+            requireFresh(new Command.Checked(command.through(), Holding.NONE));
+        }
+        Draft draft = archived == null ? draft(report.order(), atMicros) : new Draft(archived, atMicros, version + 1);
+        Child child = draft.child(report.childId());
+        LateReport late = new LateReport(draft, report, followUps.strays().get(child.id()));
+        if (!late.contradiction.isEmpty()) {
+            halt(child.venue(), child.id(), late.contradiction, atMicros);
+        } else if (late.foundLive) {
+            alert(new Note(
+                    atMicros, child.venue(), child.id() + ": was settled by hand, but is live; it is being cancelled"));
+        }
+        boolean corrected = draft.corrected() && save(draft);
+        return follow(child.id(), late.stray) || corrected;
+    }
+
+    /** Returns whether that is news. */
+    private boolean follow(String childId, @Nullable Stray stray) {
+        if (Objects.equals(stray, followUps.strays().get(childId))) {
+            return false;
+        }
+        followUps = stray == null ? followUps.withoutStray(childId) : followUps.with(stray);
+        if (stray != null) {
+            listener.strayed(stray);
+        }
+        return true;
     }
 
     private boolean halt(String venue, String childId, String how, long atMicros) {
@@ -414,6 +477,7 @@ public final class Ledger {
 
     private boolean save(Draft draft) {
         put(draft.build());
+        TradeAlerts.of(draft, desk, alerts).forEach(this::alert);
         return true;
     }
 

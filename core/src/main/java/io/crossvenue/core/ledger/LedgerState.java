@@ -29,7 +29,8 @@ public record LedgerState(
         @Nullable DeskChange wholeDesk,
         @Nullable DeskStaging staging,
         List<FixSession> sessions,
-        @Nullable HistoryState history) {
+        @Nullable HistoryState history,
+        @Nullable FollowUps followUps) {
     public LedgerState {
         sessions = Objects.requireNonNullElse(sessions, List.of());
     }

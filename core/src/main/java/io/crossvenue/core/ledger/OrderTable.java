@@ -3,6 +3,7 @@ package io.crossvenue.core.ledger;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderKey;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -10,21 +11,28 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The orders that a ledger holds in memory: all open ones, and finished ones until they are evicted. */
+/** The orders that a ledger holds in memory: all open ones, and finished ones until they are evicted. A corrected final order is among the finished once for each of its versions, since every archive must get them all. */
 public final class OrderTable {
     private final Map<Long, Order> byNumber = new LinkedHashMap<>();
     private final Map<OrderKey, Long> byKey = new HashMap<>();
     private final Map<String, Set<Long>> byTrader = new HashMap<>();
     private final Deque<Order> finished = new ArrayDeque<>();
 
+    private int open;
+
     OrderTable(Collection<Order> orders) {
-        orders.forEach(this::index);
+        for (Order order : orders) {
+            if (!byNumber.containsKey(order.number())) {
+                index(order);
+            }
+        }
         orders.stream()
                 .filter(Order::isFinal)
                 .sorted(Comparator.comparingLong(Order::version))
@@ -40,7 +48,7 @@ public final class OrderTable {
         return number == null ? null : byNumber.get(number);
     }
 
-    /** Oldest first. */
+    /** Each order's newest version. */
     public Collection<Order> all() {
         return Collections.unmodifiableCollection(byNumber.values());
     }
@@ -60,7 +68,14 @@ public final class OrderTable {
     }
 
     public int openCount() {
-        return byNumber.size() - finished.size();
+        return open;
+    }
+
+    /** All that the constructor needs. */
+    List<Order> withSuperseded() {
+        List<Order> all = new ArrayList<>(byNumber.values());
+        finished.stream().filter(order -> !newest(order)).forEach(all::add);
+        return all;
     }
 
     void put(Order order) {
@@ -73,16 +88,23 @@ public final class OrderTable {
     void evict(long through) {
         while (!finished.isEmpty() && finished.getFirst().version() <= through) {
             Order order = finished.removeFirst();
-            byNumber.remove(order.number());
-            order.keys().forEach(byKey::remove);
-            Objects.requireNonNull(byTrader.get(order.key().trader())).remove(order.number());
+            if (newest(order)) {
+                byNumber.remove(order.number());
+                order.keys().forEach(key -> byKey.remove(key, order.number()));
+                Objects.requireNonNull(byTrader.get(order.key().trader())).remove(order.number());
+            }
         }
+    }
+
+    private boolean newest(Order order) {
+        return Objects.requireNonNull(byNumber.get(order.number())).version() == order.version();
     }
 
     private void index(Order order) {
         Order old = byNumber.put(order.number(), order);
+        open += (order.isFinal() ? 0 : 1) - (old == null || old.isFinal() ? 0 : 1);
         if (old == null || old.amendments().size() != order.amendments().size()) {
-            order.keys().forEach(key -> byKey.put(key, order.number()));
+            order.keys().forEach(key -> byKey.putIfAbsent(key, order.number()));
             byTrader.computeIfAbsent(order.key().trader(), trader -> new LinkedHashSet<>())
                     .add(order.number());
         }

@@ -27,11 +27,12 @@ final class ReportMerge {
     /** Returns whether the report told us anything new. */
     boolean apply() {
         report.executions().forEach(this::add);
+        report.executions().forEach(new CorrectionMerge(draft, child)::restate);
         long filled = Math.max(child.filled(), Math.max(report.filled(), itemised));
         ChildState state = nextState(filled);
         check(filled, state);
         if (state == child.state() && filled == child.filled() && itemised == child.itemised()) {
-            return false;
+            return draft.corrected();
         }
         boolean acknowledged = child.acknowledgedAtMicros() == 0 && provesArrival(state);
         boolean ends = state.ended() && !child.state().ended();
@@ -54,35 +55,30 @@ final class ReportMerge {
         return contradiction;
     }
 
+    /** A correction also tells of its fill, whose own report may be lost or still on its way. */
     private void add(Execution execution) {
-        for (Fill fill : draft.fills) {
-            if (fill.execId().equals(execution.execId()) && fill.childId().equals(child.id())) {
-                if (execution.price() != fill.price()
-                        || execution.size() != fill.size()
-                        || execution.feeMicros() != fill.feeMicros()) {
-                    contradiction = "reported execution " + fill.execId() + " in two ways";
-                }
-                return;
+        Fill known = draft.fill(child.id(), execution.execId());
+        if (known != null) {
+            boolean repriced = execution.price() != known.price() || execution.feeMicros() != known.feeMicros();
+            if (execution.size() != known.size() || (repriced && !corrected(execution))) {
+                contradiction = "reported execution " + known.execId() + " in two ways";
             }
+            return;
         }
-        if (draft.old.terms().surplusMicros(execution.price(), execution.size(), execution.feeMicros()) < 0) {
+        if (execution.restatement() == null
+                && draft.old.terms().surplusMicros(execution.price(), execution.size(), execution.feeMicros()) < 0) {
             contradiction = "filled " + execution.size() + " at " + Dollars.priceText(execution.price())
                     + " with a fee of " + Dollars.moneyText(execution.feeMicros()) + ", which breaks the limit";
         }
         itemised += execution.size();
-        draft.fills = Draft.plus(
-                draft.fills,
-                new Fill(
-                        child.id(),
-                        execution.execId(),
-                        child.venue(),
-                        execution.price(),
-                        execution.size(),
-                        execution.feeMicros(),
-                        draft.atMicros,
-                        draft.version,
-                        execution.venueAtMicros(),
-                        execution.liquidity()));
+        draft.add(draft.fillOf(child, execution));
+    }
+
+    private boolean corrected(Execution execution) {
+        return execution.restatement() != null
+                || draft.corrections.stream()
+                        .anyMatch(correction -> correction.childId().equals(child.id())
+                                && correction.trade().execId().equals(execution.execId()));
     }
 
     private ChildState nextState(long filled) {
@@ -101,15 +97,12 @@ final class ReportMerge {
     }
 
     private void check(long filled, ChildState state) {
-        boolean saidFinal = report.state() == ChildState.FILLED
-                || report.state() == ChildState.CANCELLED
-                || report.state() == ChildState.REJECTED;
         if (filled > child.intent().size() && filled > child.filled()) {
             contradiction =
                     "reported " + filled + " filled of " + child.intent().size();
         } else if (child.state().ended() && (filled > child.filled() || !state.ended())) {
             contradiction = "reported it live, with " + filled + " filled, after it had ended with " + child.filled();
-        } else if (saidFinal && report.filled() < filled) {
+        } else if (report.state().endedByVenue() && report.filled() < filled) {
             contradiction = "ended it with " + report.filled() + " filled, having reported " + filled;
         } else if (report.state() == ChildState.FILLED
                 && filled < child.intent().size()) {

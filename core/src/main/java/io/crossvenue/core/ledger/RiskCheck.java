@@ -96,15 +96,18 @@ final class RiskCheck {
                 + ledger.orders()
                         .of(key.trader())
                         .filter(order -> order.key().contract().equals(key.contract()) && order.number() != replaced)
-                        .filter(order -> !order.isFinal() || order.version() > stored.throughVersion())
-                        .mapToLong(order -> !order.isFinal() && order.terms().yesSide() == side
-                                ? most(order)
-                                : side.cost(order.netYes()))
+                        .mapToLong(order -> most(order, side, stored))
                         .sum();
     }
 
-    private static long most(Order order) {
+    private static long most(Order order, Side side, Holding stored) {
+        if (order.isFinal() || order.terms().yesSide() != side) {
+            return side.cost(order.isFinal() ? order.netYesSince(stored.throughVersion()) : order.netYes());
+        }
         Terms amending = order.amending();
-        return Math.max(order.terms().size(), amending == null ? 0 : amending.size());
+        // Busted size is never routed again.
+        return Math.max(order.terms().size(), amending == null ? 0 : amending.size())
+                + order.netFilled()
+                - order.filled();
     }
 }

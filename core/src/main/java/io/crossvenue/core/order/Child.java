@@ -20,6 +20,13 @@ public record Child(
         int queries,
         String reason) {
 
+    /** The reason of a child that ended on an operator's word. */
+    public static final String BY_HAND = "settled by hand";
+
+    public boolean settledByHand() {
+        return reason.equals(BY_HAND);
+    }
+
     public String venue() {
         return intent.listing().venue();
     }

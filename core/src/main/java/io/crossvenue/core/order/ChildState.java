@@ -19,4 +19,12 @@ public enum ChildState {
             case FILLED, CANCELLED, REJECTED, LOST, ABANDONED -> true;
         };
     }
+
+    /** Whether only its venue can have ended it so. */
+    public boolean endedByVenue() {
+        return switch (this) {
+            case FILLED, CANCELLED, REJECTED -> true;
+            case PENDING, WORKING, LOST, ABANDONED -> false;
+        };
+    }
 }

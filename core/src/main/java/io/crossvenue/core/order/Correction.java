@@ -1,5 +1,6 @@
 package io.crossvenue.core.order;
 
+import io.crossvenue.core.money.Dollars;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -12,7 +13,7 @@ import java.util.Map;
  *     of a late fill
  * @param trade the trade that it concerns, under that trade's execution id. Its times and version are the correction's.
  */
-public record Correction(Kind kind, String id, Fill trade) {
+public record Correction(Kind kind, String id, Fill trade) implements TradeList.Item {
 
     /** What happened, and so what the figures of {@code trade} are. */
     public enum Kind {
@@ -31,7 +32,10 @@ public record Correction(Kind kind, String id, Fill trade) {
         for (Correction correction : corrections) {
             Fill trade = correction.trade;
             net.compute(List.of(trade.childId(), trade.execId()), (key, old) -> switch (correction.kind) {
-                case LATE_FILL -> trade;
+                case LATE_FILL ->
+                    old == null
+                            ? trade
+                            : old.with(old.price(), old.size() + trade.size(), old.feeMicros() + trade.feeMicros());
                 case PRICE -> old == null ? null : old.with(trade.price(), old.size(), trade.feeMicros());
                 case BUST ->
                     old == null || old.size() <= trade.size()
@@ -42,12 +46,28 @@ public record Correction(Kind kind, String id, Fill trade) {
         return new ArrayList<>(net.values());
     }
 
+    @Override
+    public String childId() {
+        return trade.childId();
+    }
+
     /** What it added to the size that the order traded. */
     public long sizeChange() {
         return switch (kind) {
             case BUST -> -trade.size();
             case LATE_FILL -> trade.size();
             case PRICE -> 0;
+        };
+    }
+
+    /** In words, for alerts and an order's history. */
+    public String describe() {
+        String figures = trade.size() + " at " + Dollars.priceText(trade.price()) + ", fee "
+                + Dollars.moneyText(trade.feeMicros());
+        return switch (kind) {
+            case BUST -> "bust of " + trade.execId() + " on " + trade.venue() + " takes back " + figures;
+            case LATE_FILL -> "late fill " + trade.execId() + " on " + trade.venue() + " adds " + figures;
+            case PRICE -> "price of " + trade.execId() + " on " + trade.venue() + " is corrected: " + figures;
         };
     }
 }

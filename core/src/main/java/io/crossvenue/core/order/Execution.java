@@ -1,25 +1,33 @@
 package io.crossvenue.core.order;
 
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A fill as a venue, or an operator, reports it.
  *
  * @param price of the parent's outcome
  * @param venueAtMicros when it traded, on the venue's clock; 0 if that is not known
+ * @param restatement if given, the fill has been busted, or these are its new price and fee
  */
 public record Execution(
-        String execId, int price, long size, long feeMicros, long venueAtMicros, LiquidityFlag liquidity) {
+        String execId,
+        int price,
+        long size,
+        long feeMicros,
+        long venueAtMicros,
+        LiquidityFlag liquidity,
+        @Nullable Restatement restatement) {
 
     public Execution {
         liquidity = Objects.requireNonNullElse(liquidity, LiquidityFlag.UNKNOWN);
     }
 
     public Execution(String execId, int price, long size, long feeMicros) {
-        this(execId, price, size, feeMicros, 0, LiquidityFlag.UNKNOWN);
+        this(execId, price, size, feeMicros, 0, LiquidityFlag.UNKNOWN, null);
     }
 
     public Execution withPrice(int other) {
-        return new Execution(execId, other, size, feeMicros, venueAtMicros, liquidity);
+        return new Execution(execId, other, size, feeMicros, venueAtMicros, liquidity, restatement);
     }
 }

@@ -20,7 +20,8 @@ public record Fill(
         long atMicros,
         long version,
         long venueAtMicros,
-        LiquidityFlag liquidity) {
+        LiquidityFlag liquidity)
+        implements TradeList.Item {
 
     public Fill {
         liquidity = Objects.requireNonNullElse(liquidity, LiquidityFlag.UNKNOWN);
@@ -36,6 +37,11 @@ public record Fill(
             long atMicros,
             long version) {
         this(childId, execId, venue, price, size, feeMicros, atMicros, version, 0, LiquidityFlag.UNKNOWN);
+    }
+
+    @Override
+    public String id() {
+        return execId;
     }
 
     /** The venue's time if it gave one, else ours. Exports and reconciliation select by this. */

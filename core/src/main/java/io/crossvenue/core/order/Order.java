@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param childrenMax it takes no more children than this until an operator resumes it
  * @param version counts changes to its shard's orders: each change to any of them takes a higher number
  * @param corrections oldest first. They never change {@code fills}, {@link #filled} or the status.
+ * @param end null unless it has been corrected since it became final
  * @param hold why some of it is at no venue
  */
 public record Order(
@@ -40,10 +41,15 @@ public record Order(
         long updatedAtMicros,
         long version,
         List<Correction> corrections,
-        @Nullable Hold hold) {
+        @Nullable Hold hold,
+        @Nullable End end) {
+
+    /** An order with this many fills is stopped. It keeps them all, and those that its children still get. */
+    public static final int FILLS_CAP = 10_000;
 
     public Order {
-        corrections = Objects.requireNonNullElse(corrections, List.of());
+        fills = TradeList.of(fills);
+        corrections = TradeList.of(Objects.requireNonNullElse(corrections, List.of()));
     }
 
     /** Counts only fills whose price and fee are known, so it may lag the venues. */
@@ -146,5 +152,35 @@ public record Order(
     /** What its fills and corrections added to the trader's holding of YES. */
     public long netYes() {
         return terms.yesSide().cost(netFilled());
+    }
+
+    /** For a final order: when it became so. */
+    public End ended() {
+        return end == null ? new End(updatedAtMicros, version) : end;
+    }
+
+    /** The final version that this one has taken the place of, or 0. */
+    public long supersedes() {
+        if (end == null) {
+            return 0;
+        }
+        int last = corrections.size() - 1;
+        while (last >= 0 && corrections.get(last).trade().version() == version) {
+            last--;
+        }
+        return Math.max(
+                end.version(), last < 0 ? 0 : corrections.get(last).trade().version());
+    }
+
+    /** For a final order: what it adds to a holding that counts all finished orders through this version. */
+    public long netYesSince(long through) {
+        if (ended().version() > through) {
+            return netYes();
+        }
+        return terms.yesSide()
+                .cost(corrections.stream()
+                        .filter(correction -> correction.trade().version() > through)
+                        .mapToLong(Correction::sizeChange)
+                        .sum());
     }
 }

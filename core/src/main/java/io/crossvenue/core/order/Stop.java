@@ -9,6 +9,12 @@ public enum Stop {
     NO_VENUE(Status.CANCELLED),
     /** An immediate order used up its cap on children. */
     CHILD_CAP(Status.CANCELLED),
+    /** An immediate order had worked for as long as it may. */
+    TIME_UP(Status.CANCELLED),
+    /** An operator settled one of its children, and did not ask for the rest to be routed, or proved wrong. */
+    SETTLED(Status.CANCELLED),
+    /** It has {@link Order#FILLS_CAP} fills. */
+    FILL_CAP(Status.CANCELLED),
     KILL_SWITCH(Status.CANCELLED),
     EXPIRY(Status.EXPIRED),
     CONTRACT_CLOSED(Status.EXPIRED);

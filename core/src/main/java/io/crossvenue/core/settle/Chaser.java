@@ -167,6 +167,20 @@ final class Chaser {
         await(watch, line == null ? Gateway.STUCK_NS / 4 : asking.askAgainNs(timing, watch.asked));
     }
 
+    long newQueryId() {
+        return nextQueryId++;
+    }
+
+    /** Sends one query that no watch waits for. Returns its id, or 0 if there is no connection or no room for it now. */
+    long askAside(Ticket child) {
+        if (line == null || !outbox.takeQuery(0, time.nowNs())) {
+            return 0;
+        }
+        long queryId = newQueryId();
+        line.query(child, queryId);
+        return queryId;
+    }
+
     /** The child still works. Our cancel overtook it, or was refused or lost, unless this news is simply older. */
     private void cancelAgain(Watch watch, boolean mayHaveOvertaken) {
         boolean overdue = watch.cancelSentNs != Watch.NEVER
@@ -189,7 +203,7 @@ final class Chaser {
 
     private void sendQuery(Watch watch) {
         Invariant.check(watch.boundTo == null, "a query would overtake its child");
-        watch.lastQueryId = nextQueryId++;
+        watch.lastQueryId = newQueryId();
         watch.lastQueryNs = time.nowNs();
         watch.firstQueryId = Math.min(watch.firstQueryId, watch.lastQueryId);
         watch.asked++;

@@ -28,6 +28,9 @@ public final class Gateway {
     private final Chaser chaser;
     private final VenueTiming timing;
     private final MassStatus massStatus;
+    private final StrayChaser strays;
+    private final LiveCheck liveCheck;
+    private final CorrectionPoller corrections;
     private VenueTerms venue;
 
     /** Hears what a gateway learns. */
@@ -55,6 +58,9 @@ public final class Gateway {
         this.listener = listener;
         chaser = new Chaser(venue, shards, term, time, asking, pace, listener);
         timing = chaser.timing;
+        strays = new StrayChaser(time, chaser);
+        liveCheck = new LiveCheck(time, chaser);
+        corrections = new CorrectionPoller(time, chaser);
         massStatus = new MassStatus(time, chaser);
     }
 
@@ -68,6 +74,18 @@ public final class Gateway {
 
     public MassStatus massStatus() {
         return massStatus;
+    }
+
+    public StrayChaser strays() {
+        return strays;
+    }
+
+    public LiveCheck liveCheck() {
+        return liveCheck;
+    }
+
+    public CorrectionPoller corrections() {
+        return corrections;
     }
 
     public Availability availability() {
@@ -148,16 +166,6 @@ public final class Gateway {
         chaser.written(watch);
     }
 
-    /** The venue says that a child works although its order has ended. Each such report earns one cancel. */
-    public void cancelStray(Order order, Child child) {
-        listener.logCancel(order.number(), venue.name(), child.id(), () -> {
-            VenueLine line = chaser.line();
-            if (line != null) {
-                line.cancel(Ticket.of(order, child));
-            }
-        });
-    }
-
     /** Sends one cancel for a child that the ledger does not have. A later list shows whether it worked. */
     public void cancelListed(ListedChild child) {
         VenueLine line = chaser.line();
@@ -206,6 +214,7 @@ public final class Gateway {
     public void connected(VenueLine connection, long venueMicros) {
         clock(venueMicros);
         chaser.connected(connection);
+        strays.connected();
         massStatus.connected(venueMicros);
     }
 
@@ -227,6 +236,11 @@ public final class Gateway {
         trouble(trouble, true);
     }
 
+    public void received(CorrectionPage page) {
+        clock(page.atMicros());
+        corrections.received(page);
+    }
+
     public void received(VenueReport report) {
         clock(report.atMicros());
         Watch watch = chaser.watch(report.childId());
@@ -243,6 +257,8 @@ public final class Gateway {
         } else if (watch != null) {
             notFound(watch, (VenueReport.NotFound) report);
         }
+        strays.heard(report, venue.finality());
+        liveCheck.heard(report);
     }
 
     /** A venue that has stopped reading goes on reporting resting children's fills, which shows nothing. */
@@ -274,9 +290,8 @@ public final class Gateway {
 
     private void notFound(Watch watch, VenueReport.NotFound answer) {
         answered(watch, answer.queryId(), answer.atMicros(), answer.asOfMicros());
-        long lastEntry = watch.ticket.lastEntryMicros();
         boolean ours = answer.queryId() >= watch.firstQueryId && answer.queryId() <= watch.lastQueryId;
-        boolean cannotArrive = lastEntry != 0 ? answer.asOfMicros() > lastEntry : venue.finality() == Finality.ORDERED;
+        boolean cannotArrive = watch.ticket.cannotArrive(answer.asOfMicros(), venue.finality());
         if (ours && cannotArrive && !watch.acknowledged) {
             listener.count(RoutingEvent.NOT_FOUND_FINAL);
             conclude(watch, ChildState.LOST, answer.asOfMicros(), "not found");

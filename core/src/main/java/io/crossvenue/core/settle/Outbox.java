@@ -159,7 +159,12 @@ final class Outbox {
         }
     }
 
-    private boolean takeQuery(double kept, long now) {
+    /** Spends a query, if one is left that nothing more urgent could need. */
+    boolean takeSpareQuery() {
+        return takeQuery(KEPT_FROM_SWEEPS, time.nowNs());
+    }
+
+    boolean takeQuery(double kept, long now) {
         boolean room = messages.has(kept, now) && queries.has(kept, now);
         if (room) {
             messages.take();

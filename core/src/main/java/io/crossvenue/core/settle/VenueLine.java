@@ -19,4 +19,7 @@ public interface VenueLine {
 
     /** Asks for a page of the session's children: the open ones, and those that ended since that time on its clock. */
     void list(String requestId, long sinceMicros, long cursor);
+
+    /** Asks for the busts and price corrections of the session's fills, from a cursor that an earlier page gave, or 0. */
+    void corrections(String requestId, long cursor);
 }

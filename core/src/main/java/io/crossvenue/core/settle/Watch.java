@@ -44,7 +44,7 @@ final class Watch {
 
     Watch(Order order, Child child, long nowNs) {
         this.order = order.number();
-        ticket = Ticket.of(order, child);
+        ticket = Ticket.of(order.terms(), child);
         parentAgeNs =
                 order.terms().immediate() ? Math.abs(child.createdAtMicros() - order.createdAtMicros()) * 1_000 : -1;
         proposedNs = nowNs;

@@ -7,7 +7,6 @@ import static io.crossvenue.core.order.ChildState.WORKING;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.core.desk.Finality;
-import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Status;
 import io.crossvenue.core.order.TimeInForce;
@@ -47,15 +46,15 @@ class OddVenueTest {
         shard.b.drop();
         long order = shard.buy(TimeInForce.GTC);
         shard.cancel(order);
-        shard.leader.settle(new Command.Settle(order, shard.a.child().childId(), List.of(), "ops", "never arrived"));
-        shard.commit();
+        shard.settle(order, false);
+        shard.a.doesNotFind(shard.a.child().childId(), shard.a.lastQuery(), 0);
         shard.a.cancels.clear();
 
         shard.a.reports(WORKING, 0);
         shard.a.reports(CANCELLED, 0);
 
         assertThat(shard.a.cancels).containsExactly(shard.a.child());
-        assertThat(shard.ledger.halt("A")).contains("reported it live");
+        assertThat(shard.ledger.alerts()).last().asString().contains("is live");
         assertThat(shard.order(order).status()).isEqualTo(Status.CANCELLED);
     }
 

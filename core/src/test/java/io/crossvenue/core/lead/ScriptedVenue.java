@@ -2,6 +2,7 @@ package io.crossvenue.core.lead;
 
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Execution;
+import io.crossvenue.core.order.Restatement;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.settle.Ticket;
 import io.crossvenue.core.settle.VenueLine;
@@ -10,6 +11,7 @@ import io.crossvenue.core.settle.VenueReport.About;
 import io.crossvenue.core.settle.VenueReport.Trouble;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /** A venue that notes what it is sent, and says only what a test tells it to. */
 final class ScriptedVenue {
@@ -19,6 +21,7 @@ final class ScriptedVenue {
     final List<Long> queries = new ArrayList<>();
     final List<String> listedCancels = new ArrayList<>();
     final List<String> pageRequests = new ArrayList<>();
+    final List<Map.Entry<String, Long>> polls = new ArrayList<>();
     private final TestShard shard;
 
     ScriptedVenue(String name, TestShard shard) {
@@ -28,6 +31,10 @@ final class ScriptedVenue {
 
     static Execution fill(String execId, long size) {
         return new Execution(execId, 5_000, size, 0);
+    }
+
+    static Execution restated(Execution fill, Restatement how) {
+        return new Execution(fill.execId(), fill.price(), fill.size(), fill.feeMicros(), 0, fill.liquidity(), how);
     }
 
     void logOn() {
@@ -53,6 +60,11 @@ final class ScriptedVenue {
                             @Override
                             public void list(String requestId, long sinceMicros, long cursor) {
                                 pageRequests.add(requestId + " " + cursor);
+                            }
+
+                            @Override
+                            public void corrections(String requestId, long cursor) {
+                                polls.add(Map.entry(requestId, cursor));
                             }
 
                             @Override

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.core.RoutingEvent;
 import io.crossvenue.core.desk.Finality;
-import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Note;
@@ -118,9 +117,8 @@ class SendOnceTest {
         shard.a.asks(5_000, 0);
         assertThat(shard.order(order).status()).isEqualTo(Status.PAUSED);
 
-        shard.leader.settle(new Command.Settle(
-                order, shard.a.child().childId(), List.of(ScriptedVenue.fill("x", 30)), "ops", "by phone"));
-        shard.commit();
+        shard.settle(order, false, ScriptedVenue.fill("x", 30));
+        shard.a.doesNotFind(shard.a.child().childId(), shard.a.lastQuery(), 0);
 
         assertThat(shard.order(order).status()).isEqualTo(Status.CANCELLED);
         assertThat(shard.order(order).filled()).isEqualTo(30);

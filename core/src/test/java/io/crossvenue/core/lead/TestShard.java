@@ -1,6 +1,7 @@
 package io.crossvenue.core.lead;
 
 import io.crossvenue.core.Fees;
+import io.crossvenue.core.Refusal;
 import io.crossvenue.core.RoutingEvent;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.DeskChange;
@@ -16,6 +17,7 @@ import io.crossvenue.core.market.Book;
 import io.crossvenue.core.market.Market;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.ChildState;
+import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.Holding;
 import io.crossvenue.core.order.Listing;
 import io.crossvenue.core.order.Order;
@@ -30,8 +32,11 @@ import io.crossvenue.core.settle.VenueReport;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 
 /** A leader, its committed ledger and two scripted venues, A and B, with one contract. Commits happen when told. */
 final class TestShard implements Leader.Listener, Ledger.Listener {
@@ -51,6 +56,7 @@ final class TestShard implements Leader.Listener, Ledger.Listener {
     private final Deque<Entry> uncommitted = new ArrayDeque<>();
     private final List<Order> accepted = new ArrayList<>();
     private final List<Runnable> awaitingCommit = new ArrayList<>();
+    private final Map<Long, Order> archive = new HashMap<>();
     private long term;
     private int submitted;
 
@@ -133,8 +139,26 @@ final class TestShard implements Leader.Listener, Ledger.Listener {
         commit();
     }
 
+    /** Settles A's newest child. The list gets the outcome once the venue has answered. */
+    List<Optional<Refusal>> settle(long order, boolean route, Execution... fills) {
+        List<Optional<Refusal>> outcome = new ArrayList<>();
+        leader.settle(
+                new Command.SettleByHand(
+                        new Command.Settle(order, a.child().childId(), List.of(fills), "ops", "by phone"), route),
+                refusal -> outcome.add(Optional.ofNullable(refusal)));
+        commit();
+        return outcome;
+    }
+
+    /** Moves every finished order out of the ledger. */
+    void archive() {
+        ledger.orders().finished().forEach(order -> archive.put(order.number(), order));
+        leader.propose(new Command.Evict(ledger.version()));
+        commit();
+    }
+
     Order order(long number) {
-        return ledger.orders().byNumber(number);
+        return Optional.ofNullable(ledger.orders().byNumber(number)).orElse(archive.get(number));
     }
 
     void waitMillis(long millis) {
@@ -172,7 +196,9 @@ final class TestShard implements Leader.Listener, Ledger.Listener {
     }
 
     @Override
-    public void unheld(long order, String venue, VenueReport.Found report) {}
+    public void findArchived(long order, String venue, VenueReport.Found report, BiConsumer<Order, Long> then) {
+        then.accept(archive.get(order), ledger.evictedThrough());
+    }
 
     @Override
     public void changed(Order order) {}

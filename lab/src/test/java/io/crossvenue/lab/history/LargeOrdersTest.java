@@ -12,6 +12,7 @@ import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TimeInForce;
 import io.crossvenue.router.front.Cursor;
 import io.crossvenue.router.front.Front;
+import io.crossvenue.venue.config.VenueEvent;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -44,8 +45,9 @@ class LargeOrdersTest {
         List<Execution> fills = IntStream.range(0, FILLS)
                 .mapToObj(fill -> new Execution(fill + "€".repeat(72), 4_000, 1, 0))
                 .toList();
-        routers.ask(front -> front.settleChild("ops", order.children().get(0).id(), fills, "by phone"));
-        routers.runFor(200);
+        routers.play(new VenueEvent.Cut(0.3));
+        routers.ask(front -> front.settleChild("ops", order.children().get(0).id(), fills, "by phone", false));
+        routers.runFor(600);
         return order.id();
     }
 

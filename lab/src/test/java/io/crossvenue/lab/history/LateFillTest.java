@@ -1,53 +1,68 @@
 package io.crossvenue.lab.history;
 
-import static io.crossvenue.lab.history.Routers.ANN;
 import static io.crossvenue.lab.history.Routers.key;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.lead.ShardHealth;
+import io.crossvenue.core.order.Correction;
+import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.Order;
-import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
+import io.crossvenue.core.order.Status;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TimeInForce;
 import io.crossvenue.router.front.Front;
+import io.crossvenue.venue.config.VenueEvent;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
-/** An operator settles a child by mistake, and it fills long after its order has left memory. */
+/** An operator settles a child on a venue that is cut off, and it fills long after its order has left memory. */
 class LateFillTest {
-    private static final Kill ALDER = new Kill(Kill.Scope.VENUE, "alder");
+    private static final Terms RESTING = new Terms(Side.BUY, Outcome.YES, 100, 4_000, TimeInForce.GTC, 0);
 
     private final Routers routers = Routers.trading(1);
 
     @Test
-    void aFillOfAnArchivedOrderAlertsAndSwitchesItsVenueOffForEveryShardUntilAnOperatorSaysOtherwise() {
-        Terms resting = new Terms(Side.BUY, Outcome.YES, 100, 4_000, TimeInForce.GTC, 0);
-        Order order = routers.ask(front -> front.submit(key("o"), resting)).order();
-        String child = order.children().get(0).id();
-        routers.runFor(100);
-        routers.ask(front -> front.settleChild("ops", child, List.of(), "not on their screen"));
-        routers.ask(front -> front.cancel(ANN, new OrderRef.ById(order.id())));
+    void aChildThatIsLiveIsNotSettled() {
+        String child = rest();
+
+        assertThat(routers.refusal(routers.follower()
+                        .send(front -> front.settleChild("ops", child, List.of(), "a wrong id", true))))
+                .isEqualTo(Refusal.Kind.CONFLICT);
+        routers.runFor(1_000);
+        assertThat(routers.childrenAtVenue()).isEqualTo(1);
+    }
+
+    @Test
+    void theNextLeaderBooksTheExcessOnTheArchivedOrder() {
+        String child = rest();
+        routers.play(new VenueEvent.Cut(6.0));
+        List<Execution> fills = List.of(new Execution("mine", 4_000, 60, 0));
+        Order ended = routers.ask(front -> front.settleChild("ops", child, fills, "by phone", false));
         routers.runFor(3_000);
-        Order ended = routers.order("o");
+        Order repeated = routers.ask(front -> front.settleChild("ops", child, fills, "by phone", false));
+        assertThat(repeated).isEqualTo(ended);
+        routers.leader().host.kill();
 
         routers.offerAt("0.40");
-        routers.runFor(1_000);
+        routers.runFor(5_000);
 
+        Order corrected = routers.order("o");
+        assertThat(corrected).extracting(Order::status, Order::fills).containsExactly(Status.CANCELLED, ended.fills());
+        assertThat(corrected.corrections()).extracting(Correction::sizeChange).containsExactly(40L);
         ShardHealth health = routers.ask(front -> front.health(0));
-        assertThat(health.alerts().get(0).text()).contains(child, "100 filled");
-        assertThat(health.venues().get(0).halt()).contains(child);
-        assertThat(routers.ask(LateFillTest::kills)).containsExactly(ALDER);
-        assertThat(routers.order("o")).isEqualTo(ended);
-
-        routers.ask(front -> front.change("ops", new DeskChange.SetKill(ALDER, false)));
-        routers.runFor(1_000);
+        assertThat(health.alerts().get(0).text()).contains(child, "late fill", "adds 40");
         assertThat(routers.ask(LateFillTest::kills)).isEmpty();
-        assertThat(routers.trade("next", 5).filled()).isEqualTo(5);
+    }
+
+    private String rest() {
+        Order order = routers.ask(front -> front.submit(key("o"), RESTING)).order();
+        routers.runFor(100);
+        return order.children().get(0).id();
     }
 
     private static CompletableFuture<List<Kill>> kills(Front front) {

@@ -25,26 +25,40 @@ final class Batch {
         this.tables = tables;
     }
 
+    /** A corrected order's earlier rows stay in the series, since a peer that copies it needs them for its holdings. */
     void add(Order order, byte[] row) {
         byte[] version = Rows.version(order.version());
         changes.add(new Change(Table.SERIES, version, row));
-        order.keys().forEach(key -> changes.add(new Change(Table.FILTERED, Rows.byKey(key), version)));
+        for (OrderKey key : order.keys()) {
+            if (order.end() == null || !takenOver(key, order)) {
+                changes.add(new Change(Table.FILTERED, Rows.byKey(key), version));
+            }
+        }
         point(order, version);
-        if (order.netYes() != 0) {
+        if (order.end() != null) {
+            changes.add(new Change(
+                    Table.GENERAL, Rows.byTraderAndVersion(order.key().trader(), order.supersedes()), null));
+        }
+        long change = order.netYesSince(order.supersedes());
+        if (change != 0) {
             byte[] key = Rows.holding(order.key().trader(), order.key().contract());
-            merge(key, old -> new Holding(old.netYes() + order.netYes(), order.version()));
+            merge(key, old -> new Holding(old.netYes() + change, order.version()));
         }
     }
 
     /** The order's own row stays until its file is discarded, and the marks hide it. */
     void remove(Order order) {
+        byte[] version = Rows.version(order.version());
         for (OrderKey key : order.keys()) {
             // A leader that had already forgotten this order may have let a newer one take its key.
-            if (Arrays.equals(tables.get(Table.FILTERED, Rows.byKey(key)), Rows.version(order.version()))) {
+            if (Arrays.equals(tables.get(Table.FILTERED, Rows.byKey(key)), version)) {
                 changes.add(new Change(Table.FILTERED, Rows.byKey(key), null));
             }
         }
-        point(order, null);
+        // A version with a later correction is kept for its own full time.
+        if (Arrays.equals(tables.get(Table.GENERAL, Rows.byNumber(order.number())), version)) {
+            point(order, null);
+        }
     }
 
     /** Keeps whichever holding is newer, so an order that a copied holding already counts is not counted again. */
@@ -65,6 +79,11 @@ final class Batch {
     static Holding stored(Tables tables, byte[] key) {
         byte[] holding = tables.get(Table.GENERAL, key);
         return holding == null ? Holding.NONE : Codec.decode(holding, Holding.class);
+    }
+
+    private boolean takenOver(OrderKey key, Order order) {
+        byte[] holder = tables.get(Table.FILTERED, Rows.byKey(key));
+        return holder != null && Rows.longAt(holder) > order.supersedes();
     }
 
     private void point(Order order, byte @Nullable [] version) {

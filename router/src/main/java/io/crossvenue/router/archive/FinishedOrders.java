@@ -21,7 +21,7 @@ public interface FinishedOrders {
     /** A trader's orders with versions above {@code afterVersion}, lowest first. */
     List<Order> ofTraderAfter(String trader, long afterVersion, int limit);
 
-    /** Everyone's orders with versions above {@code afterVersion}, lowest first. */
+    /** Everyone's orders with versions above {@code afterVersion}, lowest first. A corrected one comes again. */
     List<Order> after(long afterVersion, int limit);
 
     /** Outlives the orders that made it. */

@@ -10,7 +10,7 @@ import java.util.List;
  * applies the same rule to the result can tell whether more may follow it.
  */
 public final class Pageful {
-    /** A row is an order, a child, a fill, an amendment or a note. Most encode to under 100 bytes. */
+    /** A row is an order, a child, a fill, a correction, an amendment or a note. Most encode to under 100 bytes. */
     private static final long ROWS_MAX = 20_000;
 
     private final List<Order> orders = new ArrayList<>();
@@ -42,6 +42,7 @@ public final class Pageful {
         rows += 1L
                 + order.children().size()
                 + order.fills().size()
+                + order.corrections().size()
                 + order.amendments().size()
                 + order.notes().size();
     }

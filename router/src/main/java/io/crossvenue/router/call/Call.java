@@ -40,7 +40,7 @@ public sealed interface Call {
     record Get(String owner, OrderRef order) implements Call {}
 
     /** Answered with {@link Notice.One}. */
-    record Settle(String childId, List<Execution> fills, String note) implements Call {}
+    record Settle(String childId, List<Execution> fills, String note, boolean route) implements Call {}
 
     /** Answered with {@link Notice.One}. */
     record Resume(String orderId) implements Call {}

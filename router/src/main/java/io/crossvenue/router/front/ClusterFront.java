@@ -123,9 +123,13 @@ public final class ClusterFront implements Front {
     }
 
     @Override
-    public CompletableFuture<Order> settleChild(String by, String childId, List<Execution> fills, String note) {
+    public CompletableFuture<Order> settleChild(
+            String by, String childId, List<Execution> fills, String note, boolean route) {
         return map(
-                one(shardOf(new OrderRef.ById(OrderIds.parentOf(childId))), by, new Call.Settle(childId, fills, note)),
+                one(
+                        shardOf(new OrderRef.ById(OrderIds.parentOf(childId))),
+                        by,
+                        new Call.Settle(childId, fills, note, route)),
                 Accepted::order);
     }
 

@@ -89,7 +89,7 @@ public interface Front {
     CompletableFuture<Desk> change(String by, DeskChange change);
 
     /** Ends a child on an operator's word that these, with those already known, are all of its fills. */
-    CompletableFuture<Order> settleChild(String by, String childId, List<Execution> fills, String note);
+    CompletableFuture<Order> settleChild(String by, String childId, List<Execution> fills, String note, boolean route);
 
     /** Gives an order that reached its cap on children as many again. */
     CompletableFuture<Order> resume(String by, String orderId);

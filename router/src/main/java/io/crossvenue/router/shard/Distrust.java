@@ -6,10 +6,13 @@ import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.ledger.Ledger;
+import io.crossvenue.core.order.Order;
 import io.crossvenue.core.settle.VenueReport;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,12 +43,16 @@ final class Distrust {
         spreadHalts();
     }
 
-    private void checkArchived(long number, String venue, VenueReport.Found report) {
+    private void checkArchived(
+            long number, String venue, VenueReport.Found report, BiConsumer<@Nullable Order, Long> then) {
         lookup.read(
                 orders -> Optional.ofNullable(number > 0 ? orders.byNumber(number) : null),
-                (stored, through) -> stored.ifPresentOrElse(
-                        order -> term.leader.lateReport(order, venue, report),
-                        () -> unchecked(venue, report, "no such order is kept")),
+                (stored, through) -> {
+                    if (stored.isEmpty()) {
+                        unchecked(venue, report, "no such order is kept");
+                    }
+                    then.accept(stored.orElse(null), through);
+                },
                 refusal -> unchecked(venue, report, refusal.detail()));
     }
 

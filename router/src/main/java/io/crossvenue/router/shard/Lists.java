@@ -131,11 +131,11 @@ final class Lists {
         return !page.full();
     }
 
-    /** An order that is in both is the same in both, because only final orders are stored. */
+    /** Where the sorting takes two orders for one, the held one counts: it may have been corrected since it was stored. */
     private static Pageful merge(Stream<Order> held, List<Order> stored, Comparator<Order> sorting, int limit) {
         Set<Order> all = new TreeSet<>(sorting);
-        all.addAll(stored);
         held.forEach(all::add);
+        all.addAll(stored);
         return Pageful.of(all, limit);
     }
 }

@@ -4,6 +4,7 @@ import io.crossvenue.core.Invariant;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.Refusal.Kind;
 import io.crossvenue.core.ledger.Command;
+import io.crossvenue.core.ledger.HandSettlement;
 import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Holding;
@@ -16,6 +17,7 @@ import io.crossvenue.platform.Host;
 import io.crossvenue.router.RouterEvent;
 import io.crossvenue.router.call.Call;
 import io.crossvenue.router.call.Notice;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -97,26 +99,38 @@ final class OrderCalls {
                 }));
     }
 
+    /** The call is made again after a change of leader, and must then get the same answer. */
     void settle(Caller caller, Call.Settle call) {
-        findOpen(
-                caller,
-                OrderIds.parentOf(call.childId()),
-                order -> term.leader.settle(
-                        new Command.Settle(order.number(), call.childId(), call.fills(), caller.by(), call.note())));
+        find(caller, "", new OrderRef.ById(OrderIds.parentOf(call.childId())), order -> {
+            Command.Settle settle =
+                    new Command.Settle(order.number(), call.childId(), call.fills(), caller.by(), call.note());
+            if (HandSettlement.isRepeat(order, settle)) {
+                answer(caller, order, false);
+                return;
+            }
+            requireOpen(order);
+            term.leader.settle(new Command.SettleByHand(settle, call.route()), refusal -> {
+                if (refusal == null) {
+                    answer(caller, Objects.requireNonNull(ahead().orders().byNumber(order.number())), true);
+                } else {
+                    term.whenCommitted(() -> caller.refuse(refusal));
+                }
+            });
+        });
     }
 
     void resume(Caller caller, Call.Resume call) {
-        findOpen(caller, call.orderId(), order -> term.leader.propose(new Command.Resume(order.number(), caller.by())));
-    }
-
-    private void findOpen(Caller caller, String orderId, Consumer<Order> change) {
-        find(caller, "", new OrderRef.ById(orderId), order -> {
-            if (order.isFinal()) {
-                throw new Refusal(Kind.CONFLICT, "order " + order.id() + " has ended");
-            }
-            change.accept(order);
+        find(caller, "", new OrderRef.ById(call.orderId()), order -> {
+            requireOpen(order);
+            term.leader.propose(new Command.Resume(order.number(), caller.by()));
             answer(caller, order, true);
         });
+    }
+
+    private static void requireOpen(Order order) {
+        if (order.isFinal()) {
+            throw new Refusal(Kind.CONFLICT, "order " + order.id() + " has ended");
+        }
     }
 
     /** Gives the order that already has this key, if any, and what the ledger must be told of the search. */
@@ -159,7 +173,8 @@ final class OrderCalls {
                         ref instanceof OrderRef.ByKey byKey
                                 ? orders.byKey(byKey.key())
                                 : number > 0 ? orders.byNumber(number) : null),
-                (stored, through) -> visible.accept(stored.orElse(inMemory(ref))));
+                (stored, through) -> visible.accept(
+                        Optional.ofNullable(inMemory(ref)).or(() -> stored).orElse(null)));
     }
 
     private @Nullable Order inMemory(OrderRef ref) {

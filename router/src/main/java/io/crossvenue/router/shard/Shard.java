@@ -137,10 +137,12 @@ public final class Shard implements StateMachine {
             }
             leading.term.applied();
         }
-        effects.changed.values().stream().filter(Order::isFinal).forEach(order -> {
+        for (Order order : effects.ended) {
             archive.add(order);
-            finished.accept(order);
-        });
+            if (order.end() == null) {
+                finished.accept(order);
+            }
+        }
         effects.clear();
     }
 
@@ -280,12 +282,19 @@ public final class Shard implements StateMachine {
     private final class Effects implements Ledger.Listener {
         final Map<Long, Order> changed = new LinkedHashMap<>();
         final List<Order> accepted = new ArrayList<>();
+
+        /** Every final version, even one that a later command of the entry has corrected. */
+        final List<Order> ended = new ArrayList<>();
+
         boolean rulesChanged;
 
         @Override
         public void changed(Order order) {
             changed.remove(order.number());
             changed.put(order.number(), order);
+            if (order.isFinal()) {
+                ended.add(order);
+            }
         }
 
         @Override
@@ -312,6 +321,7 @@ public final class Shard implements StateMachine {
         void clear() {
             changed.clear();
             accepted.clear();
+            ended.clear();
             rulesChanged = false;
         }
     }

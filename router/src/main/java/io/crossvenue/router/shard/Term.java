@@ -20,6 +20,8 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * This replica's time as leader. It takes the {@link Leader}'s entries to the log, holds answers back until what they
@@ -49,15 +51,15 @@ final class Term implements Leader.Listener, Time {
     private final Deque<List<Runnable>> inFlight = new ArrayDeque<>();
 
     private List<Runnable> waiting = new ArrayList<>();
-    private Unheld unheld = (order, venue, report) -> {};
+    private Unheld unheld = (order, venue, report, then) -> {};
     private Alarm hold = Alarm.NONE;
     private boolean holding;
     private boolean flushing;
     private boolean over;
 
-    /** Hears {@link Leader.Listener#unheld}. */
+    /** Hears {@link Leader.Listener#findArchived}. */
     interface Unheld {
-        void report(long order, String venue, VenueReport.Found report);
+        void find(long order, String venue, VenueReport.Found report, BiConsumer<@Nullable Order, Long> then);
     }
 
     Term(Site site, Loop loop, Replica replica, Ledger committed, Market market, long number) {
@@ -164,8 +166,9 @@ final class Term implements Leader.Listener, Time {
     }
 
     @Override
-    public void unheld(long order, String venue, VenueReport.Found report) {
-        unheld.report(order, venue, report);
+    public void findArchived(
+            long order, String venue, VenueReport.Found report, BiConsumer<@Nullable Order, Long> then) {
+        unheld.find(order, venue, report, then);
     }
 
     @Override

@@ -3,8 +3,11 @@ package io.crossvenue.router.venues;
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Execution;
+import io.crossvenue.core.order.LiquidityFlag;
+import io.crossvenue.core.order.Restatement;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.settle.CorrectionPage;
 import io.crossvenue.core.settle.ListedChild;
 import io.crossvenue.core.settle.StatusPage;
 import io.crossvenue.core.settle.VenueReport;
@@ -69,6 +72,24 @@ final class Replies {
         return new StatusPage(page.id(), page.atMicros(), page.asOfMicros(), children, page.nextCursor());
     }
 
+    static CorrectionPage page(Reply.Corrections page) {
+        long at = page.atMicros();
+        List<VenueReport.Found> reports = page.trades().stream()
+                .filter(each -> sound(each.filled(), List.of(each.trade())))
+                .map(each -> new VenueReport.Found(
+                        each.id(),
+                        at,
+                        0,
+                        at,
+                        ChildState.PENDING,
+                        each.filled(),
+                        List.of(execution(each.trade())),
+                        Trouble.NONE,
+                        ""))
+                .toList();
+        return new CorrectionPage(page.id(), at, reports, page.nextCursor());
+    }
+
     private static String words(Reply.Reason reason) {
         return reason == Reply.Reason.NONE
                 ? ""
@@ -111,8 +132,18 @@ final class Replies {
     }
 
     private static List<Execution> executions(List<Reply.Trade> trades) {
-        return trades.stream()
-                .map(trade -> new Execution(trade.execId(), trade.price(), trade.size(), trade.feeMicros()))
-                .toList();
+        return trades.stream().map(Replies::execution).toList();
+    }
+
+    private static Execution execution(Reply.Trade trade) {
+        Reply.Correction how = trade.correction();
+        return new Execution(
+                trade.execId(),
+                trade.price(),
+                trade.size(),
+                trade.feeMicros(),
+                trade.atMicros(),
+                trade.maker() ? LiquidityFlag.MAKER : LiquidityFlag.TAKER,
+                how == null ? null : new Restatement(how.id(), how.bust(), how.atMicros()));
     }
 }

@@ -85,6 +85,11 @@ public final class VenueSession {
         }
 
         @Override
+        public void corrections(String requestId, long cursor) {
+            session.send(new Request.Corrections(requestId, cursor));
+        }
+
+        @Override
         public void query(Ticket child, long queryId) {
             session.send(new Request.Query(child.childId(), child.symbol(), child.side() == Side.BUY, queryId));
         }
@@ -109,6 +114,8 @@ public final class VenueSession {
                 return;
             }
             if (reply instanceof Reply.MassStatus page) {
+                gateway.received(Replies.page(page));
+            } else if (reply instanceof Reply.Corrections page) {
                 gateway.received(Replies.page(page));
             } else if (reply instanceof Reply.MassStatusRefused refused) {
                 gateway.pageRefused(Replies.trouble(refused.reason()));

@@ -102,6 +102,7 @@ public final class Finished {
                 now + random.nextInt(20_000),
                 version,
                 List.of(),
+                null,
                 null);
     }
 }

@@ -245,6 +245,9 @@ public final class Story {
             case NO_LIQUIDITY -> "no more size within the limit";
             case NO_VENUE -> "no venue could be reached";
             case CHILD_CAP -> "reached the cap on child orders";
+            case TIME_UP -> "worked for as long as it may";
+            case SETTLED -> "a child order was settled by hand";
+            case FILL_CAP -> "reached the cap on fills";
             case KILL_SWITCH -> "kill switch";
             case EXPIRY -> "reached its ExpireTime";
             case CONTRACT_CLOSED -> "the contract has closed";

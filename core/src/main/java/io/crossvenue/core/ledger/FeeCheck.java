@@ -1,0 +1,53 @@
+package io.crossvenue.core.ledger;
+
+import io.crossvenue.core.desk.VenueTerms;
+import io.crossvenue.core.money.Dollars;
+import io.crossvenue.core.money.FeeSchedule;
+import io.crossvenue.core.order.Child;
+import io.crossvenue.core.order.Execution;
+import io.crossvenue.core.order.Fill;
+import io.crossvenue.core.order.LiquidityFlag;
+import io.crossvenue.core.order.Order;
+import java.util.Objects;
+
+/** Compares fees with a venue's schedule. */
+final class FeeCheck {
+    /** Every alert about a fee has these words. */
+    static final String OVERCHARGED = "more than its schedule";
+
+    private FeeCheck() {}
+
+    /** How the venue charged too much for the fill. Empty if it did not, or did not say which rate applied. */
+    static String overcharge(VenueTerms venue, Order order, Fill fill) {
+        if (fill.liquidity() == LiquidityFlag.UNKNOWN) {
+            return "";
+        }
+        int price = venuePrice(order, Objects.requireNonNull(order.child(fill.childId())), fill.price());
+        FeeSchedule fee = venue.feeAt(fill.tradedAtMicros());
+        long due =
+                fee.feeMicros(fill.liquidity() == LiquidityFlag.MAKER ? fee.maker() : fee.taker(), price, fill.size());
+        return fill.feeMicros() <= due
+                ? ""
+                : "charged " + Dollars.moneyText(fill.feeMicros()) + " for " + fill.execId() + ", " + OVERCHARGED
+                        + "'s " + Dollars.moneyText(due) + "; check the desk's fee for this venue";
+    }
+
+    /** No fee is lower than this: nothing, or the venue's best rebate, however the fill was cut up and rounded. */
+    static long least(VenueTerms venue, Order order, Child child, Execution fill, long atMicros) {
+        int price = venuePrice(order, child, fill.price());
+        long least = 0;
+        for (long when : new long[] {child.createdAtMicros(), atMicros}) {
+            FeeSchedule fee = venue.feeAt(when);
+            for (long piece : new long[] {1, fill.size()}) {
+                long lower =
+                        Math.min(fee.feeMicros(fee.maker(), price, piece), fee.feeMicros(fee.taker(), price, piece));
+                least = Math.min(least, lower * (fill.size() / piece));
+            }
+        }
+        return least;
+    }
+
+    private static int venuePrice(Order order, Child child, int price) {
+        return order.terms().outcome().price(price, child.intent().listing().outcome());
+    }
+}

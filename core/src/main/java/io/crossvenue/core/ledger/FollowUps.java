@@ -1,0 +1,37 @@
+package io.crossvenue.core.ledger;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * What the venues are still to be asked about orders that may have left memory. It is immutable, and seldom changes.
+ *
+ * @param strays by child id
+ * @param correctionCursors by venue: the ledger has every correction that the venue lists up to here
+ */
+public record FollowUps(Map<String, Stray> strays, Map<String, Long> correctionCursors) {
+    public static final FollowUps NONE = new FollowUps(Map.of(), Map.of());
+
+    public long correctionCursor(String venue) {
+        return correctionCursors.getOrDefault(venue, 0L);
+    }
+
+    FollowUps with(Stray stray) {
+        return new FollowUps(changed(strays, map -> map.put(stray.child().id(), stray)), correctionCursors);
+    }
+
+    FollowUps withoutStray(String childId) {
+        return new FollowUps(changed(strays, map -> map.remove(childId)), correctionCursors);
+    }
+
+    FollowUps withCursor(String venue, long cursor) {
+        return new FollowUps(strays, changed(correctionCursors, map -> map.put(venue, cursor)));
+    }
+
+    private static <T> Map<String, T> changed(Map<String, T> old, Consumer<Map<String, T>> change) {
+        Map<String, T> copy = new LinkedHashMap<>(old);
+        change.accept(copy);
+        return copy;
+    }
+}

@@ -1,0 +1,72 @@
+package io.crossvenue.core.ledger;
+
+import io.crossvenue.core.Refusal;
+import io.crossvenue.core.desk.Desk;
+import io.crossvenue.core.desk.VenueTerms;
+import io.crossvenue.core.money.Dollars;
+import io.crossvenue.core.order.Child;
+import io.crossvenue.core.order.Execution;
+import io.crossvenue.core.order.Fill;
+import io.crossvenue.core.order.Note;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.Stop;
+import io.crossvenue.core.order.TradeList;
+import java.util.HashSet;
+import java.util.Objects;
+import java.util.Set;
+
+/** An operator's word on a child. It must be possible, and by default nothing is routed on the strength of it. */
+public final class HandSettlement {
+    private HandSettlement() {}
+
+    /** Changes the draft, or throws a {@link Refusal}. Returns what was done, for the alerts. */
+    static Note apply(Desk desk, Draft draft, Command.SettleByHand command) {
+        Command.Settle settle = command.settle();
+        Child child = draft.child(settle.childId());
+        VenueTerms venue = Objects.requireNonNull(desk.venue(child.venue()));
+        Refusal.require(
+                settle.executions().size() <= Order.FILLS_CAP, "fills may have at most " + Order.FILLS_CAP + " items");
+        Set<String> ids = new HashSet<>();
+        for (Execution fill : settle.executions()) {
+            Refusal.require(ids.add(fill.execId()), "fills has an execId twice");
+            requirePossible(venue, draft, child, fill);
+        }
+        Note done = Interventions.settle(draft, settle);
+        if (!command.route() && draft.stop == null) {
+            draft.stop = Stop.SETTLED;
+        }
+        return done;
+    }
+
+    /** Whether the same operator has already settled the child with these fills and this note. */
+    public static boolean isRepeat(Order order, Command.Settle settle) {
+        Child child = order.child(settle.childId());
+        return child != null
+                && child.settledByHand()
+                && order.notes()
+                        .contains(new Note(
+                                child.endedAtMicros(),
+                                settle.by(),
+                                Interventions.settled(child.id(), child.filled(), settle.note())))
+                && settle.executions().stream().allMatch(given -> {
+                    Fill fill = TradeList.find(order.fills(), child.id(), given.execId());
+                    return fill != null && fill.equals(fill.with(given.price(), given.size(), given.feeMicros()));
+                });
+    }
+
+    private static void requirePossible(VenueTerms venue, Draft draft, Child child, Execution fill) {
+        String of = " of fill '" + fill.execId() + "' ";
+        Refusal.require(
+                fill.size() >= 1 && fill.size() <= child.intent().size(),
+                "size" + of + "must be from 1 to the child's " + child.intent().size());
+        Refusal.require(fill.price() > 0 && fill.price() < Dollars.ONE, "price" + of + "must be above 0 and below 1");
+        Refusal.require(
+                draft.old.terms().side().cost(fill.price() - child.intent().price()) <= 0,
+                "price" + of + "is worse than the child's own "
+                        + Dollars.priceText(child.intent().price()));
+        long least = FeeCheck.least(venue, draft.old, child, fill, draft.atMicros);
+        Refusal.require(
+                fill.feeMicros() >= least,
+                "fee" + of + "is below " + Dollars.moneyText(least) + ", the least that " + venue.name() + " charges");
+    }
+}

@@ -1,0 +1,44 @@
+package io.crossvenue.core.ledger;
+
+import io.crossvenue.core.order.Child;
+import io.crossvenue.core.order.ChildState;
+import io.crossvenue.core.order.Stop;
+import org.jspecify.annotations.Nullable;
+
+/** A report about a child whose own fills can no longer change, because its order is final or an operator settled it. */
+final class LateReport {
+    /** How the venue went against its own word. Empty if it did not: an operator's word is not the venue's. */
+    final String contradiction;
+
+    /** The venue works a child that an operator settled, and nobody has been told yet. */
+    final boolean foundLive;
+
+    /** The child, if its venue has more to say about it. */
+    final @Nullable Stray stray;
+
+    /** Adds the corrections to the draft. {@code known} is the child as a stray, if it is one. */
+    LateReport(Draft draft, Command.Report report, @Nullable Stray known) {
+        Child child = draft.child(report.childId());
+        CorrectionMerge merge = new CorrectionMerge(draft, child);
+        long booked = merge.booked();
+        boolean told = known != null && known.alerted();
+        boolean explained = child.settledByHand()
+                ? report.filled() <= Math.max(booked, child.intent().size())
+                : booked > child.filled() && report.filled() <= booked;
+        contradiction = told || explained ? "" : Ledger.contradiction(draft.old, report);
+        foundLive = known != null && !told && report.state() == ChildState.WORKING;
+
+        merge.mergeLate(report);
+        if (merge.booked() > booked && !draft.old.isFinal() && draft.stop == null) {
+            // The remainder was being routed on an operator's word, which has proved wrong.
+            draft.stop = Stop.SETTLED;
+        }
+
+        boolean unitemised = report.filled() > merge.booked();
+        if (!contradiction.isEmpty() || foundLive || (known == null && unitemised)) {
+            stray = new Stray(child, draft.old.terms(), known == null ? draft.atMicros : known.sinceMicros(), true);
+        } else {
+            stray = report.state().endedByVenue() && !unitemised ? null : known;
+        }
+    }
+}

@@ -1,0 +1,52 @@
+package io.crossvenue.core.ledger;
+
+import io.crossvenue.core.desk.Desk;
+import io.crossvenue.core.desk.VenueTerms;
+import io.crossvenue.core.order.Correction;
+import io.crossvenue.core.order.Fill;
+import io.crossvenue.core.order.Note;
+import io.crossvenue.core.order.Order;
+import java.util.ArrayList;
+import java.util.List;
+
+/** What operators are told of an order's new fills and corrections. */
+final class TradeAlerts {
+    /** A wrong schedule shows on every fill, and must not push all other alerts out of the list. */
+    private static final long OVERCHARGE_EVERY_MICROS = 60_000_000;
+
+    private TradeAlerts() {}
+
+    static List<Note> of(Draft draft, Desk desk, List<Note> earlier) {
+        Order old = draft.old;
+        if (draft.fills.size() == old.fills().size()
+                && draft.corrections.size() == old.corrections().size()) {
+            return List.of();
+        }
+        List<Note> alerts = new ArrayList<>(0);
+        for (Correction correction : draft.corrections.subList(old.corrections().size(), draft.corrections.size())) {
+            String whose = " (" + old.key().trader() + ", " + old.key().contract() + ")";
+            alerts.add(alert(draft, correction.trade(), correction.describe() + whose));
+        }
+        for (Fill trade : draft.fills.subList(old.fills().size(), draft.fills.size())) {
+            VenueTerms venue = desk.venue(trade.venue());
+            String how = venue == null ? "" : FeeCheck.overcharge(venue, old, trade);
+            if (!how.isEmpty()) {
+                if (earlier.stream().noneMatch(alert -> toldOfOvercharge(alert, trade))) {
+                    alerts.add(alert(draft, trade, trade.venue() + " " + how));
+                }
+                break;
+            }
+        }
+        return alerts;
+    }
+
+    private static boolean toldOfOvercharge(Note alert, Fill trade) {
+        return alert.by().equals(trade.venue())
+                && Math.abs(trade.atMicros() - alert.atMicros()) < OVERCHARGE_EVERY_MICROS
+                && alert.text().contains(FeeCheck.OVERCHARGED);
+    }
+
+    private static Note alert(Draft draft, Fill trade, String text) {
+        return new Note(draft.atMicros, trade.venue(), trade.childId() + ": " + text);
+    }
+}

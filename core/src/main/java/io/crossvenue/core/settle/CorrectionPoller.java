@@ -1,0 +1,66 @@
+package io.crossvenue.core.settle;
+
+import io.crossvenue.core.Time;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a venue's list of corrections, slowly and all day. A finished child is never asked about again, so nothing else
+ * would find a bust whose report was lost.
+ */
+public final class CorrectionPoller {
+    private static final long EVERY_NS = 2_000 * Time.MILLIS;
+    private static final long UNANSWERED_NS = 500 * Time.MILLIS;
+
+    /** After a page that may not be the last, or when no query could be spared. */
+    private static final long SOON_NS = 50 * Time.MILLIS;
+
+    private final Time time;
+    private final Chaser chaser;
+    private @Nullable Reader reader;
+    private Time.Alarm alarm = Time.Alarm.NONE;
+    private String requestId = "";
+    private long askedAfter;
+
+    /** Takes the pages, and remembers where it is. */
+    public interface Reader {
+        long cursor();
+
+        /** Runs the task once it has taken in the whole page and moved its cursor, and never if it could not. */
+        void read(CorrectionPage page, Runnable done);
+    }
+
+    CorrectionPoller(Time time, Chaser chaser) {
+        this.time = time;
+        this.chaser = chaser;
+    }
+
+    public void start(Reader pages) {
+        reader = pages;
+        pollAfter(EVERY_NS);
+    }
+
+    void received(CorrectionPage page) {
+        if (reader != null && page.requestId().equals(requestId) && reader.cursor() == askedAfter) {
+            reader.read(page, () -> pollAfter(page.reports().isEmpty() ? EVERY_NS : SOON_NS));
+        }
+    }
+
+    private void poll() {
+        VenueLine line = chaser.line();
+        boolean asks = line != null && chaser.outbox.takeSpareQuery();
+        if (line != null && reader != null && asks) {
+            // The same question keeps its id, so that an answer which comes late is still of use.
+            if (requestId.isEmpty() || askedAfter != reader.cursor()) {
+                requestId = "C" + chaser.newQueryId();
+                askedAfter = reader.cursor();
+            }
+            line.corrections(requestId, askedAfter);
+        }
+        pollAfter(line == null || asks ? UNANSWERED_NS : SOON_NS);
+    }
+
+    private void pollAfter(long delayNs) {
+        alarm.cancel();
+        alarm = time.after(delayNs, this::poll);
+    }
+}

@@ -1,0 +1,101 @@
+package io.crossvenue.core.settle;
+
+import io.crossvenue.core.Time;
+import io.crossvenue.core.desk.Finality;
+import io.crossvenue.core.order.ChildState;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * Cancels and asks about the children that have ended in our books without their venue's word. Nobody waits for the
+ * answers, so it asks less and less often.
+ */
+public final class StrayChaser {
+    private static final long PAUSE_MIN_NS = 250 * Time.MILLIS;
+    private static final long PAUSE_MAX_NS = 30_000 * Time.MILLIS;
+
+    /** The pause is this many times shorter than the time for which we have been asking. */
+    private static final int PAUSE_DIVISOR = 10;
+
+    private final Time time;
+    private final Chaser chaser;
+    private final Map<String, Chase> chases = new LinkedHashMap<>();
+
+    /** Whoever wants a child chased. */
+    public interface Owner {
+        boolean stillWanted();
+
+        /** The venue does not have the child, and can no longer take it. */
+        void neverArrived();
+    }
+
+    private static final class Chase {
+        final Ticket ticket;
+        final Owner owner;
+        long sinceNs;
+        long queryId;
+        Time.Alarm alarm = Time.Alarm.NONE;
+
+        Chase(Ticket ticket, Owner owner) {
+            this.ticket = ticket;
+            this.owner = owner;
+        }
+    }
+
+    StrayChaser(Time time, Chaser chaser) {
+        this.time = time;
+        this.chaser = chaser;
+    }
+
+    public void chase(Ticket child, Owner owner) {
+        Chase chase = new Chase(child, owner);
+        if (chases.putIfAbsent(child.childId(), chase) == null) {
+            restart(chase);
+        }
+    }
+
+    void connected() {
+        chases.values().stream().toList().forEach(this::restart);
+    }
+
+    void heard(VenueReport report, Finality finality) {
+        Chase chase = chases.get(report.childId());
+        if (chase == null) {
+            return;
+        }
+        if (report instanceof VenueReport.Found found && found.state() == ChildState.WORKING) {
+            if (found.queryId() == 0) {
+                restart(chase);
+            } else {
+                chase.sinceNs = time.nowNs();
+            }
+        } else if (report instanceof VenueReport.NotFound answer
+                && answer.queryId() == chase.queryId
+                && chase.ticket.cannotArrive(answer.asOfMicros(), finality)) {
+            chase.owner.neverArrived();
+        }
+    }
+
+    private void restart(Chase chase) {
+        chase.sinceNs = time.nowNs();
+        chase.alarm.cancel();
+        round(chase);
+    }
+
+    private void round(Chase chase) {
+        Ticket ticket = chase.ticket;
+        if (!chase.owner.stillWanted()) {
+            chases.remove(ticket.childId());
+            return;
+        }
+        VenueLine line = chaser.line();
+        long pauseNs = (time.nowNs() - chase.sinceNs) / PAUSE_DIVISOR;
+        if (line != null) {
+            chaser.outbox.cancelStray(ticket.childId(), () -> line.cancel(ticket));
+            chase.queryId = chaser.askAside(ticket);
+            pauseNs = chase.queryId == 0 ? 0 : pauseNs;
+        }
+        long leastNs = PAUSE_MIN_NS + 2 * chaser.timing.roundTripNs(0.9);
+        chase.alarm = time.after(Math.min(Math.max(leastNs, pauseNs), PAUSE_MAX_NS), () -> round(chase));
+    }
+}

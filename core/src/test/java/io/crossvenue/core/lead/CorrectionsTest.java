@@ -1,0 +1,191 @@
+package io.crossvenue.core.lead;
+
+import static io.crossvenue.core.lead.ScriptedVenue.fill;
+import static io.crossvenue.core.lead.ScriptedVenue.restated;
+import static io.crossvenue.core.order.ChildState.CANCELLED;
+import static io.crossvenue.core.order.ChildState.FILLED;
+import static io.crossvenue.core.order.ChildState.PENDING;
+import static io.crossvenue.core.order.ChildState.WORKING;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
+
+import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.Finality;
+import io.crossvenue.core.desk.Limits;
+import io.crossvenue.core.order.Correction;
+import io.crossvenue.core.order.Execution;
+import io.crossvenue.core.order.Fill;
+import io.crossvenue.core.order.LiquidityFlag;
+import io.crossvenue.core.order.Note;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.Outcome;
+import io.crossvenue.core.order.Restatement;
+import io.crossvenue.core.order.Side;
+import io.crossvenue.core.order.Status;
+import io.crossvenue.core.order.Stop;
+import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.order.TimeInForce;
+import io.crossvenue.core.settle.CorrectionPage;
+import io.crossvenue.core.settle.VenueReport;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Corrections stand beside fills. */
+class CorrectionsTest {
+    private static final Execution FORTY = fill("e1", 40);
+    private static final Execution BUST = restated(FORTY, new Restatement("c1", true, 5));
+
+    private final TestShard shard = new TestShard(Finality.ORDERED);
+
+    @Test
+    void aBustOnAnOpenOrderAlertsAndIsNeverRoutedAgain() {
+        long order = shard.restOnA();
+        shard.a.reports(WORKING, 40, FORTY);
+
+        shard.a.reports(WORKING, 40, BUST);
+        shard.a.reports(FILLED, 100, fill("e2", 60));
+
+        assertThat(shard.order(order))
+                .extracting(Order::status, Order::filled, Order::netFilled)
+                .containsExactly(Status.FILLED, 100L, 60L);
+        assertThat(shard.a.orders).hasSize(1);
+        assertThat(shard.b.orders).isEmpty();
+        assertThat(shard.ledger.alerts()).singleElement().asString().contains("bust of e1 on A takes back 40");
+        assertThat(shard.ledger.halt("A")).isEmpty();
+    }
+
+    @Test
+    void reportsInAnyOrderAndAnyNumberOfTimesGiveOneResult() {
+        Execution sixty = fill("e2", 60);
+        List<Execution> words = List.of(
+                FORTY,
+                BUST,
+                sixty,
+                restated(sixty.withPrice(4_800), new Restatement("c2", false, 6)),
+                restated(sixty.withPrice(4_900), new Restatement("c3", false, 7)));
+        for (int seed = 0; seed < 200; seed++) {
+            Random random = new Random(seed);
+            TestShard other = new TestShard(Finality.ORDERED);
+            long order = other.restOnA();
+            List<Execution> heard = new ArrayList<>(words);
+            heard.addAll(words);
+            Collections.shuffle(heard, random);
+
+            for (Execution word : heard) {
+                other.a.reports(FILLED, 100, word);
+                if (random.nextBoolean()) {
+                    other.archive();
+                    other.newLeader();
+                }
+            }
+
+            assertThat(other.order(order).netFills())
+                    .as("seed %d", seed)
+                    .extracting(Fill::execId, Fill::price, Fill::size)
+                    .containsExactly(tuple("e2", 4_900, 60L));
+            assertThat(other.order(order).filled()).isEqualTo(100);
+            assertThat(other.ledger.halt("A")).isEmpty();
+        }
+    }
+
+    @Test
+    void aLostBustIsFoundInTheVenuesListAndTheNextLeaderReadsOnFromThere() {
+        long order = filledForty();
+        shard.archive();
+        shard.waitMillis(2_100);
+        Map.Entry<String, Long> poll = shard.a.polls.get(0);
+        long now = shard.a.now();
+        VenueReport.Found listed = new VenueReport.Found(
+                shard.a.child().childId(), now, 0, now, PENDING, 40, List.of(BUST), VenueReport.Trouble.NONE, "");
+
+        shard.leader.gateway("A").received(new CorrectionPage(poll.getKey(), now, List.of(listed), 1));
+        shard.commit();
+        shard.newLeader();
+        shard.a.polls.clear();
+        shard.waitMillis(2_100);
+
+        assertThat(shard.order(order).netFilled()).isZero();
+        assertThat(shard.a.polls).extracting(Map.Entry::getValue).containsExactly(1L);
+    }
+
+    @Test
+    void aBustMakesRoomUnderThePositionLimit() {
+        shard.change(new DeskChange.SetLimits("T", new Limits(0, 0, 0, 120, 0, 0)));
+        filledForty();
+        assertThatThrownBy(() -> shard.buy(TimeInForce.GTC)).hasMessageContaining("could reach 140");
+
+        shard.a.reports(CANCELLED, 40, BUST);
+
+        assertThat(shard.order(shard.buy(TimeInForce.GTC)).isFinal()).isFalse();
+    }
+
+    @Test
+    void aFillAfterTheVenuesOwnEndIsALateFillAndHaltsTheVenueOnce() {
+        long order = filledForty();
+        shard.archive();
+
+        shard.a.reports(WORKING, 70, fill("e3", 10));
+        shard.a.answers(CANCELLED, 70, FORTY, fill("e2", 20), fill("e3", 10));
+        shard.a.reports(WORKING, 70, fill("e3", 10));
+
+        assertThat(shard.order(order).corrections())
+                .extracting(Correction::kind, Correction::sizeChange)
+                .containsExactly(tuple(Correction.Kind.LATE_FILL, 10L), tuple(Correction.Kind.LATE_FILL, 20L));
+        assertThat(shard.order(order).filled()).isEqualTo(40);
+        assertThat(shard.ledger.halt("A")).contains("after it had ended");
+        assertThat(shard.ledger.alerts()).hasSize(3);
+    }
+
+    @Test
+    void aFeeAboveTheScheduleAlertsOnceAMinute() {
+        shard.restOnA();
+
+        shard.a.reports(WORKING, 10, charged("e1", 0));
+        assertThat(shard.ledger.alerts()).isEmpty();
+        shard.a.reports(WORKING, 20, charged("e2", 20_000));
+        shard.a.reports(WORKING, 30, charged("e3", 20_000));
+        shard.waitMillis(61_000);
+        shard.a.reports(WORKING, 40, charged("e4", 20_000));
+
+        assertThat(shard.ledger.alerts())
+                .extracting(Note::text)
+                .satisfiesExactly(
+                        text -> assertThat(text).contains("A charged 0.02 for e2, more than its schedule"),
+                        text -> assertThat(text).contains("for e4"));
+    }
+
+    @Test
+    void anOrderIsStoppedAtTheCapOnFillsAndKeepsThoseThatFollow() {
+        shard.b.drop();
+        long order = shard.submit(new Terms(Side.BUY, Outcome.YES, 100_000, 5_200, TimeInForce.GTC, 0));
+        int fills = 5 * Order.FILLS_CAP;
+
+        IntStream.range(1, Order.FILLS_CAP).forEach(n -> shard.a.reports(WORKING, n, fill("e" + n, 1)));
+        assertThat(shard.a.cancels).isEmpty();
+        shard.a.reports(WORKING, Order.FILLS_CAP, fill("e" + Order.FILLS_CAP, 1));
+        assertThat(shard.a.cancels).containsExactly(shard.a.child());
+        shard.newLeader();
+        IntStream.rangeClosed(1, fills).forEach(n -> shard.a.reports(CANCELLED, fills, fill("e" + n, 1)));
+
+        assertThat(shard.order(order))
+                .extracting(Order::status, Order::stop, Order::filled)
+                .containsExactly(Status.CANCELLED, Stop.FILL_CAP, (long) fills);
+    }
+
+    private long filledForty() {
+        long order = shard.restOnA();
+        shard.cancel(order);
+        shard.a.reports(CANCELLED, 40, FORTY);
+        return order;
+    }
+
+    private Execution charged(String execId, long feeMicros) {
+        return new Execution(execId, 5_000, 10, feeMicros, shard.a.now(), LiquidityFlag.MAKER, null);
+    }
+}

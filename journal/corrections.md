@@ -1,0 +1,60 @@
+# Corrections, and what an operator's word may rest on
+
+## The problem
+
+Three faults had one root: the ledger knew only fills that add, on orders that are open.
+
+- An operator settled a resting child of 1,000 by a wrong id. It stayed live, the order routed again, and the venues filled 2,000.
+- An operator recorded 60 under an id of their own. The venue reported the same 60 later, and the order showed 120 of 100.
+- A venue took back a fill of 40, and nothing changed.
+
+## Where a correction lives
+
+| Option | Why not, or why |
+|---|---|
+| Change the fills | Every client that has seen `filled` only grow, and a final order never change, would break. |
+| A separate table of corrections | Streams, cursors, lists, FIX and exports would each need a second source, merged by version. |
+| **On the order, which takes a new version** | Everything that carries an order carries its corrections, and a resumed stream needs nothing new. |
+
+An archived order comes back into the ledger inside the command that corrects it, with the archive's position, so replay needs
+no archive and a stale copy is refused.
+
+The first plan kept only an order's newest version among the finished. That breaks holdings: a replica that installs a snapshot
+would never store the first version, and one that copies holdings from a peer cannot tell whether they count it. So every final
+version stays in the series until it is evicted, and each adds only its own change (`Order.netYesSince`). The cost is one more row
+of the whole order for each correction, which would be quadratic for a large order whose fills were all busted one by one.
+
+## Matching an operator's fills
+
+An operator's ids need not be the venue's. The first design kept, for each settled child, the venue's executions that had been
+absorbed. That state either changes a final order with nothing to show for it, or outlives the order somewhere else for good.
+Cumulative size needs no state: a late fill is what the venue's total has beyond what the child has booked, taken from the last
+executions that the order does not show. The size is always right. When a long status answer comes in pages, the excess can be
+put under the wrong one of the venue's execution ids, and so at another of that child's prices.
+
+Refusing to settle a live child first looked at the child's last known state. That refuses a child whose venue has stalled, and
+allows one whose new leader has not logged on yet. The leader now asks the venue and waits for the answer. Silence allows the
+settlement, which is safe because by default nothing is routed on it, and the child is cancelled.
+
+## Finding a bust whose report was lost
+
+| Option | Cost |
+|---|---|
+| Ask about each filled child again later | A query for each child, and no delay is long enough. |
+| Compare the mass status with the archive | It lists orders by when they ended, and a bust does not end one. |
+| **Read the venue's list of corrections from a cursor** | One query every 2 s for each venue and shard, and a log entry only when there was a correction. |
+
+The cursor is in the ledger and moves only after the page's corrections, so a failover reads a page again and never skips one.
+A correction carries its fill's figures, so it can be booked before that fill's own report has come.
+
+## Very many fills
+
+Merging a report scanned and copied all of the order's fills, so n fills cost n² steps, and again for each status answer.
+`TradeList` shares one array and one index between an order's versions.
+
+| Bound | Why not, or why |
+|---|---|
+| Fold fills beyond a number into one | It loses execution ids, which reconciliation and busts need. |
+| Keep no more contracts at risk than there is room for fills | A hard bound, but every large order would be worked in slices for the sake of a rare one. |
+| Move old fills to the archive | A hard bound. Streams, FIX and exports would all have to page through one order. |
+| **Stop the order at 10,000 fills** | It loses nothing. What live children fill before their cancels land is still kept, so their size is the hard bound. |
