@@ -19,7 +19,8 @@ public final class NextStep {
 
     /** The command comes last, so that whoever shows the status can add options to it. */
     public static String acceptLoss(int self) {
-        return "if there is no newer disk to put back, run: crossvenue admin vouch " + self + ACCEPT_LOSS;
+        return "if there is no newer disk to put back, run on this router's machine: crossvenue admin vouch " + self
+                + ACCEPT_LOSS;
     }
 
     public static boolean endsWithVouching(String waitingFor) {

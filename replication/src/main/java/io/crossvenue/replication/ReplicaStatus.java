@@ -8,4 +8,9 @@ package io.crossvenue.replication;
  * @param ready whether it is caught up and voting
  * @param waitingFor what keeps it from being ready, for an operator; empty if nothing does
  */
-public record ReplicaStatus(String role, long term, int leader, long appliedIndex, boolean ready, String waitingFor) {}
+public record ReplicaStatus(String role, long term, int leader, long appliedIndex, boolean ready, String waitingFor) {
+    /** The same replica, not ready for this reason. */
+    public ReplicaStatus unready(String reason) {
+        return new ReplicaStatus(role, term, leader, appliedIndex, false, reason);
+    }
+}

@@ -180,7 +180,7 @@ final class Storm {
 
     /**
      * Leaves a leader or candidate holding the word of a router's earlier life. At first it reaches only that router,
-     * which then reboots out of its sight on an empty disk. The others come back in touch with it one by one.
+     * which then reboots out of its sight on an empty disk. Then one other crosses over to its side.
      */
     private void haunt(int router) {
         int counter = cluster.leader(0);
@@ -193,17 +193,24 @@ final class Storm {
             cluster.run(counter).ledgers.values().forEach(ledger -> ledger.onLoop(ledger.replica::handOver));
             world.runFor(Duration.ofNanos(random.nextLong(8_000_000)));
         }
+        Machine late = cluster.machine(random.nextInt(cluster.size()));
+        int lateMillis = 30 + random.nextInt(250);
         for (Machine other : machines) {
             if (other != rebooted) {
-                partition(haunted, other, 30 + random.nextInt(600));
+                partition(haunted, other, other == late ? lateMillis : random.nextInt(3000));
             }
         }
         world.runFor(Duration.ofMillis(random.nextInt(30)));
-        partition(haunted, rebooted, random.nextInt(2000));
+        partition(haunted, rebooted, random.nextInt(3000));
         rebooted.powerOff();
         rebooted.disk().erase();
         cluster.start(router);
-        world.schedule(random.nextLong(700_000_000), () -> isolate(haunted));
+        world.schedule(
+                lateMillis * 1_000_000L,
+                () -> machines.stream()
+                        .filter(other -> other != haunted)
+                        .forEach(other -> partition(late, other, random.nextInt(3000))));
+        world.runFor(Duration.ofMillis(lateMillis));
     }
 
     private void partition(Machine one, Machine other, int millis) {

@@ -103,7 +103,10 @@ final class Gate implements Handler<RoutingContext> {
             }
             Desk desk = lane.front().desk();
             Trader trader = desk.traderWithKeyHash(keyHash);
-            if (desk.revision() == 0 && operation.access() == Operation.Access.RESCUER) {
+            // A desk from a backup may not have the operator's key, and no leader can be asked.
+            boolean cannotJudge =
+                    desk.revision() == 0 || (trader == null && !lane.front().ready());
+            if (cannotJudge && operation.access() == Operation.Access.RESCUER) {
                 return rescuer();
             } else if (desk.revision() == 0) {
                 throw new Problem(

@@ -23,6 +23,9 @@ public interface LocalRouter {
     /** The first call makes a key, and saves it in the data folder as {@link #RESCUE_KEY_FILE}. */
     String rescueKeyHash();
 
+    /** Makes the key if need be, and returns the options with which a command on this machine would use it. */
+    String rescueOptions();
+
     void handOver();
 
     void vouchWithout(int router);

@@ -4,6 +4,8 @@ import io.crossvenue.api.Lane;
 import io.crossvenue.api.json.HealthJson;
 import io.crossvenue.api.metrics.Metrics;
 import io.crossvenue.core.desk.Desk;
+import io.crossvenue.replication.NextStep;
+import io.crossvenue.replication.ReplicaStatus;
 import io.crossvenue.router.front.Front;
 import io.vertx.core.buffer.Buffer;
 import java.util.List;
@@ -67,7 +69,19 @@ final class StatusCalls {
     }
 
     private CompletableFuture<List<Front.ReplicaView>> replicas() {
-        return local.replicas().thenApplyAsync(replicas -> replicas, lane.loop());
+        return local.replicas()
+                .thenApplyAsync(
+                        replicas -> replicas.stream().map(this::withRescueKey).toList(), lane.loop());
+    }
+
+    /** A router that cannot check operators' keys spells out a command that works without one. */
+    private Front.ReplicaView withRescueKey(Front.ReplicaView replica) {
+        ReplicaStatus status = replica.status();
+        if (lane.front().desk().revision() > 0 || !NextStep.endsWithVouching(status.waitingFor())) {
+            return replica;
+        }
+        ReplicaStatus spelled = status.unready(status.waitingFor() + " " + local.rescueOptions());
+        return new Front.ReplicaView(replica.shard(), replica.router(), spelled, replica.contact());
     }
 
     private String whyNotReady(List<Front.ReplicaView> replicas) {

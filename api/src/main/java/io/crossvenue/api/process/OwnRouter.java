@@ -67,16 +67,7 @@ final class OwnRouter implements LocalRouter, LocalRouter.FaultHooks {
         return warm.getAsBoolean() || !status.ready()
                 ? replica
                 : new Front.ReplicaView(
-                        replica.shard(),
-                        replica.router(),
-                        new ReplicaStatus(
-                                status.role(),
-                                status.term(),
-                                status.leader(),
-                                status.appliedIndex(),
-                                false,
-                                "its router's warm-up"),
-                        replica.contact());
+                        replica.shard(), replica.router(), status.unready("its router's warm-up"), replica.contact());
     }
 
     @Override
@@ -94,6 +85,20 @@ final class OwnRouter implements LocalRouter, LocalRouter.FaultHooks {
             rescueKey = key;
         }
         return Keys.hash(rescueKey);
+    }
+
+    @Override
+    public String rescueOptions() {
+        rescueKeyHash();
+        String authority =
+                config.usesTls() ? " --ca " + quoted(config.credentials().authority()) : "";
+        return "--url " + config.httpUrl(id) + authority + " --key-file "
+                + quoted(config.dataDir(id).resolve(RESCUE_KEY_FILE));
+    }
+
+    private static String quoted(Path path) {
+        String text = path.toAbsolutePath().normalize().toString();
+        return text.matches("[\\w./-]+") ? text : "'" + text.replace("'", "'\\''") + "'";
     }
 
     @Override

@@ -91,6 +91,19 @@ class AccessTest {
     }
 
     @Test
+    void aRouterWhoseRestoredDeskLacksTheOperatorsKeyAsksForTheRescueKey() {
+        server.front.ready = false;
+
+        assertThat(server.call("POST", "/v1/admin/vouch", "issued-after-the-backup", "{\"router\":1}")
+                        .body())
+                .contains("rescue.key");
+        assertThat(server.call("POST", "/v1/admin/vouch", TestServer.RESCUE_KEY, "{\"router\":1}")
+                        .statusCode())
+                .isEqualTo(202);
+        assertThat(server.vouchedWithout).containsExactly(1);
+    }
+
+    @Test
     void faultHooksDoNotExistUnlessConfigured() {
         assertThat(server.call("PUT", "/v1/admin/faults/isolate", OPERATOR, "{\"on\":true}")
                         .statusCode())

@@ -117,6 +117,11 @@ final class TestServer implements LocalRouter, AutoCloseable {
     }
 
     @Override
+    public String rescueOptions() {
+        return "--key-file rescue.key";
+    }
+
+    @Override
     public void handOver() {}
 
     @Override

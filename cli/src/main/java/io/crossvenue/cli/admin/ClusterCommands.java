@@ -6,6 +6,7 @@ import io.crossvenue.cli.client.ApiClient;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -78,24 +79,37 @@ final class ClusterCommands {
     @Command(
             name = "vouch",
             description =
-                    "Let a recovering router go on without one that is gone for good. Orders that only the lost router had are lost with it.")
+                    "Let a recovering router go on without data that is gone for good. Orders that only it held are lost with it.")
     static final class Vouch extends OperatorCommand {
         @Parameters(paramLabel = "ROUTER", description = "The id of the router that waits.")
         int router;
 
-        @Option(
-                names = "--without",
-                required = true,
-                paramLabel = "ROUTER",
-                description = "The id of the one that is gone. Its own id accepts the loss of its own disk.")
-        int gone;
+        @ArgGroup(multiplicity = "1")
+        Word word = new Word();
+
+        /** What the operator accepts. */
+        static final class Word {
+            @Option(
+                    names = "--without",
+                    paramLabel = "ROUTER",
+                    description = "The id of one that is gone. It is let back only with an empty folder.")
+            int gone;
+
+            @Option(names = "--accept-loss", description = "Go on with what the disks that answer still hold.")
+            boolean loss;
+        }
 
         @Override
         protected void run(ApiClient api) throws IOException, InterruptedException {
+            int gone = word.loss ? router : word.gone;
             api.only(router).call("POST", admin("vouch"), body().put("router", gone));
+            String done = gone == router ? "accepts the loss" : "no longer waits for router {without}";
             show(
                     body().put("router", router).put("without", gone),
-                    (out, asked) -> out.line(asked, "Router {router} no longer waits for router {without}."));
+                    (out, asked) -> out.line(
+                            asked,
+                            "Router {router} " + done
+                                    + ". If that was needed, trading starts stopped: see 'admin health'."));
         }
     }
 }

@@ -9,7 +9,6 @@ import io.crossvenue.platform.Host;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.replication.Membership;
 import io.crossvenue.replication.Replica;
-import io.crossvenue.replication.ReplicaStatus;
 import io.crossvenue.replication.node.Replication;
 import io.crossvenue.router.Policy;
 import io.crossvenue.router.RouterSettings;
@@ -154,15 +153,13 @@ public final class Router {
 
     public CompletableFuture<List<Front.ReplicaView>> localReplicas() {
         int self = site.settings().membership().self();
-        ReplicaStatus unidentified =
-                new ReplicaStatus("recovering", 0, -1, 0, false, "the other routers, to tell the cluster's identity");
         List<CompletableFuture<Front.ReplicaView>> views = held.stream()
                 .map(each -> CompletableFuture.supplyAsync(
                         () -> new Front.ReplicaView(
                                 each.number,
                                 self,
                                 each.shard == null
-                                        ? unidentified
+                                        ? replication.unidentifiedStatus()
                                         : each.shard.replica().status(),
                                 each.shard == null ? VenueContact.NONE : each.shard.venueContact()),
                         each.loop))
