@@ -1,0 +1,302 @@
+package io.crossvenue.api.fix;
+
+import static io.crossvenue.api.fix.Bench.BUY_100;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossvenue.core.Refusal;
+import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.Kill;
+import io.crossvenue.core.order.Status;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A trader who keeps its sequence numbers from one connection to the next, and knows nothing of cursors. */
+class StockEngineTest {
+    private static final String LOGON = "98=0|108=30|554=alice-key";
+
+    private final Bench bench = new Bench();
+    private final LedgerFront cluster = bench.cluster;
+    private RawTrader alice;
+    /** The first of the router's numbers that Alice has not read. */
+    private long nextIn;
+
+    private long nextOut;
+
+    @BeforeEach
+    void restAnOrder() {
+        alice = bench.connect("alice");
+        alice.send("A", LOGON);
+        alice.send("D", "11=a|" + BUY_100);
+        cluster.fill("a", "alder", 5_000, 10, 0);
+        bench.pass(3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void whatEndedLongBeforeTheNextLogonIsReportedAndNothingIsRepeated(boolean crash) {
+        disconnect(crash);
+        cluster.fill("a", "birch", 5_100, 90, 0);
+        bench.pass(600);
+
+        logOnAgain();
+
+        assertThat(reports(97, 17, 39, 14)).containsExactly("97=Y 17=K001-2:e2 39=2 14=100");
+    }
+
+    @Test
+    void aReportThatWasSentAndNeverReadIsReportedAgain() {
+        remember();
+        cluster.fill("a", "birch", 5_100, 90, 0);
+        bench.settle();
+        alice.hangUp();
+
+        logOnAgain();
+
+        assertThat(reports(97, 17)).containsExactly("97=Y 17=K001-2:e2");
+    }
+
+    @Test
+    void aLogonThatIsCutShortDoesNotPassOverWhatWasMissed() {
+        remember();
+        cluster.fill("a", "birch", 5_100, 90, 0);
+        bench.settle();
+        alice.hangUp();
+        cluster.stream.shut();
+        logOnAgain();
+        disconnect(true);
+        cluster.stream.open();
+
+        logOnAgain();
+
+        assertThat(reports(17)).containsExactly("17=K001-2:e2");
+    }
+
+    @Test
+    void anEngineThatHasLostWhatItConfirmedIsToldItAllAgain() {
+        disconnect(false);
+        nextIn = 2;
+
+        logOnAgain();
+
+        assertThat(reports(97, 17)).containsExactly("97=Y 17=K001:new", "97=Y 17=K001-1:e1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aCancelStoredWhileDisconnectedIsAskedForAndTakesEffectHoweverOld(boolean crash) {
+        disconnect(crash);
+        long cancel = nextOut++;
+        bench.pass(600);
+
+        logOnAgain();
+        replay(cancel, 600, "F", "11=c|41=a|55=RAIN|54=1");
+
+        assertThat(reports(11, 150)).containsExactly("11=c 150=4");
+    }
+
+    @Test
+    void aReplayedOrderIsARepeatOrFreshOrStale() {
+        disconnect(false);
+        long first = nextOut;
+        nextOut += 3;
+        bench.pass(600);
+
+        logOnAgain();
+        replay(first, 600, "D", "11=a|" + BUY_100, "11=stale|" + BUY_100);
+        alice.nextOut = first + 2;
+        alice.send("D", "43=Y|122=" + alice.time(-5) + "|11=fresh|" + BUY_100);
+
+        assertThat(reports(11, 150, 39, 103))
+                .containsExactly("11=a 150=I 39=1", "11=stale 150=8 39=8 103=8", "11=fresh 150=0 39=0");
+        assertThat(cluster.all()).hasSize(2);
+    }
+
+    @Test
+    void whatIsSentAfterTheLogonWaitsForTheGapBeforeIt() {
+        disconnect(false);
+        long order = nextOut++;
+        logOnAgain();
+
+        alice.send("F", "11=c|41=b|55=RAIN|54=1");
+        replay(order, 1, "D", "11=b|" + BUY_100);
+
+        assertThat(reports(11, 150)).containsExactly("11=b 150=0", "11=c 150=4");
+    }
+
+    @Test
+    void anOrderThatWasPendingWhenTheConnectionEndedIsAskedForAgain() {
+        bench.failNext(1_000, Refusal.Kind.OUTCOME_UNKNOWN, false);
+        long order = alice.nextOut;
+        alice.send("D", "11=b|" + BUY_100);
+        bench.pass(5);
+        disconnect(false);
+        cluster.failures.clear();
+
+        logOnAgain();
+        replay(order, 6, "D", "11=b|" + BUY_100);
+
+        assertThat(reports(11, 150)).containsExactly("11=b 150=0");
+    }
+
+    @Test
+    void anOrderThatWasRejectedJustBeforeACrashIsNotEnteredByItsReplay() {
+        kill(true);
+        long order = alice.nextOut;
+        alice.send("D", "11=b|" + BUY_100);
+        assertThat(alice.heard(11, 150)).endsWith("11=b 150=8");
+        disconnect(true);
+        kill(false);
+
+        logOnAgain();
+        replay(order, 1, "D", "11=b|" + BUY_100);
+        bench.pass(100);
+        assertThat(reports(11)).isEmpty();
+        bench.pass(30);
+
+        assertThat(reports(11, 150, 103)).containsExactly("11=b 150=8 103=8");
+        assertThat(cluster.all()).hasSize(1);
+    }
+
+    @Test
+    void aRefusalThatCannotBeSavedIsNotToldAndTheOrderIsPending() {
+        alice.take();
+        cluster.sessionsDown = true;
+        bench.failNext(2, Refusal.Kind.UNAVAILABLE, false);
+
+        alice.send("D", "11=b|" + BUY_100);
+        bench.pass(1);
+
+        assertThat(alice.heard(35, 150)).containsExactly("35=8 150=A", "35=8 150=0");
+    }
+
+    @Test
+    void aStaleReplacementIsTakenOnlyIfItAsksForLess() {
+        disconnect(false);
+        long first = nextOut;
+        nextOut += 2;
+        bench.pass(600);
+
+        logOnAgain();
+        replay(
+                first,
+                600,
+                "G",
+                "11=more|41=a|" + BUY_100.replace("38=100", "38=200"),
+                "11=less|41=a|" + BUY_100.replace("38=100", "38=50"));
+
+        assertThat(reports(35, 11, 150)).containsExactly("35=9 11=more", "35=8 11=less 150=5");
+    }
+
+    @Test
+    void aLongReplayIsSlowedAndNeverRefused() {
+        disconnect(false);
+        long first = nextOut;
+        int orders = Trading.REQUESTS_MAX + 500;
+        nextOut += orders;
+        logOnAgain();
+        cluster.answers.shut();
+
+        alice.nextOut = first;
+        for (int i = 0; i < orders; i++) {
+            alice.queue("D", "43=Y|122=" + alice.time(0) + "|11=n" + i + "|" + BUY_100);
+        }
+        bench.pass(15);
+        cluster.answers.open();
+        bench.pass(1);
+
+        assertThat(reports(35, 150)).hasSize(orders).containsOnly("35=8 150=0");
+    }
+
+    @Test
+    void anEngineThatSaysWhatItExpectsIsToldWhatWeExpect() {
+        disconnect(false);
+        long cancel = nextOut++;
+        cluster.fill("a", "birch", 5_100, 20, 0);
+
+        alice = bench.connect("alice");
+        alice.nextOut = nextOut;
+        alice.send("A", LOGON + "|789=" + nextIn);
+        assertThat(RawTrader.show(alice.all.get(0), 34, 789)).isEqualTo("34=" + nextIn + " 789=" + cancel);
+        alice.nextOut = cancel;
+        alice.send("F", "43=Y|122=" + alice.time(0) + "|11=c|41=a|55=RAIN|54=1");
+
+        assertThat(alice.heard(35, 150, 14)).containsExactly("35=8 150=F 14=30", "35=8 150=4 14=30");
+        assertThat(cluster.named("a").status()).isEqualTo(Status.CANCELLED);
+    }
+
+    @Test
+    void aLogonIsRefusedWhileItsSessionCannotBeRead() {
+        disconnect(false);
+        cluster.sessionsDown = true;
+
+        alice = bench.connect("alice");
+        alice.nextOut = nextOut;
+        alice.send("A", LOGON + "|789=" + nextIn);
+
+        assertThat(alice.heard(35, 34, 58))
+                .containsExactly("35=5 34=" + 100 * nextOut
+                        + " 58=this router cannot open the session; try another: no leader");
+    }
+
+    private void kill(boolean on) {
+        cluster.revise(new DeskChange.SetKill(new Kill(Kill.Scope.DESK, ""), on));
+        bench.settle();
+    }
+
+    private void remember() {
+        bench.settle();
+        nextIn = Long.parseLong(alice.all.get(alice.all.size() - 1).get(34)) + 1;
+        nextOut = alice.nextOut;
+    }
+
+    /** A router that crashes saves nothing more. Its late tries are dropped once another connection has the session. */
+    private void disconnect(boolean crash) {
+        cluster.sessionsDown = crash;
+        remember();
+        alice.hangUp();
+    }
+
+    /** Logs on with the numbers that she has kept, and asks for her gap. */
+    private void logOnAgain() {
+        alice = bench.connect("alice");
+        cluster.sessionsDown = false;
+        alice.nextOut = nextOut;
+        alice.answersTestRequests = false;
+        alice.send("A", LOGON);
+        alice.send("2", "7=" + nextIn + "|16=0");
+    }
+
+    /** Answers the router's ResendRequest with these messages, from this number, and gap fills around them. */
+    private void replay(long first, long ageSec, String type, String... messages) {
+        Map<Integer, String> request = alice.all.stream()
+                .filter(message -> message.get(35).equals("2"))
+                .findFirst()
+                .orElseThrow();
+        long live = alice.nextOut;
+        alice.nextOut = Long.parseLong(request.get(7));
+        assertThat(alice.nextOut).isLessThanOrEqualTo(first);
+        if (alice.nextOut < first) {
+            alice.send("4", "43=Y|123=Y|36=" + first);
+        }
+        alice.nextOut = first;
+        for (String fields : messages) {
+            alice.send(type, "43=Y|122=" + alice.time(-ageSec) + "|" + fields);
+        }
+        if (alice.nextOut < nextOut - 1) {
+            alice.send("4", "43=Y|123=Y|36=" + nextOut);
+        }
+        alice.nextOut = live;
+        alice.answersTestRequests = true;
+    }
+
+    private List<String> reports(int... tags) {
+        return alice.take().stream()
+                .filter(message -> !List.of("2", "4").contains(message.get(35)))
+                .map(message -> RawTrader.show(message, tags))
+                .toList();
+    }
+}
