@@ -25,8 +25,8 @@ threads take longer to wake. Philadelphia wins on time, CPU and garbage, and los
 session's fields.
 
 What settled it is that the main thing QuickFIX/J offers, a stored session with resends, is of no use here: a trader must be
-able to move to a router that has none of that state. We use Philadelphia's parser through `wire.fix`, and our own session
-rules. QuickFIX/J became the tests' independent engine and dictionary.
+able to move to a router that has none of that state. We used Philadelphia's parser through `wire.fix`, and our own session
+rules; [the parser is now ours too](fix-sessions.md#the-parser). QuickFIX/J became the tests' independent engine and dictionary.
 
 ## Sequence numbers without a store
 
@@ -45,6 +45,9 @@ We derive our number from theirs: a Logon numbered n is answered at 100 n. That 
 the trader, and a TestRequest makes the trader spend a number. The first design held reports back until the Heartbeat came.
 That is needless: the TestRequest is in the same stream, so an engine that has read past it has answered it. The cost is a
 ceiling of 20 million on a Logon's number.
+
+A session that is continued now also has a checkpoint in the log: see [fix-sessions.md](fix-sessions.md), which also replaces the
+answer below to a ClOrdID that is in use.
 
 ## States into events
 

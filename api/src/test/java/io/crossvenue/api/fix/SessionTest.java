@@ -245,6 +245,16 @@ class SessionTest {
     }
 
     @Test
+    void aTrailerThatIsTooShortDoesNotTakeTheNextMessageWithIt() {
+        RawTrader alice = bench.logOn("alice");
+
+        alice.write("8=FIX.4.4|9=5|35=0|10=0|".replace('|', '\u0001'));
+        alice.send("D", "11=a|" + BUY_100);
+
+        assertThat(alice.heard(11, 150)).containsExactly("11=a 150=0");
+    }
+
+    @Test
     void silentConnectionsGiveWayToATraderButTradersDoNotGiveWayToThem() {
         RawTrader alice = bench.logOn("alice");
         List<RawTrader> silent =

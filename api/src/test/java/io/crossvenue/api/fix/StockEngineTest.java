@@ -238,8 +238,8 @@ class StockEngineTest {
         alice.send("A", LOGON + "|789=" + nextIn);
 
         assertThat(alice.heard(35, 34, 58))
-                .containsExactly("35=5 34=" + 100 * nextOut
-                        + " 58=this router cannot open the session; try another: no leader");
+                .containsExactly(
+                        "35=5 34=" + 100 * nextOut + " 58=this router cannot open the session; try another: no leader");
     }
 
     private void kill(boolean on) {

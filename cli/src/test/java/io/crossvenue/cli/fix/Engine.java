@@ -2,17 +2,21 @@ package io.crossvenue.cli.fix;
 
 import java.io.ByteArrayInputStream;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import quickfix.ApplicationAdapter;
 import quickfix.CompositeLogFactory;
 import quickfix.ConfigError;
 import quickfix.DefaultMessageFactory;
 import quickfix.FieldNotFound;
+import quickfix.FileStoreFactory;
 import quickfix.LogFactory;
 import quickfix.MemoryStoreFactory;
 import quickfix.Message;
@@ -32,6 +36,11 @@ final class Engine extends ApplicationAdapter implements AutoCloseable {
     private final SocketInitiator initiator;
 
     Engine(String trader, String key, int port, int sparePort, String setting) throws ConfigError {
+        this(trader, key, port, sparePort, setting, null);
+    }
+
+    /** With a folder, it keeps its numbers and messages in QuickFIX/J's file store there. */
+    Engine(String trader, String key, int port, int sparePort, String setting, Path store) throws ConfigError {
         String settings = """
                 [SESSION]
                 ConnectionType=initiator
@@ -48,10 +57,15 @@ final class Engine extends ApplicationAdapter implements AutoCloseable {
                 SocketConnectPort1=%d
                 %s
                 """.formatted(trader, key, port, sparePort, setting);
+        SessionSettings parsed =
+                new SessionSettings(new ByteArrayInputStream(settings.getBytes(StandardCharsets.UTF_8)));
+        if (store != null) {
+            parsed.setString(FileStoreFactory.SETTING_FILE_STORE_PATH, store.toString());
+        }
         initiator = new SocketInitiator(
                 this,
-                new MemoryStoreFactory(),
-                new SessionSettings(new ByteArrayInputStream(settings.getBytes(StandardCharsets.UTF_8))),
+                store == null ? new MemoryStoreFactory() : new FileStoreFactory(parsed),
+                parsed,
                 new CompositeLogFactory(new LogFactory[0]),
                 new DefaultMessageFactory());
         initiator.start();
@@ -66,14 +80,19 @@ final class Engine extends ApplicationAdapter implements AutoCloseable {
 
     /** Takes fields as {@code 35=D|11=a}. */
     void send(String fields) throws InterruptedException {
+        await("a logon", initiator::isLoggedOn);
+        store(fields);
+    }
+
+    /** The same without waiting for a logon. Until there is one, the engine only numbers and stores the message. */
+    void store(String fields) {
         Message message = new Message();
         for (String field : fields.split("\\|", 0)) {
             String[] parts = field.split("=", 2);
             int tag = Integer.parseInt(parts[0]);
-            (tag == 35 || tag == 97 ? message.getHeader() : message).setString(tag, parts[1]);
+            (Set.of(35, 50, 97).contains(tag) ? message.getHeader() : message).setString(tag, parts[1]);
         }
-        await("a logon", initiator::isLoggedOn);
-        Session.lookupSession(initiator.getSessions().get(0)).send(message);
+        session().send(message);
     }
 
     /** Waits for a message with all of these fields. */
@@ -86,15 +105,33 @@ final class Engine extends ApplicationAdapter implements AutoCloseable {
                                 .allMatch(field -> message.toString().contains("\u0001" + field + "\u0001"))));
     }
 
+    /** Logs out, and stays so until {@link #logOn}. */
+    void logOut() throws InterruptedException {
+        session().logout();
+        await("a logout", () -> !initiator.isLoggedOn());
+    }
+
+    void logOn() {
+        session().logon();
+    }
+
+    private Session session() {
+        return Session.lookupSession(initiator.getSessions().get(0));
+    }
+
     int filled() {
         return fills.values().stream().mapToInt(Integer::intValue).sum();
     }
 
     void await(String what, BooleanSupplier condition) throws InterruptedException {
+        await(what, condition, () -> ", after " + heard + " and " + complaints);
+    }
+
+    static void await(String what, BooleanSupplier condition, Supplier<String> context) throws InterruptedException {
         long deadlineNs = System.nanoTime() + TimeUnit.SECONDS.toNanos(60);
         while (!condition.getAsBoolean()) {
             if (System.nanoTime() > deadlineNs) {
-                throw new AssertionError("never got " + what + ", after " + heard + " and " + complaints);
+                throw new AssertionError("never got " + what + context.get());
             }
             Thread.sleep(10);
         }

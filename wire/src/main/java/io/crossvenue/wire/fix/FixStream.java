@@ -43,8 +43,7 @@ abstract class FixStream extends FramedHandler {
                     return skip(unread, i);
                 }
             } else if (b == FixParser.SOH && digits > 0) {
-                bodyOffset = i + 1;
-                return bodyOffset + bodyBytes + TRAILER_BYTES;
+                return withTrailer(unread, i + 1, bodyBytes);
             } else if (b >= '0' && b <= '9' && digits < LENGTH_DIGITS_MAX) {
                 bodyBytes = bodyBytes * 10 + b - '0';
             } else {
@@ -53,6 +52,24 @@ abstract class FixStream extends FramedHandler {
             }
         }
         return 0;
+    }
+
+    /** Without its trailer a frame is skipped only to the end of its body, since the next message may begin just there. */
+    private int withTrailer(ByteBuffer unread, int headBytes, int bodyBytes) {
+        int length = headBytes + bodyBytes + TRAILER_BYTES;
+        if (length <= unread.remaining()) {
+            byte[] bytes = unread.array();
+            int start = unread.arrayOffset() + unread.position();
+            int trailer = start + headBytes + bodyBytes;
+            if (!holds(bytes, trailer - 1, "\u000110=")
+                    || bytes[start + length - 1] != FixParser.SOH
+                    || FixParser.whole(bytes, trailer + 3, trailer + 6) != checkSum(bytes, start, trailer)) {
+                garbled("a wrong CheckSum (10) or BodyLength (9)");
+                return length - TRAILER_BYTES;
+            }
+        }
+        bodyOffset = headBytes;
+        return length;
     }
 
     /** Returns how many bytes come before the next that could begin a message. */
@@ -76,17 +93,10 @@ abstract class FixStream extends FramedHandler {
         }
         byte[] bytes = frame.array();
         int start = frame.arrayOffset() + frame.position();
-        int end = start + frame.remaining();
-        int body = start + bodyOffset;
-        int trailer = end - TRAILER_BYTES;
-        if (!holds(bytes, trailer - 1, "\u000110=")
-                || bytes[end - 1] != FixParser.SOH
-                || FixParser.whole(bytes, trailer + 3, trailer + 6) != checkSum(bytes, start, trailer)) {
-            garbled("a wrong CheckSum (10) or BodyLength (9)");
-        } else if (!holds(bytes, body, "35=")) {
-            garbled("MsgType (35) must be the third field");
+        if (holds(bytes, start + bodyOffset, "35=")) {
+            message(parser.parse(bytes, start + bodyOffset, start + frame.remaining() - TRAILER_BYTES));
         } else {
-            message(parser.parse(bytes, body, trailer));
+            garbled("MsgType (35) must be the third field");
         }
     }
 

@@ -1,0 +1,76 @@
+# Continuing a stock FIX engine's session on any router
+
+## The problem
+
+The first release remembered nothing of a FIX session. A program that kept our cursor lost nothing. A stock engine lost a fill
+whose order ended more than a few seconds before its next Logon, because its ResendRequest got a gap fill. A cancel that it had
+numbered and stored while disconnected was never asked for. Two things must be known on any router: which reports the engine has
+read, and which of its messages were answered. No order or report may wait for that to be saved.
+
+## Options
+
+These were compared by reasoning. Only the last was built.
+
+| Option | Verdict |
+|---|---|
+| Replicate every message before it leaves, and resend by number | Exact, with no repeats. It puts a second commit before every report, and one session's reports come from all shards. |
+| Derive the numbers from the log | A session merges several shards' streams with rejects and heartbeats, in an order that no log has. |
+| Keep nothing: report the last day, and ask from 1, at every Logon | Each reconnection replays a day both ways, and a trader away for longer still loses fills. |
+| Keep the store on the router | A trader must be able to leave a dead router. |
+| **A checkpoint in the log that trails the session** | Safe because both directions bear repeats: ExecIDs come from the order, and ClOrdIDs identify orders. |
+
+A checkpoint is (their next number, our next number, the stream's cursor). Each API thread saves all of its changed sessions in
+one command every 500 ms, so the log gains at most a few entries a second for each thread, whatever the load. A Logon costs one
+commit. The checkpoints are in shard 0, which already holds the keys: the same call then stops a router that is behind from
+accepting a revoked key, and a session's home does not move when shards are added. The price is that a Logon needs shard 0.
+
+## Knowing what was read
+
+- A TestRequest, 2 s after a report, confirms all before it. That alone would repeat up to 2 s of reports at every Logon.
+- So the latest, unconfirmed checkpoint is saved too. Our Logon always leaves a gap, and the BeginSeqNo of the engine's
+  ResendRequest shows whether it read that far. After a logout, or a crash half a second after the last report, nothing is repeated
+  but the New of an order with no fills.
+- That number means something only until the next connection moves it. Our own gap fill does so, and a Logon that was cut short
+  would then pass over the missed reports. So opening a session drops the unconfirmed checkpoint, and commits before we answer.
+  For the same reason a refused Logon is numbered beyond a gap.
+- An engine that asks for less than it confirmed has lost its store's tail, and is told everything since its numbers began.
+- The old limit of 20,000 replayed orders ended the session. A stock engine would have met it at every Logon, so the replay now
+  goes at the reader's pace.
+
+## Replays
+
+Asking for the gap brings a danger that the old design did not have. An order is refused, the router dies before the next
+checkpoint, and the engine replays the order to a router that takes it. The trader thinks it dead, and may have sent another.
+
+| Option | Verdict |
+|---|---|
+| Save each refusal before telling it | A commit for each order that is shed, just when the log is overloaded |
+| Never enter a replayed order after a crash | It also refuses the order that was stored while disconnected, which is the common case. |
+| **Save "this session is refusing" before the first refusal, and keep it for 5 s** | One commit for a run of refusals. Only a crash within such a run makes replays doubtful. |
+
+A doubtful order is looked up, not entered, and rejected once it is stale. If the flag cannot be saved, the order is reported as
+Pending New, which is then the truth. Sessions that log on with ResetSeqNumFlag or a cursor are not asked for replays, so they are
+always saved as refusing, and their refusals never wait.
+
+Every FIX order has a deadline of its first SendingTime plus 2 minutes, judged by the log's clock, so "stale" is final. Thirty
+seconds would suit an `ioc` order better, but would refuse every order of an engine whose clock is as slow as the standard
+allows. The deadline cannot be `enterBy`: that is a term, and a PossResend has a new SendingTime. It is stored beside the terms,
+with the routing fields and a token. The token tells a duplicate from our own message repeated to a new leader.
+
+## Busts
+
+CumQty and AvgPx are net of busts, as an order management system expects, while `filled` over HTTP stays gross. FIX cancels
+whole executions, so a bust of part of a fill is a Trade Correct to what is left.
+
+## The parser
+
+Philadelphia 2.0.0 ends every field at the first delimiter and reads any byte of a tag as a digit. After
+`354=5|355=note||762=NO` the outcome was lost, and `2B=3` was OrderQty. Checking frames before it would have meant parsing them
+twice, and it could still not hold a data field. Our parser indexes the frame in place, and the writer fills one array. That also
+removed the limits of 64 fields and 256 bytes that ended sessions, and the 44 KB that each connection preallocated.
+
+## What the acceptance scripts found
+
+QuickFIX/J's 65 scripts for FIX 4.4 were played against a real router by a throwaway script. They found one fault in the new code:
+after a short CheckSum field, skipping the whole frame took the start of the next message with it. `docs/fix.md` lists the ten that
+differ on purpose.
