@@ -93,16 +93,21 @@ final class Routers {
     }
 
     static Routers trading(long seed, Finality finality) {
-        return trading(seed, finality, ArchiveOptions.DEFAULT, 1);
+        return trading(seed, finality, ArchiveOptions.DEFAULT, 1, 3);
     }
 
     static Routers keepingOrdersFor(long seed, long retentionMillis) {
-        return trading(seed, Finality.ORDERED, ArchiveOptions.DEFAULT.withRetentionMillis(retentionMillis), 1);
+        return trading(seed, Finality.ORDERED, ArchiveOptions.DEFAULT.withRetentionMillis(retentionMillis), 1, 3);
     }
 
     /** The desk then has a second contract, {@link #onAnotherShard}, which no venue lists. */
     static Routers sharded(long seed, int shards) {
-        return trading(seed, Finality.ORDERED, ArchiveOptions.DEFAULT, shards);
+        return trading(seed, Finality.ORDERED, ArchiveOptions.DEFAULT, shards, 3);
+    }
+
+    /** Each shard is on three of the routers. Shard 0 is on the first three. */
+    static Routers spread(long seed, int shards, int count) {
+        return trading(seed, Finality.ORDERED, ArchiveOptions.DEFAULT, shards, count);
     }
 
     static String onAnotherShard(int shards) {
@@ -113,14 +118,14 @@ final class Routers {
                 .orElseThrow();
     }
 
-    private static Routers trading(long seed, Finality finality, ArchiveOptions archive, int shards) {
+    private static Routers trading(long seed, Finality finality, ArchiveOptions archive, int shards, int count) {
         Routers routers = new Routers(
                 seed,
-                id -> forgetful(id, finality, archive, shards),
+                id -> forgetful(id, finality, archive, shards, count),
                 host -> folder -> new OrderStore(new DiskTables(host.disk(), folder)));
         routers.startVenue();
         for (Node node : routers.nodes) {
-            RouterSettings own = forgetful(node.id, finality, archive, shards);
+            RouterSettings own = forgetful(node.id, finality, archive, shards, count);
             Replication.create(node.machine.start().disk(), own.dataDir(), "K7Q2M9XA", own.membership());
             node.start();
         }
@@ -175,8 +180,10 @@ final class Routers {
 
     /** Until each running router is caught up and voting, and has had time to hear from the venue. */
     void awaitReady() {
-        await(() ->
-                running().allMatch(node -> node.front.ready() && node.status().ready()));
+        await(() -> running()
+                .allMatch(node -> node.front.ready()
+                        && result(node.router.localReplicas()).stream()
+                                .allMatch(replica -> replica.status().ready())));
         runFor(500);
     }
 
@@ -265,7 +272,7 @@ final class Routers {
         return nodes.stream().filter(node -> node.host != null && node.host.alive());
     }
 
-    private static RouterSettings forgetful(int id, Finality finality, ArchiveOptions archive, int shards) {
+    private static RouterSettings forgetful(int id, Finality finality, ArchiveOptions archive, int shards, int count) {
         Stream<String> contracts = shards == 1 ? Stream.of("C0") : Stream.of("C0", onAnotherShard(shards));
         FeeSchedule free = new FeeSchedule(FeeRates.FREE, FeeRates.FREE, 1, Rounding.UP);
         VenueTerms alder = new VenueTerms("alder", finality, 100, 100_000, 0, free);
@@ -276,8 +283,8 @@ final class Routers {
         return new RouterSettings(
                 new Membership(
                         id,
-                        Stream.of("r0", "r1", "r2")
-                                .map(host -> new Address(host, 1))
+                        IntStream.range(0, count)
+                                .mapToObj(router -> new Address("r" + router, 1))
                                 .toList(),
                         shards,
                         3),

@@ -1,0 +1,141 @@
+package io.crossvenue.lab.history;
+
+import static io.crossvenue.lab.history.Routers.ANN;
+import static io.crossvenue.lab.history.Routers.RESTING;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossvenue.core.Refusal;
+import io.crossvenue.core.desk.Desk;
+import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.DeskRepair;
+import io.crossvenue.core.desk.Kill;
+import io.crossvenue.core.desk.Limits;
+import io.crossvenue.core.desk.Trader;
+import io.crossvenue.core.order.Note;
+import io.crossvenue.core.order.OrderKey;
+import io.crossvenue.core.order.OrderRef;
+import io.crossvenue.core.order.Stop;
+import io.crossvenue.platform.Disk;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** Shard 0 is restored from a backup, and so loses changes to the desk that others still hold. */
+class DeskForkTest {
+    private static final Path SHARD_0 = Path.of("/data/shard-0");
+    private static final Kill ANNS_SWITCH = new Kill(Kill.Scope.TRADER, ANN.name());
+
+    private final List<Map<Path, byte[]>> backups = new ArrayList<>();
+    private Routers routers;
+
+    @Test
+    void theDesksKillSwitchStopsEveryShardAfterwards() {
+        routers = Routers.sharded(1, 4);
+        assertThat(routers.<Integer>ask(front -> CompletableFuture.completedFuture(front.shardOf("C0"))))
+                .isNotZero();
+        routers.ask(front -> front.submit(Routers.key("resting"), RESTING));
+        backUp();
+        change(new DeskChange.SetLimits("", new Limits(500, 0, 0, 0, 0, 0)));
+        restore();
+
+        change(new DeskChange.SetKill(Kill.DESK, true));
+
+        OrderKey late = Routers.key("late");
+        assertThat(routers.refusal(routers.nodes.get(1).send(front -> front.submit(late, RESTING))))
+                .isEqualTo(Refusal.Kind.NOT_ALLOWED);
+        assertThat(routers.ask(front -> front.order(ANN, new OrderRef.ByKey(Routers.key("resting"))))
+                        .stop())
+                .isEqualTo(Stop.KILL_SWITCH);
+    }
+
+    @Test
+    void aTraderAddedAfterwardsReachesEveryShardAndWhatWasLostIsPutBack() {
+        routers = Routers.sharded(2, 2);
+        loseASwitchAndARevocation();
+
+        change(new DeskChange.PutTraders(List.of(new Trader("bob", false, List.of(), Limits.UNSET))));
+        change(new DeskChange.AddKey("bob", "bob's"));
+
+        assertRepaired();
+        assertThat(deskOf(routers.nodes.get(2)).traderWithKeyHash("bob's")).isNotNull();
+    }
+
+    @Test
+    void whatOnlyARoutersCopyHoldsIsPutBackToo() {
+        routers = Routers.spread(3, 1, 4);
+        loseASwitchAndARevocation();
+
+        assertRepaired();
+    }
+
+    private void loseASwitchAndARevocation() {
+        change(new DeskChange.AddKey(ANN.name(), "stolen"));
+        backUp();
+        change(new DeskChange.RevokeKey(ANN.name(), "stolen"));
+        change(new DeskChange.SetKill(ANNS_SWITCH, true));
+        restore();
+    }
+
+    private void assertRepaired() {
+        routers.runFor(1_000);
+        for (Routers.Node node : routers.nodes) {
+            Desk desk = deskOf(node);
+            assertThat(desk.version()).isEqualTo(deskOf(routers.nodes.get(0)).version());
+            assertThat(desk.kills()).contains(ANNS_SWITCH);
+            assertThat(desk.traderWithKeyHash("stolen")).isNull();
+        }
+        assertThat(routers.ask(front -> front.health(0)).alerts())
+                .filteredOn(alert -> alert.by().equals(DeskRepair.AUTHOR))
+                .extracting(Note::text)
+                .singleElement()
+                .asString()
+                .contains("lost revisions 3 to 4", "the kill switch of trader ann");
+    }
+
+    private Desk deskOf(Routers.Node node) {
+        return routers.result(node.send(front -> front.confirmDesk()));
+    }
+
+    private void change(DeskChange change) {
+        routers.ask(front -> front.change("operator", change));
+    }
+
+    private void backUp() {
+        routers.runFor(1_000);
+        for (Routers.Node node : routers.nodes.subList(0, 3)) {
+            Map<Path, byte[]> files = new LinkedHashMap<>();
+            node.machine.disk().files().stream()
+                    .filter(file -> file.startsWith(SHARD_0))
+                    .forEach(file -> {
+                        try (Disk.File stored = node.host.disk().open(file)) {
+                            ByteBuffer bytes = ByteBuffer.allocate((int) stored.size());
+                            stored.read(bytes, 0);
+                            files.put(file, bytes.array());
+                        }
+                    });
+            backups.add(files);
+        }
+    }
+
+    private void restore() {
+        routers.runFor(100);
+        List<Routers.Node> replicas = routers.nodes.subList(0, 3);
+        replicas.forEach(node -> node.machine.powerOff());
+        for (Routers.Node node : replicas) {
+            Disk disk = node.machine.start().disk();
+            disk.delete(SHARD_0);
+            backups.get(node.id).forEach((file, bytes) -> {
+                try (Disk.File restored = disk.open(file)) {
+                    restored.write(ByteBuffer.wrap(bytes), 0);
+                }
+            });
+            node.start();
+        }
+        routers.awaitReady();
+    }
+}
