@@ -3,6 +3,7 @@ package io.crossvenue.api.http;
 import io.crossvenue.api.json.ChangeSummary;
 import io.crossvenue.api.json.Words;
 import io.crossvenue.core.Refusal;
+import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Revision;
@@ -37,6 +38,16 @@ final class DeskEditor {
 
     Desk desk() {
         return front.desk();
+    }
+
+    /** Asks the shards about those of the contracts whose listings differ from the desk's. */
+    CompletableFuture<?> checkListings(Desk basis, List<Contract> contracts) {
+        return front.checkListings(contracts.stream()
+                .filter(contract -> {
+                    Contract old = basis.contract(contract.name());
+                    return old == null || !old.listings().equals(contract.listings());
+                })
+                .toList());
     }
 
     CompletableFuture<Desk> change(Call call, DeskChange change) {

@@ -39,7 +39,8 @@ final class ListingCalls {
     private CompletableFuture<Answer> edit(Call call, ContractEdit edit) {
         Desk basis = editor.desk();
         Contract contract = edit.applyTo(basis.contract(edit.name()), venueNames(basis));
-        return editor.amend(call, basis, new DeskChange.PutContracts(List.of(contract)))
+        return editor.checkListings(basis, List.of(contract))
+                .thenCompose(checked -> editor.amend(call, basis, new DeskChange.PutContracts(List.of(contract))))
                 .thenApply(desk -> Answer.ok(contract, DeskJson::contract));
     }
 
@@ -48,7 +49,8 @@ final class ListingCalls {
         return new Upload<Contract>(editor, call, DeskChange.PutContracts::new)
                 .save(
                         csv -> DeskCsv.contracts(csv, venueNames(basis), basis),
-                        (desk, row) -> row.equals(desk.contract(row.name())));
+                        (desk, row) -> row.equals(desk.contract(row.name())),
+                        rows -> editor.checkListings(basis, rows));
     }
 
     private static List<String> venueNames(Desk desk) {

@@ -53,7 +53,7 @@ final class TraderCalls {
     CompletableFuture<Answer> upload(Call call) {
         Desk desk = editor.desk();
         return new Upload<Trader>(editor, call, DeskChange.PutTraders::new)
-                .save(csv -> DeskCsv.traders(csv, desk), TraderCalls::unchanged);
+                .save(csv -> DeskCsv.traders(csv, desk), TraderCalls::unchanged, CompletableFuture::completedFuture);
     }
 
     /** A caller that makes the key itself, and sends its hash, can repeat the call without making a second key. */

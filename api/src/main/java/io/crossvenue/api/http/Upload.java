@@ -22,7 +22,7 @@ final class Upload<T> {
     private final Function<List<T>, DeskChange> put;
     private final Desk before;
 
-    private record Plan(int rows, int changed, List<DeskChange> steps) {}
+    private record Plan<T>(int rows, List<T> changed, List<DeskChange> steps) {}
 
     Upload(DeskEditor editor, Call call, Function<List<T>, DeskChange> put) {
         this.editor = editor;
@@ -31,15 +31,19 @@ final class Upload<T> {
         this.before = editor.desk();
     }
 
-    CompletableFuture<Answer> save(Function<byte[], List<T>> reader, BiPredicate<Desk, T> alreadyHas) {
+    /** {@code check} may refuse the changed rows before any is saved. */
+    CompletableFuture<Answer> save(
+            Function<byte[], List<T>> reader,
+            BiPredicate<Desk, T> alreadyHas,
+            Function<List<T>, CompletableFuture<?>> check) {
         return call.offLoop(() -> {
                     List<T> rows = reader.apply(call.bytes());
                     List<T> changed = rows.stream()
                             .filter(row -> !alreadyHas.test(before, row))
                             .toList();
-                    return new Plan(rows.size(), changed.size(), steps(changed));
+                    return new Plan<>(rows.size(), changed, steps(changed));
                 })
-                .thenCompose(this::carryOut);
+                .thenCompose(plan -> check.apply(plan.changed()).thenCompose(checked -> carryOut(plan)));
     }
 
     /** Rows that are valid only together, such as two contracts that swap symbols, make it one step. */
@@ -61,7 +65,7 @@ final class Upload<T> {
         }
     }
 
-    private CompletableFuture<Answer> carryOut(Plan plan) {
+    private CompletableFuture<Answer> carryOut(Plan<T> plan) {
         CompletableFuture<Desk> saved = CompletableFuture.completedFuture(before);
         for (DeskChange step : plan.steps()) {
             saved = saved.thenCompose(desk -> editor.amend(call, desk, step).exceptionally(failure -> {
@@ -74,7 +78,7 @@ final class Upload<T> {
         return saved.thenApply(last -> Answer.ok(
                 last,
                 (out, desk) -> out.number("rows", plan.rows())
-                        .number("changed", plan.changed())
+                        .number("changed", plan.changed().size())
                         .number("revision", desk.revision())));
     }
 

@@ -135,6 +135,7 @@ public final class Explanation {
             case FILL_CAP -> "it reached the cap on fills";
             case KILL_SWITCH -> "a kill switch was turned on";
             case EXPIRY -> "its time ran out";
+            case RELISTED -> "the contract's symbols changed";
             case CONTRACT_CLOSED -> "the contract closed";
         };
     }

@@ -352,6 +352,11 @@ final class LedgerFront implements Front {
     }
 
     @Override
+    public CompletableFuture<?> checkListings(List<Contract> contracts) {
+        return CompletableFuture.failedFuture(new UnsupportedOperationException());
+    }
+
+    @Override
     public CompletableFuture<Desk> change(String by, DeskChange change) {
         throw new UnsupportedOperationException();
     }

@@ -132,4 +132,16 @@ class DeskEditorTest {
                 .contains("line 3", "orderSize");
         assertThat(server.front.desk.trader("carol")).isNull();
     }
+
+    @Test
+    void anEditThatTheShardsRefuseSavesNoRow() {
+        server.front.listingsInUse = true;
+
+        assertThat(server.call("POST", "/v1/admin/contracts", OPERATOR, "name\nC1\n")
+                        .statusCode())
+                .isEqualTo(409);
+        assertThat(server.call("PUT", "/v1/admin/contracts/C1", OPERATOR, "{}").statusCode())
+                .isEqualTo(409);
+        assertThat(server.front.desk.revision()).isEqualTo(1);
+    }
 }

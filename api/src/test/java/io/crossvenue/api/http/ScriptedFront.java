@@ -55,6 +55,7 @@ final class ScriptedFront implements Front {
     volatile Function<Cursor, CompletableFuture<Page>> onOpenPage = from -> page(null);
     volatile Function<Cursor, CompletableFuture<Page>> onPage = from -> page(null);
     volatile boolean ready = true;
+    volatile boolean listingsInUse;
     volatile Desk desk = Desk.EMPTY.after(new Revision(
             1,
             0,
@@ -131,6 +132,11 @@ final class ScriptedFront implements Front {
     @Override
     public void onDeskChange(Runnable task) {
         deskListeners.add(task);
+    }
+
+    @Override
+    public CompletableFuture<?> checkListings(List<Contract> contracts) {
+        return listingsInUse ? refuse(Refusal.Kind.CONFLICT) : CompletableFuture.completedFuture(contracts);
     }
 
     @Override

@@ -456,6 +456,9 @@ public final class Ledger {
                 orders.open().filter(order -> desk.killOf(order.key()) != null).toList()) {
             stop(draft(order.number(), atMicros), Stop.KILL_SWITCH, by);
         }
+        for (Order order : Relisting.displaced(orders, before, next, news.get(news.size() - 1))) {
+            stop(draft(order.number(), atMicros), Stop.RELISTED, by);
+        }
         listener.rulesChanged();
         return true;
     }

@@ -16,6 +16,8 @@ public enum Stop {
     /** It has {@link Order#FILLS_CAP} fills. */
     FILL_CAP(Status.CANCELLED),
     KILL_SWITCH(Status.CANCELLED),
+    /** One of its contract's symbols was replaced or removed. */
+    RELISTED(Status.CANCELLED),
     EXPIRY(Status.EXPIRED),
     CONTRACT_CLOSED(Status.EXPIRED);
 

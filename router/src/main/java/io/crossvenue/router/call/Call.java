@@ -1,5 +1,6 @@
 package io.crossvenue.router.call;
 
+import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.DeskVersion;
 import io.crossvenue.core.order.Amendment;
@@ -99,4 +100,7 @@ public sealed interface Call {
 
     /** Answered with {@link Notice.DeskAt}. */
     record ShowDesk() implements Call {}
+
+    /** Answered with {@link Notice.DeskAt}, or refused if these contracts would disturb the shard's open orders. */
+    record CheckListings(List<Contract> contracts) implements Call {}
 }

@@ -2,6 +2,7 @@ package io.crossvenue.router.front;
 
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.Refusal.Kind;
+import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Trader;
@@ -196,6 +197,11 @@ public final class ClusterFront implements Front {
     @Override
     public CompletableFuture<ShardHealth> health(int shard) {
         return map(call(shard, "", new Call.ShowHealth(), Notice.HealthIs.class), Notice.HealthIs::health);
+    }
+
+    @Override
+    public CompletableFuture<?> checkListings(List<Contract> contracts) {
+        return deskCalls.checkListings(contracts);
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.crossvenue.router.front;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.Refusal.Kind;
 import io.crossvenue.core.Time;
+import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.DeskChanges;
@@ -70,6 +71,19 @@ final class DeskCalls {
         }
         return last.thenCompose(
                 staged -> leaders.call(0, by, new Call.Revise(token, new DeskChange.Staged(slices.size()))));
+    }
+
+    /** See {@link Front#checkListings}. A symbol's last owner can be on any shard, so all are asked. */
+    CompletableFuture<?> checkListings(List<Contract> contracts) {
+        CompletableFuture<?> checked = CompletableFuture.completedFuture(contracts);
+        for (int from = 0; from < contracts.size(); from += DeskChanges.SLICE_ROWS) {
+            Call slice = new Call.CheckListings(
+                    List.copyOf(contracts.subList(from, Math.min(from + DeskChanges.SLICE_ROWS, contracts.size()))));
+            checked = checked.thenCompose(earlier -> Futures.all(IntStream.range(0, shards)
+                    .mapToObj(shard -> leaders.call(shard, "", slice))
+                    .toList()));
+        }
+        return checked;
     }
 
     /** See {@link Front#confirmDesk}. */

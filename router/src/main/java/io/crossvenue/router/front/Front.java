@@ -1,5 +1,6 @@
 package io.crossvenue.router.front;
 
+import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Trader;
@@ -87,6 +88,9 @@ public interface Front {
 
     /** Completes once every shard has committed the change. One that goes in slices may take more than five seconds. */
     CompletableFuture<Desk> change(String by, DeskChange change);
+
+    /** Fails with {@code CONFLICT} if saving these would replace a symbol under open orders, or take one that is in use. */
+    CompletableFuture<?> checkListings(List<Contract> contracts);
 
     /** Ends a child on an operator's word that these, with those already known, are all of its fills. */
     CompletableFuture<Order> settleChild(String by, String childId, List<Execution> fills, String note, boolean route);

@@ -10,6 +10,7 @@ import io.crossvenue.core.desk.Revision;
 import io.crossvenue.core.lead.HealthCheck;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.ledger.Ledger;
+import io.crossvenue.core.ledger.Relisting;
 import io.crossvenue.core.market.Market;
 import io.crossvenue.router.RouterEvent;
 import io.crossvenue.router.archive.Archive;
@@ -127,6 +128,9 @@ final class Service {
             tell(caller, new Notice.DeskAt(id, desk.revise(revise.token(), caller.by(), revise.change())));
         } else if (call instanceof Call.StageDesk stage) {
             desk.stage(stage.token(), stage.index(), stage.slice());
+            tellDesk(caller);
+        } else if (call instanceof Call.CheckListings check) {
+            Relisting.check(term.leader.ahead(), check.contracts());
             tellDesk(caller);
         } else if (call instanceof Call.ShowDesk) {
             tellDesk(caller);

@@ -250,6 +250,7 @@ public final class Story {
             case FILL_CAP -> "reached the cap on fills";
             case KILL_SWITCH -> "kill switch";
             case EXPIRY -> "reached its ExpireTime";
+            case RELISTED -> "the contract's symbols have changed";
             case CONTRACT_CLOSED -> "the contract has closed";
         };
     }

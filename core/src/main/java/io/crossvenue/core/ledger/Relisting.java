@@ -1,0 +1,104 @@
+package io.crossvenue.core.ledger;
+
+import io.crossvenue.core.Refusal;
+import io.crossvenue.core.desk.Contract;
+import io.crossvenue.core.desk.Desk;
+import io.crossvenue.core.desk.Revision;
+import io.crossvenue.core.desk.VenueTerms;
+import io.crossvenue.core.order.Child;
+import io.crossvenue.core.order.Listing;
+import io.crossvenue.core.order.Order;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps an order in the market for which it was entered. An edit that would replace a listing under working orders is
+ * refused by {@link #check}. Orders can still arrive before the edit reaches their shard, so the ledger also ends every
+ * order that a revision has {@link #displaced}.
+ */
+public final class Relisting {
+    private Relisting() {}
+
+    /** The working orders that a change ends. A revision of the first release ended none, and must replay so. */
+    static List<Order> displaced(OrderTable orders, Desk before, Desk after, Revision newest) {
+        if (newest.parentHash() == 0) {
+            return List.of();
+        }
+        return orders.open()
+                .filter(order -> order.stop() == null
+                        && replaces(
+                                before,
+                                before.contract(order.key().contract()),
+                                after.contract(order.key().contract())))
+                .toList();
+    }
+
+    /** Whether the contract loses a listing, or has one with another symbol or side. A new venue changes nothing. */
+    private static boolean replaces(Desk before, @Nullable Contract old, @Nullable Contract next) {
+        if (old == null || old.equals(next)) {
+            return false;
+        }
+        for (VenueTerms venue : before.venues()) {
+            Listing was = old.on(venue.name());
+            if (was != null && (next == null || !was.equals(next.on(venue.name())))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /**
+     * Refuses contracts that would move a working order of this shard, or take a symbol on which another contract's
+     * child may still be live. The two contracts would count each other's children as free size, and trade with them.
+     */
+    public static void check(Ledger ledger, List<Contract> proposed) {
+        Desk desk = ledger.desk();
+        Set<String> replaced = new HashSet<>();
+        Map<List<String>, String> owners = new HashMap<>();
+        for (Contract contract : proposed) {
+            if (replaces(desk, desk.contract(contract.name()), contract)) {
+                replaced.add(contract.name());
+            }
+            for (VenueTerms venue : desk.venues()) {
+                Listing listing = contract.on(venue.name());
+                if (listing != null) {
+                    owners.put(market(listing), contract.name());
+                }
+            }
+        }
+        ledger.orders().open().forEach(order -> {
+            String contract = order.key().contract();
+            if (order.stop() == null && replaced.contains(contract)) {
+                throw new Refusal(
+                        Refusal.Kind.CONFLICT,
+                        contract + " has working orders, such as " + order.id()
+                                + ", so its symbols cannot be replaced or removed; have them cancelled, or end them all with"
+                                + " 'admin kill contract " + contract + "', and repeat this");
+            }
+            checkChildren(order, owners);
+        });
+    }
+
+    private static void checkChildren(Order order, Map<List<String>, String> owners) {
+        for (Child child : order.children()) {
+            Listing listing = child.intent().listing();
+            String owner = child.state().ended() ? null : owners.get(market(listing));
+            if (owner != null && !owner.equals(order.key().contract())) {
+                throw new Refusal(
+                        Refusal.Kind.CONFLICT,
+                        owner + " cannot take the symbol " + listing.symbol() + " on " + listing.venue()
+                                + " while child "
+                                + child.id() + " of " + order.key().contract()
+                                + " may be live on it; repeat this once that child has ended");
+            }
+        }
+    }
+
+    private static List<String> market(Listing listing) {
+        return List.of(listing.venue(), listing.symbol());
+    }
+}
