@@ -106,6 +106,14 @@ class HttpApiTest {
                 .isEqualTo("C1");
         api.call(200, trader, "getContract", "", "C0");
         api.call(200, trader, "listVenues", "");
+        api.call(
+                200,
+                operator,
+                "setListingTerms",
+                "{'tick':'0.001','minSize':5,'fee':{'taker':{'flat':'0.01'}}}",
+                "C9",
+                "alder");
+        api.call(200, operator, "clearListingTerms", "", "C9", "alder");
         api.call(200, trader, "whoAmI", "");
     }
 

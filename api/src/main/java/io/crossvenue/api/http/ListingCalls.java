@@ -3,9 +3,11 @@ package io.crossvenue.api.http;
 import io.crossvenue.api.json.DeskJson;
 import io.crossvenue.api.json.Fields;
 import io.crossvenue.api.json.Words;
+import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.ListingTerms;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.money.FeeSchedule;
 import io.crossvenue.router.config.ContractEdit;
@@ -13,13 +15,16 @@ import io.crossvenue.router.config.DeskCsv;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
+import java.util.function.UnaryOperator;
 
 /** Changing contracts, their symbols, and venues' terms and fees. */
 final class ListingCalls {
     private final DeskEditor editor;
     private final LongSupplier clockMicros;
+    private final SymbolCheck symbols;
 
-    ListingCalls(DeskEditor editor, LongSupplier clockMicros) {
+    ListingCalls(DeskEditor editor, LongSupplier clockMicros, SymbolCheck symbols) {
+        this.symbols = symbols;
         this.editor = editor;
         this.clockMicros = clockMicros;
     }
@@ -41,7 +46,33 @@ final class ListingCalls {
         Contract contract = edit.applyTo(basis.contract(edit.name()), venueNames(basis));
         return editor.checkListings(basis, List.of(contract))
                 .thenCompose(checked -> editor.amend(call, basis, new DeskChange.PutContracts(List.of(contract))))
-                .thenApply(desk -> Answer.ok(contract, DeskJson::contract));
+                .thenCompose(desk -> symbols.warnings(contract.name()))
+                .thenApply(warnings -> Answer.ok(contract, (out, saved) -> {
+                    DeskJson.contract(out, saved);
+                    if (!warnings.isEmpty()) {
+                        out.texts("warnings", warnings);
+                    }
+                }));
+    }
+
+    CompletableFuture<Answer> setListingTerms(Call call) {
+        Fields body = call.body("tick", "minSize", "fee");
+        VenueTerms venue = named(call, editor.desk());
+        return changeTerms(call, old -> DeskJson.changedTerms(body, old, venue.feeAt(clockMicros.getAsLong())));
+    }
+
+    CompletableFuture<Answer> clearListingTerms(Call call) {
+        return changeTerms(call, old -> ListingTerms.NONE);
+    }
+
+    private CompletableFuture<Answer> changeTerms(Call call, UnaryOperator<ListingTerms> change) {
+        Desk basis = editor.desk();
+        String venue = named(call, basis).name();
+        Contract old = DeskEditor.known("contract", call.path("contract"), basis::contract);
+        Refusal.require(old.on(venue) != null, old.name() + " has no symbol on " + venue);
+        Contract changed = old.withTerms(venue, change.apply(old.termsOn(venue)));
+        return editor.amend(call, basis, new DeskChange.PutContracts(List.of(changed)))
+                .thenApply(desk -> Answer.ok(changed, DeskJson::contract));
     }
 
     CompletableFuture<Answer> upload(Call call) {
@@ -59,12 +90,13 @@ final class ListingCalls {
 
     CompletableFuture<Answer> setVenueTerms(Call call) {
         VenueTerms old = named(call, editor.desk());
-        Fields body = call.body("finality", "tick", "messagesPerSec", "queriesPerSec");
+        Fields body = call.body("finality", "selfTrade", "tick", "messagesPerSec", "queriesPerSec");
         VenueTerms terms = old.with(
-                body.choice("finality", old.finality()),
-                body.has("tick") ? body.price("tick") : old.tick(),
-                body.has("messagesPerSec") ? body.count("messagesPerSec") : old.messagesPerSec(),
-                body.has("queriesPerSec") ? body.count("queriesPerSec") : old.queriesPerSec());
+                        body.choice("finality", old.finality()),
+                        body.has("tick") ? body.price("tick") : old.tick(),
+                        body.has("messagesPerSec") ? body.count("messagesPerSec") : old.messagesPerSec(),
+                        body.has("queriesPerSec") ? body.count("queriesPerSec") : old.queriesPerSec())
+                .with(body.choice("selfTrade", old.selfTrade()));
         return editor.amend(call, editor.desk(), new DeskChange.PutVenues(List.of(terms)))
                 .thenApply(desk -> venue(call, desk));
     }

@@ -99,7 +99,7 @@ final class Routes {
     private void desk() {
         DeskEditor editor = new DeskEditor(lane.front());
         RiskCalls risk = new RiskCalls(editor);
-        ListingCalls listings = new ListingCalls(editor, lane.front()::clockMicros);
+        ListingCalls listings = new ListingCalls(editor, lane.front()::clockMicros, new SymbolCheck(lane));
         TraderCalls traders = new TraderCalls(editor);
         trader(GET, "/v1/me", "whoAmI", traders::me);
         operator(GET, "/history", "listChanges", editor::history);
@@ -113,6 +113,8 @@ final class Routes {
         operator(DELETE, "/venues/:venue/fee/:from", "withdrawFee", listings::withdrawFee);
         operator(PUT, "/contracts/:contract", "putContract", listings::putContract);
         operator(PATCH, "/contracts/:contract", "patchContract", listings::patchContract);
+        operator(PATCH, "/contracts/:contract/listings/:venue", "setListingTerms", listings::setListingTerms);
+        operator(DELETE, "/contracts/:contract/listings/:venue", "clearListingTerms", listings::clearListingTerms);
         upload("/v1/admin/contracts", "uploadContracts", listings::upload);
         operator(GET, "/traders", "listTraders", traders::list);
         upload("/v1/admin/traders", "uploadTraders", traders::upload);

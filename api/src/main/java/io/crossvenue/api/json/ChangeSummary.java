@@ -4,6 +4,7 @@ import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.DeskChanges;
 import io.crossvenue.core.desk.Revision;
+import io.crossvenue.core.desk.SelfTrade;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.money.FeeSchedule;
@@ -67,15 +68,23 @@ public final class ChangeSummary {
 
     private static String venue(VenueTerms venue) {
         return "%s (%s, tick %s, %d messages/s, %d queries/s)"
-                .formatted(
-                        venue.name(),
-                        Words.of(venue.finality()),
-                        Dollars.priceText(venue.tick()),
-                        venue.messagesPerSec(),
-                        venue.queriesPerSec());
+                        .formatted(
+                                venue.name(),
+                                Words.of(venue.finality()),
+                                Dollars.priceText(venue.tick()),
+                                venue.messagesPerSec(),
+                                venue.queriesPerSec())
+                + (venue.selfTrade() == SelfTrade.CANCEL_NEW ? "" : " " + Words.of(venue.selfTrade()));
     }
 
     private static String contract(Contract contract) {
+        return symbols(contract)
+                + contract.terms().entrySet().stream()
+                        .map(set -> " on " + set.getKey() + " " + plain(set.getValue(), DeskJson::listingTerms))
+                        .collect(Collectors.joining());
+    }
+
+    private static String symbols(Contract contract) {
         return contract.listings().isEmpty()
                 ? contract.name()
                 : contract.listings().stream()

@@ -6,17 +6,21 @@ import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.desk.Limits;
+import io.crossvenue.core.desk.ListingTerms;
 import io.crossvenue.core.desk.Trader;
 import io.crossvenue.core.desk.VenueTerms;
+import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.money.FeeRates;
 import io.crossvenue.core.money.FeeSchedule;
 import io.crossvenue.core.order.Outcome;
+import io.crossvenue.core.order.Terms;
 import io.crossvenue.router.config.ContractEdit;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 
 /** Contracts, venues, traders, limits and kill switches, as operators send and see them. */
@@ -115,6 +119,34 @@ public final class DeskJson {
                         (one, listing) -> one.text("venue", listing.venue())
                                 .text("symbol", listing.symbol())
                                 .word("outcome", listing.outcome()));
+        if (!contract.terms().isEmpty()) {
+            out.list(
+                    "terms",
+                    contract.terms().entrySet(),
+                    (one, set) -> listingTerms(one.text("venue", set.getKey()), set.getValue()));
+        }
+    }
+
+    static void listingTerms(JsonOut out, ListingTerms terms) throws IOException {
+        out.price("tick", terms.tick()).number("minSize", terms.minSize());
+        FeeSchedule fee = terms.fee();
+        if (fee != null) {
+            out.object("fee", fee, DeskJson::fee);
+        }
+    }
+
+    /** What the body leaves out stays as it was. A listing's first fee starts from its venue's. */
+    public static ListingTerms changedTerms(Fields body, ListingTerms old, FeeSchedule venuesFee) {
+        int tick = body.has("tick") ? body.priceOrZero("tick") : old.tick();
+        Refusal.require(tick <= Dollars.ONE / 2, "tick must be from 0.0001 to 0.5, or 0 for the venue's");
+        return new ListingTerms(
+                tick,
+                body.has("minSize") ? body.whole("minSize", 0, Terms.SIZE_MAX) : old.minSize(),
+                body.has("fee")
+                        ? changedFee(
+                                body.object("fee", List.of("taker", "maker", "roundTo", "rounding")),
+                                Objects.requireNonNullElse(old.fee(), venuesFee))
+                        : old.fee());
     }
 
     public static void trader(JsonOut out, Trader trader) throws IOException {
@@ -144,6 +176,7 @@ public final class DeskJson {
         return (out, venue) -> {
             out.text("name", venue.name())
                     .word("finality", venue.finality())
+                    .word("selfTrade", venue.selfTrade())
                     .price("tick", venue.tick())
                     .number("messagesPerSec", venue.messagesPerSec())
                     .number("queriesPerSec", venue.queriesPerSec())

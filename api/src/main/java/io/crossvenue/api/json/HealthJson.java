@@ -33,6 +33,12 @@ public final class HealthJson {
                 .textIfAny("lostHistory", shard.lostHistory())
                 .texts("uncheckedVenues", shard.uncheckedVenues())
                 .list("venues", shard.venues(), HealthJson::venue)
+                .list(
+                        "unknownSymbols",
+                        shard.unknownSymbols(),
+                        (one, listing) -> one.text("contract", listing.contract())
+                                .text("venue", listing.venue())
+                                .text("symbol", listing.symbol()))
                 .list("oldestUnknown", shard.oldestUnknown(), HealthJson::unknown)
                 .list(
                         "alerts",

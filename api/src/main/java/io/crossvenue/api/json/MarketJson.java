@@ -17,7 +17,16 @@ public final class MarketJson {
         return (out, book) -> out.text("contract", contract)
                 .word("outcome", outcome)
                 .list("bids", book.bids(), MarketJson::level)
-                .list("asks", book.asks(), MarketJson::level);
+                .list("asks", book.asks(), MarketJson::level)
+                .list(
+                        "listings",
+                        book.listings(),
+                        (one, listing) -> one.text("venue", listing.venue())
+                                .text("symbol", listing.symbol())
+                                .word("state", listing.state())
+                                .flag("halted", listing.halted())
+                                .price("tick", listing.tick())
+                                .number("minSize", listing.minSize()));
     }
 
     public static JsonOut.Shape<Quote> quote(String contract, Terms terms) {

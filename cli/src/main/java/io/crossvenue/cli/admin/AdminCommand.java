@@ -21,6 +21,7 @@ import picocli.CommandLine.Command;
             ListingCommands.SetFee.class,
             ListingCommands.WithdrawFee.class,
             ListingCommands.PutContract.class,
+            ListingCommands.SetListing.class,
             ListingCommands.Upload.class,
             TraderCommands.Traders.class,
             TraderCommands.PutTrader.class,

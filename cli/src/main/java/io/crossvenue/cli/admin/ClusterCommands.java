@@ -41,6 +41,10 @@ final class ClusterCommands {
                                     "Unknown children",
                                     ofEachShard(health, "oldestUnknown"),
                                     "child=childId trader contract venue size ageMs queries")
+                            .section(
+                                    "Symbols that their venues do not know",
+                                    ofEachShard(health, "unknownSymbols"),
+                                    "contract venue symbol")
                             .section("Alerts", ofEachShard(health, "alerts"), "shard at by what=text")
                             .section("Kill switches that are on", health.path("kills"), "scope name"));
         }

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -43,6 +44,13 @@ final class ListingCommands {
         @Nullable
         String finality;
 
+        @Option(
+                names = "--self-trade",
+                paramLabel = "cancel-new|cancel-resting",
+                description = "Which of the desk's orders it cancels when one reaches another.")
+        @Nullable
+        String selfTrade;
+
         @Option(names = "--tick", paramLabel = "DOLLARS", description = "Its price step.")
         @Nullable
         String tick;
@@ -58,6 +66,7 @@ final class ListingCommands {
         @Override
         protected void run(ApiClient api) throws IOException, InterruptedException {
             JsonNode terms = body().put("finality", finality)
+                    .put("selfTrade", selfTrade)
                     .put("tick", tick)
                     .put("messagesPerSec", messagesPerSec)
                     .put("queriesPerSec", queriesPerSec);
@@ -73,32 +82,8 @@ final class ListingCommands {
         @Parameters(paramLabel = "VENUE", description = "Its name.")
         String venue;
 
-        @Option(
-                names = "--taker",
-                split = ",",
-                paramLabel = "TERM=RATE",
-                description = "The whole formula, such as quadratic=0.07,flat=0.001.")
-        @Nullable
-        Map<String, String> taker;
-
-        @Option(
-                names = "--maker",
-                split = ",",
-                paramLabel = "TERM=RATE",
-                description = "The same, for resting children; flat=0 if they are free.")
-        @Nullable
-        Map<String, String> maker;
-
-        @Option(
-                names = "--round-to",
-                paramLabel = "DOLLARS",
-                description = "The step to which each fill's fee is rounded.")
-        @Nullable
-        String roundTo;
-
-        @Option(names = "--rounding", paramLabel = "up|down|half-up|half-even", description = "Which way.")
-        @Nullable
-        String rounding;
+        @Mixin
+        FeeOptions parts;
 
         @Option(names = "--from", paramLabel = "TIME", description = "RFC 3339. Default: at once.")
         @Nullable
@@ -107,13 +92,9 @@ final class ListingCommands {
         @Override
         protected void run(ApiClient api) throws IOException, InterruptedException {
             Refusal.require(
-                    taker != null || maker != null || roundTo != null || rounding != null,
+                    parts.given(),
                     "give --taker, --maker, --round-to or --rounding; 'admin venues' shows the schedules");
-            JsonNode fee = body().putPOJO("taker", taker)
-                    .putPOJO("maker", maker)
-                    .put("roundTo", roundTo)
-                    .put("rounding", rounding)
-                    .put("from", from);
+            JsonNode fee = parts.into(body()).put("from", from);
             show(api.call("PUT", admin("venues", venue, "fee"), fee), (out, changed) -> print(out, List.of(changed)));
         }
     }
@@ -173,13 +154,61 @@ final class ListingCommands {
             if (!removed.isEmpty()) {
                 described.putPOJO("removeVenues", removed);
             }
-            show(
-                    api.call(everywhere ? "PUT" : "PATCH", admin("contracts", contract), described),
-                    (out, saved) -> out.table(List.of(saved), "name title listings"));
+            show(api.call(everywhere ? "PUT" : "PATCH", admin("contracts", contract), described), (out, saved) -> {
+                out.table(List.of(saved), "name title listings");
+                saved.path("warnings").forEach(warning -> err().println("crossvenue: warning: " + warning.asText()));
+            });
         }
 
         private static JsonNode listing(String venue, String symbol, String outcome) {
             return body().put("venue", venue).put("symbol", symbol).put("outcome", outcome);
+        }
+    }
+
+    @Command(
+            name = "listing",
+            description =
+                    "Set a contract's terms on one venue. What you leave out stays as it is. 'book' shows the terms in force.")
+    static final class SetListing extends OperatorCommand {
+        @Parameters(index = "0", paramLabel = "CONTRACT", description = "Its name.")
+        String contract;
+
+        @Parameters(index = "1", paramLabel = "VENUE", description = "Its name.")
+        String venue;
+
+        @Option(names = "--tick", paramLabel = "DOLLARS", description = "Its price step; 0 for the venue's.")
+        @Nullable
+        String tick;
+
+        @Option(names = "--min-size", description = "The least size that the venue rests.")
+        @Nullable
+        Long minSize;
+
+        @Mixin
+        FeeOptions fee;
+
+        @Option(names = "--clear", description = "Go back to the venue's terms.")
+        boolean clear;
+
+        @Override
+        protected void run(ApiClient api) throws IOException, InterruptedException {
+            Refusal.require(
+                    clear != (tick != null || minSize != null || fee.given()),
+                    "give either --clear, or --tick, --min-size or a part of the fee");
+            ObjectNode terms = body().put("tick", tick).put("minSize", minSize);
+            if (fee.given()) {
+                fee.into(terms.putObject("fee"));
+            }
+            show(
+                    api.call(
+                            clear ? "DELETE" : "PATCH",
+                            admin("contracts", contract, "listings", venue),
+                            clear ? null : terms),
+                    (out, saved) -> out.table(List.of(saved), "name title listings")
+                            .section(
+                                    "Terms",
+                                    saved.path("terms"),
+                                    "venue tick minSize taker=fee/taker maker=fee/maker"));
         }
     }
 
@@ -200,6 +229,9 @@ final class ListingCommands {
             show(
                     api.upload(admin(what), file),
                     (out, result) -> out.line(result, "Rows read: {rows}. New or changed: {changed}."));
+            if (what.equals("contracts")) {
+                err().println("crossvenue: 'admin health' lists any symbols that their venues do not know");
+            }
         }
     }
 
@@ -209,7 +241,7 @@ final class ListingCommands {
                         .valueStream()
                         .map(fee -> fee.<ObjectNode>deepCopy().<JsonNode>set("name", venue.path("name"))))
                 .toList();
-        out.table(venues, "name finality tick messagesPerSec queriesPerSec")
+        out.table(venues, "name finality selfTrade tick messagesPerSec queriesPerSec")
                 .section(
                         "Fees (quadratic, notional, flat)",
                         venues,

@@ -28,6 +28,7 @@ public final class MarketCommands {
             show(api.call("POST", "/v1/quotes", ticket.body(side)), (out, quote) -> {
                 if (quote.path("filled").asLong() == 0) {
                     out.line(quote, "No venue shows free size in {contract} within {limit}.");
+                    OrderView.saving(out, quote);
                     return;
                 }
                 out.table(quote.path("children"), "venue worstPrice=price size fee netPrice")
@@ -57,7 +58,8 @@ public final class MarketCommands {
                     api.get("/v1/books/" + ApiClient.escape(contract) + (no ? "?outcome=no" : "")),
                     (out, book) -> out.line(book, "{contract} {outcome}")
                             .section("Asks", book.path("asks"), COLUMNS)
-                            .section("Bids", book.path("bids"), COLUMNS));
+                            .section("Bids", book.path("bids"), COLUMNS)
+                            .section("Listings", book.path("listings"), "venue symbol state halted tick minSize"));
         }
     }
 

@@ -2,6 +2,7 @@ package io.crossvenue.cli.trade;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.crossvenue.cli.client.Printer;
+import java.math.BigDecimal;
 
 /** An order, for people. */
 public final class OrderView {
@@ -32,5 +33,9 @@ public final class OrderView {
                     compared,
                     "Saving against the best single venue ({bestSingleVenue/venue}, which would fill {bestSingleVenue/size}): {saving}");
         }
+        if (new BigDecimal(compared.path("steppingAsideSaving").asText()).signum() != 0) {
+            out.line(compared, "Saving from the desk's own orders stepping aside: {steppingAsideSaving}");
+        }
+        out.section("Passed over", compared.path("passedOver"), "venue price size why");
     }
 }

@@ -60,7 +60,8 @@ public final class HealthCheck {
                 unknown.stream().limit(LISTED_MAX).toList(),
                 alerts,
                 committed.history().loss(),
-                committed.history().restart().unchecked());
+                committed.history().restart().unchecked(),
+                leader.unknownSymbols().limit(LISTED_MAX).toList());
     }
 
     private static ShardHealth.Venue venue(Ledger committed, Leader leader, Market market, String name) {

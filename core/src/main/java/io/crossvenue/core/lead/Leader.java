@@ -18,6 +18,7 @@ import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.plan.ListingState;
 import io.crossvenue.core.plan.MergedBook;
 import io.crossvenue.core.plan.Quote;
 import io.crossvenue.core.settle.Gateway;
@@ -31,6 +32,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -200,7 +202,16 @@ public final class Leader {
     public MergedBook book(String contract, Outcome outcome) {
         return new MergedBook(
                 liquidity.levels(liquidity.books(contract), outcome, Side.SELL, BOOK_DEPTH),
-                liquidity.levels(liquidity.books(contract), outcome, Side.BUY, BOOK_DEPTH));
+                liquidity.levels(liquidity.books(contract), outcome, Side.BUY, BOOK_DEPTH),
+                liquidity.books(contract).stream().map(routing.survey::state).toList());
+    }
+
+    /** Listings whose venues do not know their symbols, where that looks like a mistake. */
+    public Stream<ListingState> unknownSymbols() {
+        return ahead().desk().venues().stream()
+                .flatMap(venue -> liquidity.unlisted(venue.name()))
+                .map(routing.survey::state)
+                .filter(ListingState::unknownSymbol);
     }
 
     /** The caller also stops this leader's timers and closes its connections. */

@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What a leader can trade with: the books, less the desk's claims, on the venues that it is in contact with. */
@@ -82,6 +83,10 @@ final class Liquidity {
             }
         }
         return null;
+    }
+
+    Stream<Book> unlisted(String venue) {
+        return market.feed(venue).unlisted().stream().filter(market::inUse);
     }
 
     boolean closed(String contract) {

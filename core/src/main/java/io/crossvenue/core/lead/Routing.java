@@ -124,7 +124,7 @@ final class Routing {
         } else if (routes && inTime) {
             route(order, work);
         } else if (routes && !hasOpenChild(order)) {
-            stop(order, Stop.NO_LIQUIDITY);
+            stop(order, Stop.TIME_UP);
         } else if (order.hold() != null && !hasPendingChild(order)) {
             agenda.release(order, work);
         }

@@ -1,6 +1,7 @@
 package io.crossvenue.core.lead;
 
 import io.crossvenue.core.order.Note;
+import io.crossvenue.core.plan.ListingState;
 import java.util.List;
 
 /**
@@ -11,6 +12,7 @@ import java.util.List;
  * @param alerts the last hundred contradictions and settlements by hand, newest first
  * @param lostHistory what was lost, what may be missing and how to go on; empty unless that has stopped trading
  * @param uncheckedVenues those that have yet to list their children after a start with no witness
+ * @param unknownSymbols the first hundred
  */
 public record ShardHealth(
         int shard,
@@ -22,7 +24,8 @@ public record ShardHealth(
         List<UnknownChild> oldestUnknown,
         List<Note> alerts,
         String lostHistory,
-        List<String> uncheckedVenues) {
+        List<String> uncheckedVenues,
+        List<ListingState> unknownSymbols) {
 
     /**
      * One venue, as this shard sees it.

@@ -1,5 +1,7 @@
 package io.crossvenue.core.lead;
 
+import io.crossvenue.core.desk.Contract;
+import io.crossvenue.core.desk.ListingRules;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.market.Ladder;
 import io.crossvenue.core.money.Dollars;
@@ -9,6 +11,7 @@ import io.crossvenue.core.order.PassedOver;
 import io.crossvenue.core.order.PassedOver.Why;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.plan.ListingState;
 import io.crossvenue.core.plan.Offer;
 import io.crossvenue.core.plan.Planner;
 import io.crossvenue.core.plan.Quote;
@@ -40,6 +43,25 @@ final class Survey {
 
     Arrival arrival(String contract, Terms terms) {
         return arrival(contract, terms, choose(contract, terms));
+    }
+
+    /** A contract with no symbols of its own is expected to be unknown on some venues, but not on all. */
+    ListingState state(Book book) {
+        Contract contract = proposals.ledger().desk().contract(book.contract());
+        boolean unknown = book.state() == Book.State.UNLISTED
+                && ((contract != null && !contract.listings().isEmpty())
+                        || liquidity.books(book.contract()).stream()
+                                .allMatch(other -> other.state() == Book.State.UNLISTED));
+        ListingRules rules = liquidity.rules(book);
+        return new ListingState(
+                book.contract(),
+                book.venue(),
+                book.listing().symbol(),
+                book.state(),
+                book.feed().halted(),
+                rules.tick(),
+                Math.max(1, rules.minRestingSize()),
+                unknown);
     }
 
     private SteppingAside.Choice choose(String contract, Terms terms) {

@@ -52,7 +52,7 @@ class TradersChoiceTest {
             fillOne(i);
         }
 
-        assertThat(shard.order(order).stop()).isEqualTo(Stop.NO_LIQUIDITY);
+        assertThat(shard.order(order).stop()).isEqualTo(Stop.TIME_UP);
         assertThat(shard.order(order).filled()).isEqualTo(13);
     }
 
@@ -80,7 +80,7 @@ class TradersChoiceTest {
         shard.a.reports(CANCELLED, 0);
 
         assertThat(shard.b.orders).isEmpty();
-        assertThat(shard.order(order).stop()).isEqualTo(Stop.NO_LIQUIDITY);
+        assertThat(shard.order(order).stop()).isEqualTo(Stop.TIME_UP);
     }
 
     @Test
