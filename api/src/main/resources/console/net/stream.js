@@ -1,5 +1,6 @@
+import { get } from "./api.js";
 import { routers } from "./routers.js";
-import { savedKey, signOut } from "./session.js";
+import { savedKey } from "./session.js";
 
 const KEY_REVOKED = 4401;
 const RECONNECT_MS = 400;
@@ -33,7 +34,8 @@ export class OrderStream {
     this.#socket = new WebSocket(url, ["crossvenue", `bearer.${base64url(savedKey())}`]);
     this.#socket.onmessage = ({ data }) => this.#hear(JSON.parse(data));
     this.#socket.onclose = ({ code }) => {
-      if (code === KEY_REVOKED) return signOut(true);
+      // An operator who is demoted gets this code too. If the key itself is gone, the call signs out.
+      if (code === KEY_REVOKED) get("/v1/me").catch(() => {});
       routers.suspect();
       this.#reconnectIn(RECONNECT_MS);
     };

@@ -103,6 +103,8 @@
  * @property {number} openOrders
  * @property {number} pausedOrders
  * @property {number} unknownChildren
+ * @property {string} [lostHistory]
+ * @property {string[]} uncheckedVenues
  * @property {VenueHealth[]} venues
  * @property {UnknownChild[]} oldestUnknown
  * @property {{at: string, by: string, text: string}[]} alerts

@@ -5,6 +5,7 @@ import { capitalised } from "../ui/format.js";
 import { describeKill } from "../ui/kills.js";
 import { redraw } from "../ui/redraw.js";
 import { state, table } from "../ui/table.js";
+import { lostHistory } from "./lost-history.js";
 
 /** @typedef {import("../net/types.js").Kill} Kill */
 
@@ -39,7 +40,11 @@ export function showKills(kills) {
 export function askToSwitch(kill, on) {
   ask({
     title: `${on ? "Kill" : "Resume"} trading for ${describeKill(kill)}?`,
-    content: [tag("p", consequence(kill, on)), tag("p.faint", "This is recorded under your name.")],
+    content: [
+      tag("p.notice.bad", !on && kill.scope === "desk" && lostHistory()),
+      tag("p", consequence(kill, on)),
+      tag("p.faint", "This is recorded under your name."),
+    ],
     verb: on ? "Kill trading" : "Resume trading",
     dangerous: on,
     action: async () => {

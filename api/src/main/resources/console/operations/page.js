@@ -6,6 +6,7 @@ import { redraw } from "../ui/redraw.js";
 import { table } from "../ui/table.js";
 import { showKills, startKillSwitch } from "./kill-switch.js";
 import { startLatencyChart } from "./latency-chart.js";
+import { showLostHistory } from "./lost-history.js";
 import { showReplicas, startReplicas } from "./replicas.js";
 import { showUnknownChildren } from "./unknown-children.js";
 import { showVenues } from "./venue-health.js";
@@ -20,6 +21,7 @@ export function startOperations(onKillChange) {
     load: () => get("/v1/admin/health"),
     show: (/** @type {Health} */ health) => {
       showReplicas(health);
+      showLostHistory(health);
       showKills(health.kills);
       showVenues(health);
       showUnknownChildren(health);

@@ -1,6 +1,6 @@
 import { attempt, get, path } from "../net/api.js";
 import { ask, field } from "../ui/dialog.js";
-import { button, fill, tag } from "../ui/dom.js";
+import { button, element, fill, tag } from "../ui/dom.js";
 import { capitalised, count } from "../ui/format.js";
 
 /**
@@ -24,10 +24,15 @@ export function askToSettle({ childId, venue, trader }) {
     title: `Settle ${childId} by hand?`,
     content: [
       about,
-      tag("p.notice.warn", `Ask ${venue} first. What you leave out is routed again, so a missed fill overfills.`),
+      tag("p.notice.warn", `Ask ${venue} first. Settling cancels the rest of the order, unless you have it routed.`),
       field("Who at the venue confirmed it, and how", { name: "note", required: true, maxlength: 500 }),
       fills,
       button("Add a fill", () => addFill(fills)),
+      tag(
+        "label.check",
+        element("input", { type: "checkbox", name: "route" }),
+        "Route the rest of the order. A fill that you leave out then overfills it.",
+      ),
     ],
     verb: "Settle child",
     dangerous: true,
@@ -35,7 +40,7 @@ export function askToSettle({ childId, venue, trader }) {
       if (!shown) throw new Error("Nothing was sent, because the child's price and fills are not on show yet.");
       const [execIds, prices, sizes, fees] = ["execId", "price", "size", "fee"].map((name) => fields.getAll(name));
       const listed = execIds.map((execId, i) => ({ execId, price: prices[i], size: Number(sizes[i]), fee: fees[i] }));
-      const body = { note: fields.get("note"), fills: listed };
+      const body = { note: fields.get("note"), fills: listed, route: fields.has("route") };
       await attempt("POST", path`/v1/admin/children/${childId}/settlement`, { body });
     },
   });

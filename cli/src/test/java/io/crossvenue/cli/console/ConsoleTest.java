@@ -166,11 +166,48 @@ class ConsoleTest extends ConsoleFixture {
         browser.click("#unknown button");
         CLUSTER.control("cedar", "PUT", "/faults", Map.of("lostOrder", 0));
 
-        browser.sees("dialog", "20 of C16 on cedar", "already known: none");
+        browser.sees("dialog", "Buy 20 of C16 on cedar, YES at 0.5", "already known: none");
         browser.press("confirmed by phone", TAB, ENTER, "E1", TAB, "0.50", TAB, "20", TAB, "0.25", ENTER);
         browser.sees("#alerts", "confirmed by phone");
         browser.click("#to-trade");
         browser.sees(ORDER, "C16", "Filled 20 0.5125");
+    }
+
+    @Test
+    void theRestOfASettledChildsOrderIsRoutedOnlyIfTheOperatorAsks() {
+        CLUSTER.setBook("cedar", "C10", "", "0.50 500");
+        openContract(0, CLUSTER.info().operatorKey(), "C10");
+        browser.sees("#asks tr", "cedar");
+        for (boolean route : List.of(false, true)) {
+            CLUSTER.control("cedar", "PUT", "/faults", Map.of("lostOrder", 1));
+            browser.click("#ticket option[value=gtc]");
+            browser.press(ESCAPE, route ? "b31" : "b30", TAB, "0.55", ENTER);
+            browser.click("#to-operations");
+            browser.click("#unknown button");
+            CLUSTER.control("cedar", "PUT", "/faults", Map.of("lostOrder", 0));
+            browser.sees("dialog", "of C10 on cedar");
+            if (route) {
+                browser.click("dialog [name=route]");
+            }
+            browser.type("dialog [name=note]", "never arrived", ENTER);
+            browser.seesNo("dialog, #unknown button");
+            browser.click("#to-trade");
+            browser.sees(ORDER, route ? "31 0.5500 GTC Filled 31" : "30 0.5500 GTC Cancelled 0");
+        }
+    }
+
+    @Test
+    void aBustShowsOnAnOrderThatHasAlreadyEnded() {
+        CLUSTER.setBook("birch", "C9", "", "0.50 40");
+        openContract(0, CLUSTER.key(5), "C9");
+        browser.sees("#asks tr", "birch");
+        CLUSTER.control("birch", "PUT", "/faults", Map.of("bust", 1));
+        browser.press("b40", TAB, "0.55", ENTER);
+        browser.sees(ORDER, "Filled", " 40 0.5");
+        CLUSTER.control("birch", "PUT", "/faults", Map.of("bust", 0));
+
+        browser.sees(ORDER, "Filled, corrected 40");
+        browser.sees(".corrections", "After corrections, 0 traded", "Bust birch", "40 0.5000");
     }
 
     @Test

@@ -242,6 +242,22 @@ class WhatIsSeenIsSentTest extends ConsoleFixture {
     }
 
     @Test
+    void aHeldOrderAndSizeThatIsPassedOverAreExplained() {
+        openContract(0, key, "C10");
+        browser.click("#ticket-options summary");
+        browser.click("#ticket-venues [value=alder]");
+        operate("PUT", "/v1/admin/kills", Map.of("scope", "venue", "name", "alder", "on", true));
+        restBuy();
+        browser.sees("#detail-body", "Paused", "Held, because its venues are out of reach, or switched off");
+        operate("PUT", "/v1/admin/kills", Map.of("scope", "venue", "name", "alder", "on", false));
+        browser.sees("#detail-body", "Working", "resting");
+
+        CLUSTER.setBook("birch", "C19", "", "0.50 70");
+        browser.press("/C19", ENTER, "b10", TAB, "0.55");
+        browser.sees("#preview-body", "Passed over: 70 at 0.50 on birch (not among the order's venues)");
+    }
+
+    @Test
     void aSlowClockInTheBrowserShortensNoOrdersLife() {
         browser.open(url(0));
         browser.run("const real = Date.now; Date.now = () => real() - 300_000;");
