@@ -2,13 +2,13 @@ package io.crossvenue.api.http;
 
 import io.crossvenue.api.Lane;
 import io.crossvenue.core.Refusal;
-import io.crossvenue.core.order.Fill;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.router.front.Cursor;
 import io.crossvenue.router.front.Front;
 import io.vertx.core.Future;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerResponse;
+import io.vertx.core.http.HttpVersion;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -27,7 +27,7 @@ final class FillExport {
     private static final int PAGE = 250;
     private static final int TRIES_MAX = 20;
     private static final long RETRY_NS = TimeUnit.MILLISECONDS.toNanos(250);
-    /** How far one leader's clock may be behind an earlier one's. */
+    /** How far a leader's clock may be behind a venue's, or an earlier leader's. */
     private static final long CLOCK_SLACK_MICROS = TimeUnit.MINUTES.toMicros(10);
 
     private static final Answer HEAD = new Answer(200, "text/csv; charset=utf-8", Buffer.buffer(0));
@@ -44,10 +44,16 @@ final class FillExport {
     private final CompletableFuture<Answer> done = new CompletableFuture<>();
     private boolean readerGone;
 
+    /** The desk's history has a final order again for each time that it was corrected. */
+    private boolean ofHistory;
+
     FillExport(Lane lane, Call call) {
         this.lane = lane;
         this.call = call;
         this.response = call.request().response();
+        Refusal.require(
+                call.request().version() != HttpVersion.HTTP_1_0,
+                "use HTTP/1.1: over HTTP/1.0 an export that was cut short would look whole");
         Query query = call.query("from", "to");
         this.fromMicros = query.time("from", 0);
         this.toMicros = query.time("to", Long.MAX_VALUE);
@@ -62,6 +68,7 @@ final class FillExport {
 
     /** Open orders come first: one that finishes meanwhile is then still ahead of us, among the finished. */
     CompletableFuture<Answer> ofDesk() {
+        ofHistory = true;
         sources.add(cursor -> lane.front().allOpenOrders(cursor, PAGE));
         sources.add(
                 cursor -> orFirstWanted(cursor).thenCompose(from -> lane.front().allFinishedOrders(from, PAGE)));
@@ -69,7 +76,7 @@ final class FillExport {
         return done;
     }
 
-    /** An order that finished before {@code from} has no fill since, so older history is never read. */
+    /** An order that last changed before {@code from} has no row since, so older history is never read. */
     private CompletableFuture<Cursor> orFirstWanted(Cursor cursor) {
         return cursor.equals(Cursor.START) && fromMicros > CLOCK_SLACK_MICROS
                 ? lane.front().finishedSince(fromMicros - CLOCK_SLACK_MICROS)
@@ -128,12 +135,14 @@ final class FillExport {
     private String rows(Front.Page page) throws IOException {
         StringBuilder rows = new StringBuilder();
         for (Order order : page.orders()) {
-            long exported = metOpen.getOrDefault(order.id(), -1L);
-            for (Fill fill : order.fills()) {
-                if (fill.version() > exported && fill.atMicros() >= fromMicros && fill.atMicros() < toMicros) {
-                    FillRows.append(rows, order, fill);
-                }
-            }
+            long exported = Math.max(
+                    metOpen.getOrDefault(order.id(), -1L), ofHistory && order.end() != null ? order.supersedes() : -1);
+            FillRows.append(
+                    rows,
+                    order,
+                    trade -> trade.version() > exported
+                            && trade.tradedAtMicros() >= fromMicros
+                            && trade.tradedAtMicros() < toMicros);
             if (!order.isFinal()) {
                 metOpen.put(order.id(), order.version());
             }

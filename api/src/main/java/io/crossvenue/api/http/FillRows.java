@@ -2,18 +2,23 @@ package io.crossvenue.api.http;
 
 import io.crossvenue.api.json.Words;
 import io.crossvenue.core.money.Dollars;
+import io.crossvenue.core.order.Correction;
 import io.crossvenue.core.order.Fill;
+import io.crossvenue.core.order.LiquidityFlag;
 import io.crossvenue.core.order.Listing;
 import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.TradeList;
 import java.io.IOException;
+import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.apache.commons.csv.CSVFormat;
 
-/** A fill as a line of CSV that a spreadsheet will not run. */
+/** Fills and corrections as lines of CSV that a spreadsheet will not run. Sums of their sizes and fees are net. */
 public final class FillRows {
     static final String HEADER =
-            "time,trader,contract,outcome,side,orderId,clientOrderId,childId,execId,venue,symbol,venueOutcome,price,size,fee\r\n";
+            "time,trader,contract,outcome,side,orderId,clientOrderId,childId,execId,venue,symbol,venueOutcome,price,size,fee,venueAt,liquidity,kind,correctionId,account\r\n";
 
     /** Some locales' spreadsheets start a cell after a semicolon or a tab, and read full-width signs as formulas. */
     private static final Pattern FORMULA =
@@ -28,7 +33,41 @@ public final class FillRows {
         return GUARDED.matcher(cell).replaceAll("$1");
     }
 
-    static void append(StringBuilder rows, Order order, Fill fill) throws IOException {
+    /** A bust is a negative row. A new price is a negative row with the old figures, and then a row with the new. */
+    static void append(StringBuilder rows, Order order, Predicate<Fill> wanted) throws IOException {
+        for (Fill fill : order.fills()) {
+            if (wanted.test(fill)) {
+                append(rows, order, fill, "fill", "");
+            }
+        }
+        for (int place = 0; place < order.corrections().size(); place++) {
+            Correction correction = order.corrections().get(place);
+            if (wanted.test(correction.trade())) {
+                for (Fill figures : figures(order, place)) {
+                    append(rows, order, figures, Words.of(correction.kind()), correction.id());
+                }
+            }
+        }
+    }
+
+    private static List<Fill> figures(Order order, int place) {
+        Correction correction = order.corrections().get(place);
+        Fill trade = correction.trade();
+        return switch (correction.kind()) {
+            case LATE_FILL -> List.of(trade);
+            case BUST -> List.of(trade.with(trade.price(), -trade.size(), -trade.feeMicros()));
+            case PRICE -> {
+                Fill old = Objects.requireNonNull(TradeList.find(
+                        Correction.net(order.fills(), order.corrections().subList(0, place)),
+                        trade.childId(),
+                        trade.execId()));
+                yield List.of(trade.with(old.price(), -old.size(), -old.feeMicros()), trade);
+            }
+        };
+    }
+
+    private static void append(StringBuilder rows, Order order, Fill fill, String kind, String correctionId)
+            throws IOException {
         Listing listing =
                 Objects.requireNonNull(order.child(fill.childId())).intent().listing();
         CSVFormat.RFC4180.printRecord(
@@ -43,11 +82,16 @@ public final class FillRows {
                 fill.childId(),
                 inert(fill.execId()),
                 fill.venue(),
-                listing.symbol(),
+                inert(listing.symbol()),
                 Words.of(listing.outcome()),
                 Dollars.priceText(fill.price()),
                 fill.size(),
-                Dollars.moneyText(fill.feeMicros()));
+                Dollars.moneyText(fill.feeMicros()),
+                fill.venueAtMicros() == 0 ? "" : Words.time(fill.venueAtMicros()),
+                fill.liquidity() == LiquidityFlag.UNKNOWN ? "" : Words.of(fill.liquidity()),
+                kind,
+                inert(correctionId),
+                inert(order.terms().options().account()));
     }
 
     /** Puts an apostrophe before what could start a formula. Names need none: they start with a letter or a digit. */

@@ -8,6 +8,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossvenue.core.Refusal;
+import io.crossvenue.core.order.Correction;
+import io.crossvenue.core.order.End;
+import io.crossvenue.core.order.Fill;
+import io.crossvenue.core.order.LiquidityFlag;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.Status;
+import io.crossvenue.core.order.Stop;
 import io.crossvenue.router.front.Cursor;
 import io.crossvenue.router.front.Front;
 import java.io.IOException;
@@ -58,6 +65,37 @@ class FillExportTest {
         assertThat(rows("/v1/admin/fills", OPERATOR))
                 .extracting(row -> row.get("execId"))
                 .containsExactly("e1", "e2", "e3");
+    }
+
+    @Test
+    void correctionsAreRowsThatSumToWhatStandsAndEachComesOnce() throws IOException {
+        Order open = order(1, "a", 2);
+        Correction bust = correction(Correction.Kind.BUST, "c1", open.fills().get(0), 5_000, 11);
+        Correction price = correction(Correction.Kind.PRICE, "c2", open.fills().get(1), 4_900, 12);
+        server.front.onOpenPage = from -> page(null);
+        server.front.onPage = from -> page(null, ended(open), ended(open, bust), ended(open, bust, price));
+
+        assertThat(rows("/v1/admin/fills", OPERATOR))
+                .extracting(row -> String.join(
+                        " ", row.get("kind"), row.get("execId"), row.get("size"), row.get("price"), row.get("fee")))
+                .containsExactly(
+                        "fill e1 1 0.50 -0.01",
+                        "fill e2 1 0.50 -0.01",
+                        "bust e1 -1 0.50 0.01",
+                        "price e2 -1 0.50 0.01",
+                        "price e2 1 0.49 -0.01");
+    }
+
+    @Test
+    void aSpanGoesByTheVenuesTime() throws IOException {
+        Order open = order(1, "a", 1);
+        Order busted =
+                ended(open, correction(Correction.Kind.BUST, "c1", open.fills().get(0), 5_000, 11));
+        server.front.onPage = from -> page(null, busted);
+
+        assertThat(rows("/v1/fills?from=1970-01-01T00:00:11Z&to=1970-01-01T00:00:12Z", ALICE))
+                .extracting(row -> row.get("time") + " " + row.get("venueAt") + " " + row.get("liquidity"))
+                .containsExactly("1970-01-01T00:00:24.000000Z 1970-01-01T00:00:11.000000Z maker");
     }
 
     @Test
@@ -130,5 +168,49 @@ class FillExportTest {
                         server.get(path, key).body(),
                         CSVFormat.RFC4180.builder().setHeader().get())
                 .getRecords();
+    }
+
+    /** Made at the second of its version, and heard of 13 s later. */
+    private static Correction correction(Correction.Kind kind, String id, Fill of, int price, long version) {
+        return new Correction(
+                kind,
+                id,
+                new Fill(
+                        of.childId(),
+                        of.execId(),
+                        of.venue(),
+                        price,
+                        of.size(),
+                        of.feeMicros(),
+                        (version + 13) * 1_000_000,
+                        version,
+                        version * 1_000_000,
+                        LiquidityFlag.MAKER));
+    }
+
+    /** It ends at version 10, and each correction takes the next. */
+    private static Order ended(Order open, Correction... corrections) {
+        return new Order(
+                open.id(),
+                open.number(),
+                open.key(),
+                open.submitted(),
+                open.terms(),
+                List.of(),
+                null,
+                Stop.TRADER,
+                false,
+                500,
+                Status.CANCELLED,
+                open.children(),
+                open.fills(),
+                open.arrival(),
+                List.of(),
+                1,
+                2,
+                10L + corrections.length,
+                List.of(corrections),
+                null,
+                corrections.length == 0 ? null : new End(2, 10));
     }
 }

@@ -20,6 +20,10 @@ record Fields(JsonNode json) {
         return json.hasNonNull(key) ? whole(key, 0) : absent;
     }
 
+    long signedOr(String key, long absent) {
+        return json.hasNonNull(key) ? whole(key, Long.MIN_VALUE) : absent;
+    }
+
     String text(String key) {
         JsonNode value = json.path(key);
         if (!value.isTextual() || value.textValue().length() > TEXT_LENGTH_MAX) {

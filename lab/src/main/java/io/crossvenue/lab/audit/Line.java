@@ -30,6 +30,12 @@ final class Line {
     boolean timed;
     boolean burst;
     boolean lostToFill;
+    /** For a report: an operator has settled one of the order's children. */
+    boolean byHand;
+    /** For a report, how many corrections the order has. */
+    long corrections;
+    /** What a correction, or all of those in a report, add to the size filled. */
+    long sizeChange;
     /** For a report, how much has filled. */
     long size;
     /** For a submit, its limit. */
@@ -66,10 +72,11 @@ final class Line {
         for (String text : new String[] {venue, key, id, contract, status, reason, shard, via}) {
             out.writeUTF(text);
         }
-        for (boolean flag : new boolean[] {buy, ioc, timed, burst, lostToFill}) {
+        for (boolean flag : new boolean[] {buy, ioc, timed, burst, lostToFill, byHand}) {
             out.writeBoolean(flag);
         }
-        for (long number : new long[] {t, size, price, fee, began, expireAt, ackedAt, cancelAt}) {
+        for (long number :
+                new long[] {t, size, price, fee, began, expireAt, ackedAt, cancelAt, corrections, sizeChange}) {
             out.writeLong(number);
         }
     }
@@ -90,6 +97,7 @@ final class Line {
         line.timed = in.readBoolean();
         line.burst = in.readBoolean();
         line.lostToFill = in.readBoolean();
+        line.byHand = in.readBoolean();
         line.t = in.readLong();
         line.size = in.readLong();
         line.price = in.readLong();
@@ -98,6 +106,8 @@ final class Line {
         line.expireAt = in.readLong();
         line.ackedAt = in.readLong();
         line.cancelAt = in.readLong();
+        line.corrections = in.readLong();
+        line.sizeChange = in.readLong();
         return line;
     }
 
@@ -115,6 +125,8 @@ final class Line {
         CHILD,
         REST,
         FILL,
+        /** A bust or a new price. */
+        CORRECTION,
         DONE,
         CANCEL,
         QUERY,

@@ -56,6 +56,10 @@ final class Parent {
         return children.stream().flatMap(child -> child.fills.stream()).toList();
     }
 
+    boolean settledByHand() {
+        return reports.stream().anyMatch(report -> report.byHand);
+    }
+
     /** The first report of a final state. */
     @Nullable
     Line ending() {
@@ -97,6 +101,8 @@ final class Parent {
             }
         } else if (line.kind == Line.Kind.REST) {
             child.restedAt = line.t;
+        } else if (line.kind == Line.Kind.CORRECTION) {
+            child.corrections.add(line);
         } else if (line.kind == Line.Kind.DONE) {
             child.done = line;
         } else {
@@ -108,6 +114,7 @@ final class Parent {
     static final class Child {
         final Line order;
         final List<Line> fills = new ArrayList<>(2);
+        final List<Line> corrections = new ArrayList<>(0);
 
         @Nullable
         Line done;

@@ -14,11 +14,13 @@ final class Promises {
     private final RunFacts run;
     private final Audit.Options options;
     private final Violations violations;
+    private final Corrections corrections;
 
     Promises(RunFacts run, Audit.Options options, Violations violations) {
         this.run = run;
         this.options = options;
         this.violations = violations;
+        corrections = new Corrections(run, options, violations);
     }
 
     /** Whether it waits for an operator, in a run where that is allowed. */
@@ -30,16 +32,21 @@ final class Promises {
 
     void check(Parent parent) {
         reportsNeverGoBack(parent);
-        reportsNeverRunAhead(parent);
+        corrections.check(parent);
+        // An operator's word is not the venues', so such an order is judged with its corrections.
+        boolean byHand = parent.settledByHand();
+        if (!byHand) {
+            reportsNeverRunAhead(parent);
+        }
         Line submit = parent.submit;
         if (submit == null) {
             return;
         }
         keepsToItsTerms(parent, submit, violations);
         Line ending = parent.ending();
-        if (ending != null) {
+        if (ending != null && !byHand) {
             endsTruly(parent, submit, ending);
-        } else if (!isHeld(parent)) {
+        } else if (ending == null && !isHeld(parent)) {
             violations.add("not-final", parent.id + ": last status " + lastStatus(parent));
         }
     }

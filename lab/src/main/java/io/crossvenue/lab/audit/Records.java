@@ -51,6 +51,7 @@ final class Records {
                 case "refused" -> byKey.add(keyed(Kind.REFUSED, fields));
                 case "cancel" -> byKey.add(keyed(Kind.CANCEL_DUE, fields));
                 case "report" -> byOrder.add(report(fields));
+                case "end" -> run.tradersLeft(fields.whole("t", 0));
                 case "retry" -> run.retries++;
                 case "denied" ->
                     violations.add("order-denied", fields.text("orderId") + ": " + fields.textOrEmpty("reason"));
@@ -65,6 +66,11 @@ final class Records {
             switch (fields.text("event")) {
                 case "order" -> byOrder.add(child(venue, fields));
                 case "fill" -> fill(venue, fields);
+                case "bust", "correct" -> {
+                    Line correction = ofChild(Kind.CORRECTION, venue, fields);
+                    correction.sizeChange = fields.text("event").equals("bust") ? -fields.whole("size", 1) : 0;
+                    byOrder.add(correction);
+                }
                 case "done" -> {
                     Line done = ofChild(Kind.DONE, venue, fields);
                     done.status = fields.oneOf("status", ENDINGS);
@@ -121,6 +127,9 @@ final class Records {
         report.id = fields.text("orderId");
         report.status = fields.oneOf("status", STATUSES);
         report.size = fields.whole("filled", 0);
+        report.corrections = fields.wholeOr("corrections", 0);
+        report.sizeChange = fields.signedOr("sizeChange", 0);
+        report.byHand = fields.flag("byHand", false);
         report.began = fields.wholeOr("asked", Line.NEVER);
         if (report.began > report.t) {
             throw new IllegalArgumentException("asked is later than t");

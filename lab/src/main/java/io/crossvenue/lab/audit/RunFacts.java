@@ -19,6 +19,7 @@ final class RunFacts {
     private long timedFrom = Long.MAX_VALUE;
     private long timedUntil = Long.MIN_VALUE;
     private long end;
+    private long tradersLeft = Long.MAX_VALUE;
 
     void declare(Fields fields) {
         declared = true;
@@ -105,5 +106,14 @@ final class RunFacts {
         long lastAt = Line.NEVER;
         long updates;
         long micros;
+    }
+
+    void tradersLeft(long t) {
+        tradersLeft = Math.min(tradersLeft, t);
+    }
+
+    /** When the first of the traders stopped listening. A record that does not say lasts until its last line. */
+    long tradersLeft() {
+        return tradersLeft == Long.MAX_VALUE ? end : tradersLeft;
     }
 }

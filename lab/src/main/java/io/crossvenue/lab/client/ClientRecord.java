@@ -17,6 +17,8 @@ public final class ClientRecord {
     private final Consumer<String> lines;
     private final StringBuilder line = new StringBuilder();
 
+    private boolean sawSettlement;
+
     /** Each line comes without its line break. */
     public ClientRecord(Consumer<String> lines) {
         this.lines = lines;
@@ -82,10 +84,27 @@ public final class ClientRecord {
                 .text("orderId", order.orderId())
                 .word("status", order.status())
                 .value("filled", order.filled());
+        Heard.Corrected corrected = order.corrected();
+        if (corrected.corrections() > 0) {
+            value("corrections", corrected.corrections()).value("sizeChange", corrected.sizeChange());
+        }
+        if (corrected.byHand()) {
+            flag("byHand", true);
+            sawSettlement = true;
+        }
         if (askedMicros != STREAMED) {
             value("asked", askedMicros);
         }
         end();
+    }
+
+    /** The traders hear nothing from now on. */
+    void left(long t) {
+        begin(t, "end").end();
+    }
+
+    boolean sawSettlement() {
+        return sawSettlement;
     }
 
     private ClientRecord begin(long t, String event) {

@@ -17,6 +17,9 @@ public final class Floor {
     /** How long an order has to end, once the time is over and it has expired. */
     public static final long GRACE_MICROS = 30_000_000;
 
+    /** How long traders stay after the last order's end, if corrections may follow. */
+    private static final long CORRECTIONS_NS = 15_000_000_000L;
+
     private static final long TICK_NS = 20_000_000;
     private static final int DIALS_PER_TICK = 50;
     private static final int IDLE_MOVES_PER_TICK = 10;
@@ -145,9 +148,16 @@ public final class Floor {
                 .flatMap(trader -> trader.tickets().stream())
                 .anyMatch(ticket -> ticket.deadlineMicros(timeOverMicros) > now)) {
             later(10 * TICK_NS, () -> finishOnceSettled(timeOverMicros));
+        } else if (scenario.correctsFills() || record.sawSettlement()) {
+            later(CORRECTIONS_NS, this::leave);
         } else {
-            stop();
+            leave();
         }
+    }
+
+    private void leave() {
+        record.left(now());
+        stop();
     }
 
     void lineFailed(int router, String why) {

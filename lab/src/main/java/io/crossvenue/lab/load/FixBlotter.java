@@ -1,6 +1,7 @@
 package io.crossvenue.lab.load;
 
 import io.crossvenue.api.fix.report.Trade;
+import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.Status;
 import io.crossvenue.lab.client.Heard;
 import io.crossvenue.wire.fix.FixFields;
@@ -22,22 +23,22 @@ final class FixBlotter {
 
     private final Map<String, Booked> open = new HashMap<>();
     private final Set<String> finished = new LinkedHashSet<>();
-    private final Set<String> corrected = new HashSet<>();
+    private final Map<String, Heard.Corrected> corrected = new HashMap<>();
+    private final Set<String> correctionIds = new HashSet<>();
 
     /** An order's state as the report itself gives it, or null if its CumQty is no longer the sum of its fills. */
     @Nullable
     Heard stated(FixFields report) {
-        return corrected.contains(report.text(Tag.ORDER_ID)) ? null : heard(report, report.number(Tag.CUM_QTY));
+        return corrected.containsKey(report.text(Tag.ORDER_ID)) ? null : heard(report, report.number(Tag.CUM_QTY));
     }
 
-    /** Returns the order's state after this event, or null if the event was booked before, or is a correction. */
+    /** Returns the order's state after this event, or null if the event was booked before. */
     @Nullable
     Heard book(FixFields report) {
         String orderId = report.text(Tag.ORDER_ID);
         if (report.has(Tag.EXEC_REF_ID)
                 || (report.has(Tag.TEXT) && report.text(Tag.TEXT).equals(Trade.LATE_FILL))) {
-            corrected.add(orderId);
-            return null;
+            return correctionIds.add(report.text(Tag.EXEC_ID)) ? correct(orderId, report) : null;
         }
         if (finished.contains(orderId)) {
             return report.flag(Tag.POSS_RESEND) ? null : stated(report);
@@ -62,7 +63,20 @@ final class FixBlotter {
         }
     }
 
-    private static Heard heard(FixFields report, long filled) {
+    /** CumQty is net of corrections, and the record's filled size is not. */
+    private Heard correct(String orderId, FixFields report) {
+        long change = switch (report.character(Tag.EXEC_TYPE)) {
+            case 'H' -> -report.number(Tag.LAST_QTY);
+            case 'F' -> report.number(Tag.LAST_QTY);
+            default -> 0;
+        };
+        Heard.Corrected now =
+                corrected.getOrDefault(orderId, Heard.Corrected.NOTHING).plus(change);
+        corrected.put(orderId, now);
+        return heard(report, report.number(Tag.CUM_QTY) - now.sizeChange());
+    }
+
+    private Heard heard(FixFields report, long filled) {
         Status status = switch (report.character(Tag.ORD_STATUS)) {
             case '2' -> Status.FILLED;
             case '4' -> Status.CANCELLED;
@@ -72,7 +86,10 @@ final class FixBlotter {
             default -> Status.WORKING;
         };
         String clientOrderId = report.text(report.has(Tag.ORIG_CL_ORD_ID) ? Tag.ORIG_CL_ORD_ID : Tag.CL_ORD_ID);
-        return new Heard(clientOrderId, report.text(Tag.ORDER_ID), status, filled);
+        String orderId = report.text(Tag.ORDER_ID);
+        Heard.Corrected beside = corrected.getOrDefault(orderId, Heard.Corrected.NOTHING);
+        boolean byHand = report.has(Tag.TEXT) && report.text(Tag.TEXT).endsWith(Child.BY_HAND);
+        return new Heard(clientOrderId, orderId, status, filled, byHand ? beside.settledByHand() : beside);
     }
 
     private static final class Booked {

@@ -2,6 +2,7 @@ package io.crossvenue.lab.load;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
 import io.crossvenue.api.json.Words;
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.order.Status;
@@ -16,7 +17,7 @@ import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the load needs from an answer or a stream's message. Children and fills are skipped unparsed.
+ * What the load needs from an answer or a stream's message. Fills are skipped unparsed.
  *
  * @param order null if the message is not an order
  * @param cursor empty unless it came on a stream
@@ -51,6 +52,7 @@ record OrderJson(@Nullable Heard order, String cursor, boolean live, String deta
         String detail = "";
         long filled = 0;
         boolean live = false;
+        Heard.Corrected corrected = Heard.Corrected.NOTHING;
         try (JsonParser json = JSON.createParser(text)) {
             json.nextToken();
             for (String key = json.nextFieldName(); key != null; key = json.nextFieldName()) {
@@ -60,6 +62,7 @@ record OrderJson(@Nullable Heard order, String cursor, boolean live, String deta
                     case "clientOrderId" -> clientOrderId = json.getText();
                     case "status" -> status = json.getText();
                     case "filled" -> filled = json.getLongValue();
+                    case "children", "corrections" -> corrected = withItems(corrected, json);
                     case "cursor" -> cursor = json.getText();
                     case "live" -> live = true;
                     case "detail" -> detail = json.getText();
@@ -71,7 +74,29 @@ record OrderJson(@Nullable Heard order, String cursor, boolean live, String deta
         }
         Heard order = orderId.isEmpty() || status.isEmpty() || !detail.isEmpty()
                 ? null
-                : new Heard(clientOrderId, orderId, Status.valueOf(status.toUpperCase(Locale.ROOT)), filled);
+                : new Heard(clientOrderId, orderId, Status.valueOf(status.toUpperCase(Locale.ROOT)), filled, corrected);
         return new OrderJson(order, cursor, live, detail);
+    }
+
+    /** Reads a list of children or of corrections, whose items are flat. */
+    private static Heard.Corrected withItems(Heard.Corrected before, JsonParser json) throws IOException {
+        Heard.Corrected corrected = before;
+        while (json.nextToken() == JsonToken.START_OBJECT) {
+            String kind = "";
+            long size = 0;
+            for (String key = json.nextFieldName(); key != null; key = json.nextFieldName()) {
+                json.nextToken();
+                switch (key) {
+                    case "kind" -> kind = json.getText();
+                    case "size" -> size = json.getLongValue();
+                    case "byHand" -> corrected = json.getBooleanValue() ? corrected.settledByHand() : corrected;
+                    default -> json.skipChildren();
+                }
+            }
+            if (!kind.isEmpty()) {
+                corrected = corrected.plus(kind.equals("bust") ? -size : kind.equals("late-fill") ? size : 0);
+            }
+        }
+        return corrected;
     }
 }

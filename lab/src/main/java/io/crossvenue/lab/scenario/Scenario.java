@@ -2,14 +2,17 @@ package io.crossvenue.lab.scenario;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.crossvenue.platform.Address;
+import io.crossvenue.venue.config.Fault;
 import io.crossvenue.venue.config.Faults;
 import io.crossvenue.venue.config.MarketSettings;
 import io.crossvenue.venue.config.VenueConfig;
+import io.crossvenue.venue.config.VenueEvent;
 import io.crossvenue.venue.config.VenueSettings;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,6 +83,16 @@ public record Scenario(
     /** Whether some venue's "not found" proves nothing, so that an order may be left paused for an operator. */
     public boolean mayLeaveOrdersPaused() {
         return venues.values().stream().anyMatch(venue -> venue.finality() == VenueSettings.Finality.NONE);
+    }
+
+    /** Whether some venue may bust a fill or change its price, and so have news after an order's end. */
+    public boolean correctsFills() {
+        Stream<Faults> set = events.stream()
+                .map(event -> event instanceof Event.AtVenues at && at.event() instanceof VenueEvent.SetFaults change
+                        ? change.set()
+                        : Faults.NONE);
+        return Stream.concat(venues.values().stream().map(venue -> faults.with(venue.faults())), set)
+                .anyMatch(shares -> shares.share(Fault.BUST) > 0 || shares.share(Fault.PRICE_CORRECTION) > 0);
     }
 
     public Scenario withSeed(long other) {

@@ -95,7 +95,13 @@ final class Referee {
     }
 
     void repeated(Order finished, Front.Accepted answer) {
-        if (answer.changed() || !answer.order().equals(finished)) {
+        Order told = answer.order();
+        boolean correctedSince = told.id().equals(finished.id())
+                && told.ended().equals(finished.ended())
+                && told.version() > finished.version()
+                && told.status() == finished.status()
+                && told.fills().equals(finished.fills());
+        if (answer.changed() || !(told.equals(finished) || correctedSince)) {
             violations.add("repeat-not-recognised", "a repeat of " + finished.id() + " was answered with " + answer);
         }
     }

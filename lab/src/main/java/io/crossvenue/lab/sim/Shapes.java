@@ -29,11 +29,13 @@ public final class Shapes {
     private static final ObjectMapper JSON = new ObjectMapper();
 
     private final Scenario base;
+    private final long seed;
     private final RandomGenerator random;
     private final List<String> sets = new ArrayList<>();
 
     private Shapes(Scenario base, long seed) {
         this.base = base;
+        this.seed = seed;
         random = new SplittableRandom(~seed);
         sets.add("seed=" + seed);
     }
@@ -53,6 +55,12 @@ public final class Shapes {
             if (random.nextInt(5) == 0) {
                 raised = raised.with(fault, random.nextInt(RAISED_PERCENT_MAX) / 100.0);
             }
+        }
+        // From a stream of their own, so that a seed's other draws stay what they were before there were corrections.
+        RandomGenerator corrections = new SplittableRandom(seed ^ "corrections".hashCode());
+        if (corrections.nextInt(4) == 0) {
+            raised = raised.with(Fault.BUST, corrections.nextInt(RAISED_PERCENT_MAX) / 100.0)
+                    .with(Fault.PRICE_CORRECTION, corrections.nextInt(RAISED_PERCENT_MAX) / 100.0);
         }
         sets.add("faults=" + JSON.valueToTree(raised));
         perhaps(0.5, "faults.lateMs", List.of(1, 1 + random.nextInt(500)));

@@ -1,6 +1,7 @@
 package io.crossvenue.lab.sim;
 
 import io.crossvenue.core.order.Amendment;
+import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderOptions;
 import io.crossvenue.core.order.OrderRef;
@@ -34,7 +35,8 @@ final class Whims implements FrontDialer.Habits {
         LATE_REPEAT,
         READ_ELSEWHERE,
         AMENDED,
-        AMENDMENT_REFUSED
+        AMENDMENT_REFUSED,
+        SETTLED_BY_HAND
     }
 
     private static final int CENT = 100;
@@ -51,6 +53,7 @@ final class Whims implements FrontDialer.Habits {
     private final double amendShare;
     private final double lateRepeatShare;
     private final double readShare;
+    private final HastyOperator operator;
     private final Set<String> considered = new HashSet<>();
 
     Whims(World world, Loop loop, SimCluster cluster, Referee referee, Setup setup) {
@@ -63,6 +66,7 @@ final class Whims implements FrontDialer.Habits {
         amendShare = drawShare(setup);
         lateRepeatShare = drawShare(setup);
         readShare = drawShare(setup);
+        operator = new HastyOperator(world, loop, cluster, setup);
         choosy = setup.varied() && setup.scenario().seed() % 2 == 0;
         venues = setup.scenario().venueNames();
     }
@@ -88,6 +92,7 @@ final class Whims implements FrontDialer.Habits {
     @Override
     public Heard hear(Order order) {
         referee.heard(order);
+        operator.sees(order);
         if (amendShare > 0 && !order.terms().immediate() && considered.add(order.id())) {
             for (int number = 1; random.nextDouble() < amendShare; number++) {
                 amendLater(order, order.key().clientOrderId() + "." + number);
@@ -103,7 +108,14 @@ final class Whims implements FrontDialer.Habits {
         boolean reduced = order.status() == Status.FILLED
                 && order.terms().size() < order.submitted().size();
         return new Heard(
-                order.key().clientOrderId(), order.id(), reduced ? Status.CANCELLED : order.status(), order.filled());
+                order.key().clientOrderId(),
+                order.id(),
+                reduced ? Status.CANCELLED : order.status(),
+                order.filled(),
+                new Heard.Corrected(
+                        order.corrections().size(),
+                        order.netFilled() - order.filled(),
+                        order.children().stream().anyMatch(Child::settledByHand)));
     }
 
     /** By the order's id, so that a repeat has the same terms. */

@@ -168,7 +168,7 @@ class FloorTest implements Dialer {
     }
 
     private static Heard heard(Status status) {
-        return new Heard("1", "K1", status, 0);
+        return new Heard("1", "K1", status, 0, Heard.Corrected.NOTHING);
     }
 
     private List<String> events() {
