@@ -11,7 +11,6 @@ import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.Note;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderIds;
-import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -36,6 +35,7 @@ public final class History {
     private Restart restart;
     private long lossSerial;
     private long lostThrough;
+    private long lastLossMicros;
     private long archiveLostThrough;
     private @Nullable Note loss;
 
@@ -49,6 +49,7 @@ public final class History {
         lostThrough = state.lostThrough();
         archiveLostThrough = state.archiveLostThrough();
         loss = state.loss();
+        lastLossMicros = state.lastLossMicros();
         state.cancels().forEach(this::remember);
     }
 
@@ -62,7 +63,8 @@ public final class History {
                 lostThrough,
                 loss,
                 cancels.values().stream().flatMap(List::stream).toList(),
-                archiveLostThrough);
+                archiveLostThrough,
+                lastLossMicros);
     }
 
     public long beganMicros() {
@@ -79,6 +81,11 @@ public final class History {
 
     public long lostThrough() {
         return lostThrough;
+    }
+
+    /** When a loss was last declared, or 0. */
+    public long lastLossMicros() {
+        return lastLossMicros;
     }
 
     /** What was lost, what may be missing and how to go on. Empty unless that has stopped trading. */
@@ -204,6 +211,7 @@ public final class History {
         lossSerial = Math.max(lossSerial, lost.serial());
         ledger.skipTo(lost.order());
         lostThrough = ledger.lastNumber();
+        lastLossMicros = atMicros;
         if (loss == null) {
             loss = new Note(atMicros, "shard " + ledger.ids().shard(), describe(lost.evidence()));
             ledger.alert(loss);
@@ -226,7 +234,8 @@ public final class History {
     private String describe(String evidence) {
         String since = restart.unchecked().isEmpty() || restart.lastEntryMicros() == 0
                 ? ""
-                : " from after " + Instant.ofEpochSecond(restart.lastEntryMicros() / 1_000_000);
+                : " from the " + (Math.max(0, restart.atMicros() - restart.lastEntryMicros()) / 1_000_000 + 1)
+                        + " s before this start";
         return "history was lost, so trading has stopped and open orders are cancelled: " + evidence
                 + ". Orders, cancels and fills" + since
                 + " may be missing, and so may revoked keys, kill switches and other changes to the desk."

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param loss why trading is stopped, until an operator goes on
  * @param cancels children whose cancel has been logged, and whose orders go on
  * @param archiveLostThrough the version at which the last declared loss of finished orders ends
+ * @param lastLossMicros when a loss was last declared, or 0
  */
 public record HistoryState(
         long beganMicros,
@@ -26,9 +27,10 @@ public record HistoryState(
         long lostThrough,
         @Nullable Note loss,
         List<String> cancels,
-        long archiveLostThrough) {
+        long archiveLostThrough,
+        long lastLossMicros) {
     public static final HistoryState NONE =
-            new HistoryState(0, 0, List.of(), new Restart(0, 0, 0, 0, List.of()), 0, 0, null, List.of(), 0);
+            new HistoryState(0, 0, List.of(), new Restart(0, 0, 0, 0, List.of()), 0, 0, null, List.of(), 0, 0);
 
     /** The log accounts for every child that reached the venue by this time on its clock, after so many lists. */
     public record Checkpoint(String venue, long throughMicros, long lists) {}

@@ -36,6 +36,9 @@ public final class MassStatus {
         /** The list goes on once {@code next} has been run. A child may come more than once. */
         void page(List<ListedChild> children, Runnable next);
 
+        /** The venue gives no lists on this connection. The list is read if it does on a later one. */
+        void unavailable(long venueMicros);
+
         /** Whether to leave the rest of the list unread. A venue lists its open children first. */
         default boolean enough() {
             return false;
@@ -88,7 +91,10 @@ public final class MassStatus {
 
     private void begin() {
         stopAsking();
-        if (reader != null && chaser.line() != null) {
+        VenueLine line = chaser.line();
+        if (reader != null && line != null && !line.givesLists()) {
+            reader.unavailable(chaser.timing.venueMicros(time.nowNs()));
+        } else if (reader != null && line != null) {
             sinceMicros = reader.sinceMicros(chaser.timing.venueMicros(time.nowNs()));
             asOfMicros = Long.MAX_VALUE;
             request(reader, 0);

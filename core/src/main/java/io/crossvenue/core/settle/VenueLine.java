@@ -17,6 +17,11 @@ public interface VenueLine {
 
     void query(Ticket child, long queryId);
 
+    /** Whether the venue takes {@link #list} at all. */
+    default boolean givesLists() {
+        return true;
+    }
+
     /** Asks for a page of the session's children: the open ones, and those that ended since that time on its clock. */
     void list(String requestId, long sinceMicros, long cursor);
 

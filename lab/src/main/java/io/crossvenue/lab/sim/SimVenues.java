@@ -7,6 +7,7 @@ import io.crossvenue.platform.Address;
 import io.crossvenue.platform.Disk;
 import io.crossvenue.router.RouterSettings;
 import io.crossvenue.venue.Venue;
+import io.crossvenue.venue.VenueStats;
 import io.crossvenue.venue.config.VenueConfig;
 import io.crossvenue.venue.config.VenueEvent;
 import io.crossvenue.virtual.Machine;
@@ -21,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.ToLongFunction;
 
 /** The scenario's venues, each on a machine of its own. */
 final class SimVenues {
@@ -54,6 +56,13 @@ final class SimVenues {
 
     List<Machine> machines() {
         return venues.values().stream().map(running -> running.host.machine()).toList();
+    }
+
+    long sum(ToLongFunction<VenueStats> figure) {
+        return venues.values().stream()
+                .map(running -> running.venue.stats())
+                .mapToLong(figure)
+                .sum();
     }
 
     void play(String name, VenueEvent event) {

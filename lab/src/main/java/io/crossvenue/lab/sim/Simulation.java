@@ -2,6 +2,7 @@ package io.crossvenue.lab.sim;
 
 import io.crossvenue.lab.audit.Audit;
 import io.crossvenue.lab.audit.Report;
+import io.crossvenue.lab.audit.Violations;
 import io.crossvenue.lab.client.ClientRecord;
 import io.crossvenue.lab.client.Floor;
 import io.crossvenue.lab.cluster.Folders;
@@ -45,6 +46,7 @@ public final class Simulation {
     private final List<String> story = new ArrayList<>();
     private final SimCluster cluster;
     private final Upheavals upheavals;
+    private final Restore restore;
     private final Loop desk;
 
     private Simulation(Setup setup) {
@@ -56,6 +58,7 @@ public final class Simulation {
         desk = world.machine("traders").start().newLoop("traders");
         cluster = new SimCluster(world, setup, new SimVenues(world, setup.scenario()), referee);
         upheavals = new Upheavals(world, cluster, setup, story::add);
+        restore = new Restore(world, desk, cluster);
     }
 
     /** Leaves the records in the folder, in place of any earlier run's. {@code progress} hears each virtual second. */
@@ -90,7 +93,8 @@ public final class Simulation {
             }
         }
         boolean settled = settleAndInspect();
-        if (settled && upheavals.perhapsLowerRetention()) {
+        boolean aged = settled && upheavals.perhapsLowerRetention();
+        if (aged) {
             referee.retentionLowered();
             settleAndInspect();
             world.runFor(AGEING);
@@ -98,7 +102,11 @@ public final class Simulation {
             settleAndInspect();
         }
         cluster.venues.export(folder.resolve(Audit.VENUE_RECORDS));
-        Report report = Audit.of(folder, Audit.Options.STRICT, referee.findings(world.counts(), settled));
+        Violations found = referee.findings(world.counts(), settled);
+        if (settled && !aged) {
+            restore.perhapsRestore(found);
+        }
+        Report report = Audit.of(folder, Audit.Options.STRICT, found);
         return new Verdict(report, story, world.countsByEvent(), world.fingerprint());
     }
 
@@ -125,6 +133,7 @@ public final class Simulation {
                             story::add)
                     .start();
             upheavals.start();
+            restore.perhapsBackUp(scenario);
         }
         CompletableFuture<Void> finished = floor.trade(startMicros);
         for (int second = 1; !world.runUntil(() -> finished.isDone() || referee.sawHalt(), SLICE); second++) {

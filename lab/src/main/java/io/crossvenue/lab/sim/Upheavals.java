@@ -19,7 +19,8 @@ final class Upheavals {
         ROUTER_OF_ANOTHER_CLUSTER,
         CUT_FROM_EVERY_VENUE,
         STALL_IN_A_BURST,
-        RETENTION_LOWERED
+        RETENTION_LOWERED,
+        CLUSTER_RESTORED
     }
 
     /** When a seed's burst of orders for the first contract comes, if it has one. */

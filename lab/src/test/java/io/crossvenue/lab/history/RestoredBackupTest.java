@@ -10,8 +10,10 @@ import io.crossvenue.core.lead.ShardHealth;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Note;
 import io.crossvenue.core.order.OrderKey;
+import io.crossvenue.core.order.OrderOptions;
 import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.core.order.Status;
+import io.crossvenue.core.order.Terms;
 import io.crossvenue.platform.Host;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.router.RouterEvent;
@@ -31,6 +33,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The venue remembers what a restored cluster has forgotten, and so keeps it from trading again. */
 class RestoredBackupTest {
@@ -103,13 +106,27 @@ class RestoredBackupTest {
     }
 
     @Test
+    void aForgottenOrderIsNotCalledNeverEntered() {
+        backUp();
+        Terms terms = Routers.buy(7).with(OrderOptions.NONE.withEnterByMicros(routers.world.wallMicros() + 2_000_000));
+        routers.ask(front -> front.submit(Routers.key("forgotten"), terms));
+        routers.await(() -> routers.order("forgotten").isFinal());
+
+        restore();
+        routers.runFor(3_000);
+
+        assertThat(routers.refusal(routers.leader().send(front -> front.submit(Routers.key("forgotten"), terms))))
+                .isEqualTo(Refusal.Kind.FORGOTTEN);
+    }
+
+    @Test
     void aLossOnOneShardStopsTheOtherBeforeItTakesAnOrder() {
         routers = Routers.sharded(4, 2);
         backUp();
         routers.trade("forgotten", 7);
 
         powerCut(true);
-        routers.await(() -> routers.ask(front -> CompletableFuture.completedFuture(front.ready())));
+        awaitLeaders();
         OrderKey elsewhere = new OrderKey(Routers.ANN.name(), Routers.onAnotherShard(2), "next");
 
         assertThat(routers.refusal(routers.nodes.get(0).send(front -> front.submit(elsewhere, Routers.buy(7)))))
@@ -147,8 +164,10 @@ class RestoredBackupTest {
         assertStoppedUntilTheDeskIsSwitchedOn();
     }
 
-    @Test
-    void aPowerCutThatLosesNothingResumesByItself() {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void aPowerCutThatLosesNothingResumesByItself(int shards) {
+        routers = Routers.sharded(7, shards);
         routers.rest("resting");
         routers.rest("cancelled");
         routers.cancel("cancelled");
@@ -156,7 +175,7 @@ class RestoredBackupTest {
         routers.runFor(1_000);
 
         powerCut(false);
-        routers.leader();
+        awaitLeaders();
         long startNs = routers.world.nowNs();
 
         assertThat(routers.trade("next", 100).filled()).isEqualTo(100);
@@ -217,6 +236,10 @@ class RestoredBackupTest {
 
         assertThat(health().lostHistory()).isEmpty();
         assertThat(routers.trade("after", 100).filled()).isEqualTo(100);
+    }
+
+    private void awaitLeaders() {
+        routers.await(() -> routers.ask(front -> CompletableFuture.completedFuture(front.ready())));
     }
 
     private ShardHealth health() {

@@ -217,7 +217,7 @@ public final class Router {
 
     @SuppressWarnings("FutureReturnValueIgnored")
     private void health(int shard, Consumer<@Nullable ShardHealth> answer) {
-        control.execute(() -> ownFront().health(shard).whenComplete((health, failure) -> answer.accept(health)));
+        control.execute(() -> deskFront().health(shard).whenComplete((health, failure) -> answer.accept(health)));
     }
 
     private ClusterFront ownFront() {

@@ -13,6 +13,9 @@ import io.crossvenue.router.archive.Archive;
  * majority of fast clocks refuses nothing once they have been set right.
  */
 final class EntryDeadline {
+    /** A submit whose order was lost may have had an {@code enterBy} up to this long after the loss came to light. */
+    private static final long AFTER_LOSS_MICROS = 600_000_000;
+
     private final Term term;
     private final Archive archive;
     private final long retentionMicros;
@@ -40,6 +43,12 @@ final class EntryDeadline {
             throw new Refusal(
                     Kind.FORGOTTEN,
                     "enterBy is so long ago that an order made by this submit may no longer be kept; none can be made now");
+        }
+        long lossMicros = ahead.history().lastLossMicros();
+        if (lossMicros != 0 && enterBy < lossMicros + AFTER_LOSS_MICROS) {
+            throw new Refusal(
+                    Kind.FORGOTTEN,
+                    "the cluster has lost history, so an order made by this submit may be missing; none can be made now");
         }
         ahead.requireInTime(terms);
     }

@@ -67,6 +67,7 @@ final class HistoryCheck {
         }
         if (!spreading && !committed.history().loss().isEmpty()) {
             site.host().count(RouterEvent.HISTORY_LOST);
+            audits.values().forEach(VenueAudit::hurry);
             spread();
         }
     }

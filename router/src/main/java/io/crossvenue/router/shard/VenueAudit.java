@@ -29,6 +29,7 @@ final class VenueAudit implements MassStatus.Reader {
     /** Long lists are read less often, so that their cost stays a small share of the time. */
     private static final long REST_PER_PAGE_NS = 250 * Time.MILLIS;
 
+    private static final long BETWEEN_PAGES_NS = 10 * Time.MILLIS;
     private static final long SOON_NS = 1_000 * Time.MILLIS;
     private static final long RETRY_NS = 20 * Time.MILLIS;
 
@@ -60,8 +61,16 @@ final class VenueAudit implements MassStatus.Reader {
         lastNumberBeforeTerm = ahead().lastNumber();
     }
 
-    /** Begins a list now, in place of any other. */
+    /** A new leader that has no reason to doubt its log first gets trading going again. */
     void start() {
+        if (urgent()) {
+            read();
+        } else {
+            startAfter(SOON_NS);
+        }
+    }
+
+    private void read() {
         next.cancel();
         reading = true;
         hurried = false;
@@ -70,7 +79,7 @@ final class VenueAudit implements MassStatus.Reader {
         gateway.massStatus().read(this);
     }
 
-    /** The venue has reported on a child that is not known here. */
+    /** There is a sign that the venue has children that are not known here. */
     void hurry() {
         if (!hurried && !reading) {
             startAfter(SOON_NS);
@@ -89,12 +98,15 @@ final class VenueAudit implements MassStatus.Reader {
 
     @Override
     public boolean urgent() {
-        return history().restart().unchecked().contains(venue) || unknown.anyOpen();
+        return history().restart().unchecked().contains(venue)
+                || !history().loss().isEmpty()
+                || unknown.anyOpen();
     }
 
     @Override
-    public void page(List<ListedChild> children, Runnable goOn) {
+    public void page(List<ListedChild> children, Runnable nextPage) {
         pages++;
+        Runnable goOn = () -> term.after(urgent() ? 0 : BETWEEN_PAGES_NS, nextPage);
         List<ListedChild> absent = new ArrayList<>();
         List<ListedChild> evicted = new ArrayList<>();
         for (ListedChild listed : children) {
@@ -114,6 +126,17 @@ final class VenueAudit implements MassStatus.Reader {
             goOn.run();
         } else {
             searchArchive(evicted, goOn);
+        }
+    }
+
+    /** Waiting would hold open orders for good, so they go on, and the operator is told what was not checked. */
+    @Override
+    public void unavailable(long venueMicros) {
+        String text = venue + " takes no mass status request, so history lost in a restore cannot be noticed there";
+        LOG.warn("Shard {}: {}", ahead().ids().shard(), text);
+        if (history().restart().unchecked().contains(venue)) {
+            term.leader.propose(new Command.Alert(venue, text));
+            term.leader.propose(new Command.Listed(venue, venueMicros));
         }
     }
 
@@ -195,7 +218,7 @@ final class VenueAudit implements MassStatus.Reader {
             if (gateway.cancelsWaiting() > 0) {
                 startAfter(SOON_NS);
             } else {
-                start();
+                read();
             }
         });
     }

@@ -114,6 +114,11 @@ public final class SessionPull implements MassStatus.Reader {
         }
     }
 
+    @Override
+    public void unavailable(long venueMicros) {
+        finish("the venue cannot list its orders");
+    }
+
     private void listAgain() {
         if (done) {
             return;

@@ -86,7 +86,14 @@ public final class VenueSession {
 
         @Override
         public void corrections(String requestId, long cursor) {
-            session.send(new Request.Corrections(requestId, cursor));
+            if (givesLists()) {
+                session.send(new Request.Corrections(requestId, cursor));
+            }
+        }
+
+        @Override
+        public boolean givesLists() {
+            return session.givesLists();
         }
 
         @Override

@@ -48,7 +48,7 @@ final class OrderLink implements FixConnection.Listener {
             toEngine(
                     joined,
                     () -> travel(outbound, () -> {
-                        Dialect.sendLogon(fix, context.config().name(), joined.name);
+                        Dialect.answerLogon(fix, context.config().name(), joined.name);
                         answered = true;
                     }));
         }

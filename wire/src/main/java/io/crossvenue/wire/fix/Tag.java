@@ -70,6 +70,8 @@ public final class Tag {
     public static final int EXEC_RESTATEMENT_REASON = 378;
     public static final int BUSINESS_REJECT_REF_ID = 379;
     public static final int BUSINESS_REJECT_REASON = 380;
+    public static final int NO_MSG_TYPES = 384;
+    public static final int MSG_DIRECTION = 385;
     public static final int CXL_REJ_RESPONSE_TO = 434;
     public static final int TRADE_REPORT_TRANS_TYPE = 487;
     public static final int SECONDARY_EXEC_ID = 527;

@@ -6,6 +6,7 @@ import io.crossvenue.wire.fix.FixFields;
 import io.crossvenue.wire.fix.FixSettings;
 import io.crossvenue.wire.fix.FixWriter;
 import io.crossvenue.wire.fix.Tag;
+import java.util.List;
 
 /** What both ends of a venue's order session agree on: FIX 5.0 SP2 over FIXT.1.1. */
 public final class Dialect {
@@ -23,6 +24,8 @@ public final class Dialect {
     private static final int HEARTBEAT_SEC = 1;
     private static final char FIX_50_SP2 = '9';
 
+    private static final List<String> LIST_REQUESTS = List.of("AF", "AD");
+
     private Dialect() {}
 
     public static FixSettings settings(int logonTimeoutMs, int patienceBeats) {
@@ -30,9 +33,25 @@ public final class Dialect {
     }
 
     public static void sendLogon(FixConnection fix, String senderCompId, String targetCompId) {
-        fix.beginLogon(senderCompId, targetCompId, HEARTBEAT_SEC)
-                .character(Tag.DEFAULT_APPL_VER_ID, FIX_50_SP2)
-                .send();
+        beginLogon(fix, senderCompId, targetCompId).send();
+    }
+
+    /** A venue's Logon names the requests for lists that it takes: mass status, and corrections. */
+    public static void answerLogon(FixConnection fix, String senderCompId, String targetCompId) {
+        FixWriter out = beginLogon(fix, senderCompId, targetCompId).number(Tag.NO_MSG_TYPES, LIST_REQUESTS.size());
+        LIST_REQUESTS.forEach(type -> out.text(Tag.REF_MSG_TYPE, type).character(Tag.MSG_DIRECTION, 'R'));
+        out.send();
+    }
+
+    static boolean givesLists(FixFields logon) {
+        return logon.group(Tag.NO_MSG_TYPES, Tag.REF_MSG_TYPE).stream()
+                .map(entry -> entry.text(Tag.REF_MSG_TYPE))
+                .toList()
+                .containsAll(LIST_REQUESTS);
+    }
+
+    private static FixWriter beginLogon(FixConnection fix, String senderCompId, String targetCompId) {
+        return fix.beginLogon(senderCompId, targetCompId, HEARTBEAT_SEC).character(Tag.DEFAULT_APPL_VER_ID, FIX_50_SP2);
     }
 
     public static boolean speaks(FixFields logon) {

@@ -19,6 +19,7 @@ public final class OrderClient implements OrderSession {
     private final FixConnection fix;
     private final MassStatusCodec massStatus = new MassStatusCodec();
     private boolean loggedOn;
+    private boolean givesLists;
 
     private OrderClient(Loop loop, String senderCompId, String targetCompId, Listener listener) {
         this.loop = loop;
@@ -42,6 +43,11 @@ public final class OrderClient implements OrderSession {
             throw new IllegalStateException("a request for " + request.id() + " before the logon was answered");
         }
         RequestCodec.send(fix, request, loop.wallMicros());
+    }
+
+    @Override
+    public boolean givesLists() {
+        return givesLists;
     }
 
     @Override
@@ -72,6 +78,7 @@ public final class OrderClient implements OrderSession {
         @Override
         public void logon(FixFields logon) {
             long venueMicros = logon.micros(Tag.SENDING_TIME);
+            givesLists = Dialect.givesLists(logon);
             loggedOn = true;
             listener.loggedOn(venueMicros);
         }

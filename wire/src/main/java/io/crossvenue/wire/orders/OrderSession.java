@@ -5,6 +5,11 @@ public interface OrderSession {
     /** Never blocks. Once too much is waiting for the socket, it closes the connection instead. */
     void send(Request request);
 
+    /** Whether the venue, at its logon, offered mass status and corrections. One that did not would hang up on them. */
+    default boolean givesLists() {
+        return true;
+    }
+
     /** Makes what was sent leave now, and not at the end of this turn of the loop. */
     void flush();
 

@@ -54,6 +54,16 @@ class DialectTest {
     }
 
     @Test
+    void listsAreOfferedOnlyByALogonThatNamesThem() {
+        Line offering = new Line();
+        offering.offersLists = true;
+        offering.carry(1000);
+
+        assertThat(offering.session.givesLists()).isTrue();
+        assertThat(Line.loggedOn().session.givesLists()).isFalse();
+    }
+
+    @Test
     void aPageThatLacksAnOrderClosesTheConnection() {
         Line line = Line.loggedOn();
         line.desk.deliver(

@@ -21,6 +21,7 @@ final class Line implements OrderSession.Listener {
     final FixConnection venueEnd;
     long venueMicros;
     String closed;
+    boolean offersLists;
 
     Line() {
         Loop loop = world.machine("m").start().newLoop("fix");
@@ -82,7 +83,11 @@ final class Line implements OrderSession.Listener {
 
         @Override
         public void logon(FixFields logon) {
-            Dialect.sendLogon(venueEnd, "alder", "S0");
+            if (offersLists) {
+                Dialect.answerLogon(venueEnd, "alder", "S0");
+            } else {
+                Dialect.sendLogon(venueEnd, "alder", "S0");
+            }
         }
 
         @Override

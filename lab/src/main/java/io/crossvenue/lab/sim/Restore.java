@@ -1,0 +1,106 @@
+package io.crossvenue.lab.sim;
+
+import io.crossvenue.core.Refusal;
+import io.crossvenue.core.desk.Kill;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderRef;
+import io.crossvenue.lab.audit.Violations;
+import io.crossvenue.lab.scenario.Scenario;
+import io.crossvenue.platform.Loop;
+import io.crossvenue.venue.VenueStats;
+import io.crossvenue.virtual.Machine;
+import io.crossvenue.virtual.Storage;
+import io.crossvenue.virtual.World;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Some seeds copy every router's disk in the middle of their faults, and restore those copies after the run. That breaks
+ * the promises which the audit checks, so it comes last and has checks of its own.
+ */
+final class Restore {
+    private static final double SHARE_OF_SEEDS = 0.25;
+
+    /** Longer than a recovery, and than any venue's lag and late answers. */
+    private static final Duration WATCH = Duration.ofSeconds(15);
+
+    private static final Duration CALLS = Duration.ofSeconds(6);
+
+    private final World world;
+    private final Loop desk;
+    private final SimCluster cluster;
+    private final Map<Machine, Storage.Image> backups = new LinkedHashMap<>();
+
+    Restore(World world, Loop desk, SimCluster cluster) {
+        this.world = world;
+        this.desk = desk;
+        this.cluster = cluster;
+    }
+
+    /** Call it when the traffic starts. */
+    void perhapsBackUp(Scenario scenario) {
+        // Not the world's, whose later draws would all change.
+        RandomGenerator random = new SplittableRandom(~scenario.seed()).split();
+        if (random.nextDouble() < SHARE_OF_SEEDS) {
+            world.schedule(random.nextLong(scenario.endMicros() * 1_000), () -> {
+                if (cluster.routers.stream().noneMatch(SimRouter::forgetful)) {
+                    cluster.routers.forEach(router -> backups.put(
+                            router.machine(), router.machine().disk().copy()));
+                }
+            });
+        }
+    }
+
+    /** If the restored cluster lacks a late order that a venue took, it must stop the desk and leave no child live. */
+    void perhapsRestore(Violations violations) {
+        Order newest = newestAtAVenue();
+        if (newest == null || !cluster.routers.stream().allMatch(router -> backups.containsKey(router.machine()))) {
+            return;
+        }
+        // Traders' last reads and repeats are judged by the promises, so they must be over before those are broken.
+        world.runFor(CALLS);
+        long childrenBefore = cluster.venues.sum(VenueStats::orders);
+        world.count(Upheavals.Upheaval.CLUSTER_RESTORED);
+        Runnable restart = SimCluster.each(cluster.routers, SimRouter::powerOff);
+        backups.forEach((machine, image) -> machine.disk().restore(image));
+        restart.run();
+        world.runFor(WATCH);
+
+        Refusal[] denial = {null};
+        Incarnation asked = cluster.routers.get(0).running();
+        new Channel(desk, cluster.routers.get(0), why -> violations.add("not-recovered", "after a restore: " + why))
+                .call(
+                        front -> front.order(SimCluster.trader(newest.key().trader()), new OrderRef.ById(newest.id())),
+                        kept -> {},
+                        refusal -> denial[0] = refusal);
+        world.runFor(CALLS);
+        if (asked == null || denial[0] == null) {
+            return;
+        }
+        if (denial[0].kind() != Refusal.Kind.NOT_FOUND) {
+            violations.add("not-recovered", "after a restore: " + denial[0].detail());
+        } else if (!asked.front.desk().kills().contains(Kill.DESK)) {
+            violations.add("restore-traded", "the desk was not stopped, although it had forgotten " + newest.id());
+        } else if (cluster.venues.sum(VenueStats::restingChildren) > 0) {
+            violations.add("restore-traded", "a child still rests after the desk was stopped");
+        } else if (cluster.membership().shards() == 1 && cluster.venues.sum(VenueStats::orders) > childrenBefore) {
+            // With several, a shard whose own venues know of no loss may route its open orders until the switch reaches
+            // it.
+            violations.add("restore-traded", "a child was sent by a cluster that had forgotten " + newest.id());
+        }
+    }
+
+    private @Nullable Order newestAtAVenue() {
+        return cluster.routers.stream()
+                .flatMap(router -> router.stores().values().stream())
+                .flatMap(store -> store.after(0, Integer.MAX_VALUE).stream())
+                .filter(order -> order.children().stream().anyMatch(child -> child.acknowledgedAtMicros() != 0))
+                .max(Comparator.comparingLong(Order::createdAtMicros))
+                .orElse(null);
+    }
+}
