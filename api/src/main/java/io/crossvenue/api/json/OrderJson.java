@@ -32,7 +32,8 @@ public final class OrderJson {
             "enterBy",
             "workForMs",
             "venues",
-            "postOnly");
+            "postOnly",
+            "account");
 
     private OrderJson() {}
 
@@ -55,6 +56,9 @@ public final class OrderJson {
         }
         if (body.has("enterBy")) {
             options = options.withEnterByMicros(body.time("enterBy"));
+        }
+        if (body.has("account")) {
+            options = options.withAccount(body.text("account"));
         }
         if (body.has("venues")) {
             options = options.withVenues(body.texts("venues"));
@@ -114,6 +118,7 @@ public final class OrderJson {
         if (options.postOnly()) {
             out.flag("postOnly", true);
         }
+        out.textIfAny("account", options.account());
     }
 
     static void result(JsonOut out, long filled, long feesMicros, long averageNetMicros) throws IOException {

@@ -34,6 +34,7 @@ import io.crossvenue.core.plan.MergedBook;
 import io.crossvenue.core.plan.Quote;
 import io.crossvenue.core.session.FixSession;
 import io.crossvenue.platform.Loop;
+import io.crossvenue.router.call.Call;
 import io.crossvenue.router.config.Keys;
 import io.crossvenue.router.front.Cursor;
 import io.crossvenue.router.front.Front;
@@ -284,12 +285,14 @@ final class LedgerFront implements Front {
     @Override
     public Subscription stream(String trader, Cursor from, StreamListener listener) {
         Refusal.require(from.positions().size() <= 1, "cursor is not from this cluster");
-        boolean fresh = from.equals(Cursor.START);
+        long after = from.equals(Cursor.START)
+                ? Call.Follow.FROM_NOW
+                : from.positions().get(0);
         ledger.orders()
                 .of(trader)
-                .filter(order -> fresh ? !order.isFinal() : !from.covers(0, order.version()))
+                .filter(order -> order.version() > (order.isFinal() ? Call.Follow.storedAfter(after) : after))
                 .sorted(Comparator.comparingLong(Order::version))
-                .forEach(order -> stream.pass(() -> listener.changed(order, fresh ? at(-1) : from)));
+                .forEach(order -> stream.pass(() -> listener.changed(order, at(after))));
         Cursor now = at(ledger.version());
         stream.pass(() -> listener.live(now));
         Follower follower = new Follower(trader, listener);

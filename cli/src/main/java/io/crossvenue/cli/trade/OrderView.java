@@ -17,7 +17,8 @@ public final class OrderView {
     static Printer summary(Printer out, JsonNode order) {
         out.line(
                 order,
-                "Order {orderId} ({clientOrderId}): {side} {size} {contract} {outcome}, limit {limit}, {timeInForce}");
+                "Order {orderId} ({clientOrderId}): {side} {size} {contract} {outcome}, limit {limit}, {timeInForce}"
+                        + (order.has("account") ? ", account {account}" : ""));
         return out.line(order, "Status {status}" + (order.has("reason") ? " ({reason})" : "") + progress(order));
     }
 

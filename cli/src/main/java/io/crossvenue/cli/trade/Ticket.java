@@ -36,6 +36,10 @@ final class Ticket {
     @Option(names = "--post-only", description = "For gtc and gtd: only rest, and never take.")
     boolean postOnly;
 
+    @Option(names = "--account", paramLabel = "LABEL", description = "A label that returns on every report and export.")
+    @Nullable
+    String account;
+
     ObjectNode body(String side) {
         ObjectNode body = ApiClient.JSON
                 .createObjectNode()
@@ -45,7 +49,8 @@ final class Ticket {
                 .put("size", size)
                 .put("limit", limit)
                 .put("workForMs", workForMillis)
-                .put("postOnly", postOnly);
+                .put("postOnly", postOnly)
+                .put("account", account);
         if (!venues.isEmpty()) {
             venues.forEach(body.putArray("venues")::add);
         }

@@ -160,10 +160,7 @@ public final class Reporter {
         stories.put(story);
         for (int i = 0; i < reports.size(); i++) {
             // The cursor stands for the whole state, so it may reach the trader only with the last of its reports.
-            Report report = reports.get(i);
-            boolean retold =
-                    first && report.trade() == null && !order.corrections().isEmpty();
-            send(report, retold || (mayBeKnown && (first || !live)), i == reports.size() - 1 ? cursor : "");
+            send(reports.get(i), mayBeKnown && (first || !live), i == reports.size() - 1 ? cursor : "");
         }
         if (order.isFinal() && cancel != null) {
             closeCancels(story, order.status() == Status.CANCELLED && !reports.isEmpty() ? cancel : null);

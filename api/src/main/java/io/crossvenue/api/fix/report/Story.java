@@ -68,11 +68,10 @@ public final class Story {
             }
         }
         List<Report> reports = new ArrayList<>();
-        // A correction can bring up an order whose end was told long ago, and that order must not seem to live again.
-        boolean corrected = order.isFinal() && !order.corrections().isEmpty();
-        if (corrected && fills == order.fills().size()) {
+        if (order.isFinal() && known.test(order.ended().version())) {
+            // Only corrections can be news.
             tellReplaced(new ArrayList<>(), order.amendments().size());
-            ended = order.status() == Status.FILLED;
+            ended = true;
         } else if (fills == 0) {
             reports.add(event(ExecType.NEW, "new", clOrdId(0), null, null));
         }

@@ -1,0 +1,114 @@
+package io.crossvenue.api.fix;
+
+import static io.crossvenue.api.fix.Bench.BUY_100;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossvenue.core.ledger.Command;
+import io.crossvenue.core.order.ChildState;
+import io.crossvenue.core.order.Execution;
+import io.crossvenue.core.order.Hold;
+import io.crossvenue.core.order.LiquidityFlag;
+import io.crossvenue.core.order.Restatement;
+import io.crossvenue.core.order.Stop;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class CorrectionReportsTest {
+    private static final int[] SHOWN = {150, 17, 19, 39, 32, 31, 14, 151, 6};
+
+    private final Bench bench = new Bench();
+    private final LedgerFront cluster = bench.cluster;
+    private final RawTrader alice = bench.logOn("alice");
+
+    @BeforeEach
+    void fillAPart() {
+        alice.send("D", "11=a|" + BUY_100);
+        cluster.fill("a", "alder", 5_000, 40, 0);
+        alice.take();
+    }
+
+    @Test
+    void aBustComesOffCumQtyAndIsNotOfferedAgain() {
+        restate("c1", true, 5_000);
+        cluster.fill("a", "birch", 5_200, 60, 0);
+
+        assertThat(alice.heard(SHOWN))
+                .containsExactly(
+                        "150=H 17=K001-1:c1 19=K001-1:e1 39=1 32=40 31=0.50 14=0 151=60 6=0.00",
+                        "150=F 17=K001-2:e2 39=2 32=60 31=0.52 14=60 151=0 6=0.52");
+    }
+
+    @Test
+    void correctionsOfAnOrderThatEndedLongAgoComeAloneAndEachRefersToTheLast() {
+        cluster.stop("a", Stop.TRADER);
+        bench.pass(60);
+        alice.take();
+
+        restate("c1", false, 4_900);
+        bench.pass(60);
+        restate("c2", true, 4_900);
+
+        assertThat(alice.heard(SHOWN))
+                .containsExactly(
+                        "150=G 17=K001-1:c1 19=K001-1:e1 39=4 32=40 31=0.49 14=40 151=0 6=0.49",
+                        "150=H 17=K001-1:c2 19=K001-1:c1 39=4 32=40 31=0.49 14=0 151=0 6=0.00");
+    }
+
+    @Test
+    void aBustThatWasMissedIsReportedAtTheNextLogonAndInATradeCapture() {
+        cluster.stop("a", Stop.TRADER);
+        alice.hangUp();
+        bench.settle();
+        String cursor = bench.logOn("alice").cursor;
+        restate("c1", true, 5_000);
+
+        RawTrader again = bench.logOn("alice", cursor);
+        again.send("AD", "568=t|569=0");
+
+        assertThat(again.heard(35, 97, 150, 17, 487, 572))
+                .containsExactly(
+                        "35=8 97=Y 150=H 17=K001-1:c1",
+                        "35=AQ",
+                        "35=AE 150=F 17=K001-1:e1",
+                        "35=AE 150=H 17=K001-1:c1 487=1 572=K001-1:e1",
+                        "35=AQ");
+    }
+
+    @Test
+    void aLateFillIsATradeThatLeavesTheOrderEnded() {
+        cluster.route("a", "birch", 5_000, 60);
+        cluster.apply(new Command.SettleByHand(new Command.Settle(1, "K001-2", List.of(), "olga", "by phone"), false));
+        alice.take();
+
+        correct("K001-2", 25, new Execution("late", 5_000, 25, 0));
+
+        assertThat(alice.heard(150, 17, 39, 32, 14, 151, 58))
+                .containsExactly("150=F 17=K001-2:late 39=4 32=25 14=65 151=0 58=late fill");
+    }
+
+    @Test
+    void aHeldOrderIsSuspendedWithEachNewReason() {
+        cluster.apply(new Command.MarkHeld(1, Hold.VENUES_HALTED));
+        cluster.apply(new Command.MarkHeld(1, Hold.NO_VENUE));
+        cluster.apply(new Command.MarkHeld(1, null));
+
+        assertThat(alice.heard(150, 39, 58))
+                .containsExactly(
+                        "150=9 39=9 58=held: its venues have halted trading",
+                        "150=9 39=9 58=held: its venues are out of reach, or switched off",
+                        "150=D 39=1 58=resumed");
+    }
+
+    private void restate(String id, boolean bust, int price) {
+        correct(
+                "K001-1",
+                40,
+                new Execution("e1", price, 40, 0, 0, LiquidityFlag.UNKNOWN, new Restatement(id, bust, 0)));
+    }
+
+    private void correct(String childId, long filled, Execution execution) {
+        Command.Report report = new Command.Report(1, childId, ChildState.FILLED, filled, List.of(execution), 0, "");
+        cluster.apply(cluster.named("a").isFinal() ? new Command.Correct(report, null, 0) : report);
+    }
+}
