@@ -42,6 +42,9 @@ import org.jspecify.annotations.Nullable;
 public final class Leader {
     private static final int BOOK_DEPTH = 100;
 
+    /** A kill switch or a new term touches every open order, and Raft's heartbeats must get a turn meanwhile. */
+    private static final int DECISIONS_MAX = 1_000;
+
     private final long term;
     private final int shards;
     private final Time time;
@@ -58,6 +61,7 @@ public final class Leader {
     private final Map<String, Gateway> gateways = new LinkedHashMap<>();
     private final Set<Long> undecided = new LinkedHashSet<>();
     private boolean pressing;
+    private boolean resuming;
 
     /** Hears from a leader. */
     public interface Listener {
@@ -159,14 +163,21 @@ public final class Leader {
     }
 
     /**
-     * Decides for every order that something has happened to. Returns whether the commands so far send a child or end
+     * Decides for orders that something has happened to, and leaves any beyond a bound to a later turn. Returns whether the commands so far send a child or end
      * an order. The others only bring news, and can wait for company.
      */
     public boolean decide() {
-        while (!undecided.isEmpty()) {
+        for (int made = 0; made < DECISIONS_MAX && !undecided.isEmpty(); made++) {
             long number = undecided.iterator().next();
             routing.decide(number);
             undecided.remove(number);
+        }
+        if (!undecided.isEmpty() && !resuming) {
+            resuming = true;
+            time.after(0, () -> {
+                resuming = false;
+                listener.entryWanted();
+            });
         }
         return pressing;
     }

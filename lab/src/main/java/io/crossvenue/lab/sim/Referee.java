@@ -39,6 +39,8 @@ final class Referee {
     /** Simulated venues never lie, so the router can only reach these branches by a mistake of its own. */
     static final List<Enum<?>> BUGS = List.of(
             RouterEvent.CALL_FAILED,
+            RouterEvent.PROPOSAL_REFUSED,
+            RouterEvent.STATE_DIFFERED,
             RoutingEvent.INTENT_REFUSED,
             RoutingEvent.VENUE_CONTRADICTED_ITSELF,
             RouterEvent.HISTORY_LOST,

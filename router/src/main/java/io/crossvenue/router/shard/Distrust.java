@@ -78,7 +78,7 @@ final class Distrust {
                         .accept(
                                 "shard " + committed.ids().shard(),
                                 new DeskChange.Together(List.of(
-                                        new DeskChange.IfStillAt(desk.revision()),
+                                        new DeskChange.IfStillAt(desk.version()),
                                         new DeskChange.SetKill(new Kill(Kill.Scope.VENUE, venue), true)))));
         term.after(SPREAD_EVERY_NS, this::spreadHalts);
     }

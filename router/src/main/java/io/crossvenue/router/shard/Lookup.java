@@ -75,8 +75,10 @@ final class Lookup {
                 halfDone ? Refusal.Kind.OUTCOME_UNKNOWN : Refusal.Kind.UNAVAILABLE,
                 "the shard's leader failed on this request, and has logged why"));
         caller.link().flush();
-        if (halfDone || failure instanceof Invariant.Broken) {
+        if (failure instanceof Invariant.Broken) {
             throw failure;
+        } else if (halfDone) {
+            term.stepDown();
         }
     }
 

@@ -56,6 +56,7 @@ public final class Shard implements StateMachine {
     private final Fronts fronts;
     private final VenueReach reach;
     private final Replica replica;
+    private final StateCheck check;
     private Ledger ledger;
     private Desk newestDesk = Desk.EMPTY;
     private @Nullable Service service;
@@ -93,6 +94,7 @@ public final class Shard implements StateMachine {
         reach.start(replication.peers(), ids.shard());
         fronts = new Fronts(loop, this::role, () -> service);
         replica = replication.join(ids.shard(), loop, this);
+        check = new StateCheck(site, loop, replica, replication.peers(), ledger);
         replication.peers().serve(Ask.service(ids.shard()), loop, fronts::accept);
         if (ids.shard() == 0) {
             replication.peers().serve(DeskNews.SERVICE, loop, deskSource::accept);
@@ -143,6 +145,7 @@ public final class Shard implements StateMachine {
                 finished.accept(order);
             }
         }
+        check.applied(entry.atMicros(), effects.changed.values());
         effects.clear();
     }
 
@@ -157,6 +160,7 @@ public final class Shard implements StateMachine {
         ledger = snapshot.length == 0
                 ? new Ledger(ids, effects)
                 : new Ledger(ids, Codec.decode(snapshot, LedgerState.class), effects);
+        check.restored(ledger);
         archive.restored(ledger.evictedThrough());
         ledger.orders().finished().forEach(archive::add);
         followDesk();
@@ -227,13 +231,24 @@ public final class Shard implements StateMachine {
         }
     }
 
-    /** Every replica drops a command that fails its checks. Its proposer planned as if it had passed, so it must stop. */
+    /**
+     * A refusal is a result like any other, and {@link StateCheck} finds a replica that does not share it. But the leader
+     * planned as if the command had passed, so its term ends before it sends or answers anything more.
+     */
     private void apply(Command command, long atMicros) {
         try {
             ledger.apply(command, atMicros);
         } catch (Refusal refusal) {
-            Invariant.check(service == null, "the ledger refused what its leader proposed: " + refusal.detail());
-            LOG.error("Shard {}: dropped {} because {}", ids.shard(), command, refusal.detail());
+            LOG.error(
+                    "Shard {}: dropped {} because {}",
+                    ids.shard(),
+                    command.getClass().getSimpleName(),
+                    refusal.detail());
+            if (service != null) {
+                site.host().count(RouterEvent.PROPOSAL_REFUSED);
+                service.term.stepDown();
+                stopLeading();
+            }
         }
     }
 

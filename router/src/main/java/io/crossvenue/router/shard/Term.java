@@ -125,6 +125,11 @@ final class Term implements Leader.Listener, Time {
         return any ? VenueReach.Logons.SOME : VenueReach.Logons.NONE;
     }
 
+    /** For a leader whose own state can no longer be trusted. What it has not yet handed to the log is dropped. */
+    void stepDown() {
+        replica.stepDown(number);
+    }
+
     boolean overloaded() {
         return inFlight.size() >= IN_FLIGHT_MAX;
     }

@@ -1,0 +1,96 @@
+package io.crossvenue.lab.history;
+
+import static io.crossvenue.lab.history.Routers.RESTING;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossvenue.core.ledger.Command;
+import io.crossvenue.core.ledger.Ledger;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderRef;
+import io.crossvenue.core.order.Status;
+import io.crossvenue.core.order.Stop;
+import io.crossvenue.router.RouterEvent;
+import java.lang.reflect.Field;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A command that one ledger applies behind the log's back stands for a bug, or for a fault in that machine's memory. */
+class StateCheckTest {
+    private final Routers routers = Routers.trading(1);
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aReplicaThatDiffersFromTheOthersRecoversTheirState(boolean leads) {
+        Order resting = rest();
+        Routers.Node odd = leads ? routers.leader() : routers.follower();
+
+        ledgerOf(odd).apply(new Command.StopOrder(resting.number(), Stop.EXPIRY, ""), 0);
+        routers.trade("meanwhile", 1);
+        routers.await(() -> routers.count(RouterEvent.STATE_DIFFERED) > 0);
+        routers.awaitReady();
+        routers.runFor(5_000);
+
+        assertThat(routers.count(RouterEvent.STATE_DIFFERED)).isEqualTo(1);
+        assertThat(routers.nodes)
+                .allMatch(node ->
+                        ledgerOf(node).orders().byNumber(resting.number()).stop() == null);
+        assertThat(routers.trade("afterwards", 5).filled()).isEqualTo(5);
+    }
+
+    @Test
+    void replicasThatStartFromDifferentSnapshotsAgree() {
+        rest();
+        for (int n = 0; n < 30; n++) {
+            routers.trade("o" + n, 1);
+            if (n % 10 == 3) {
+                Routers.Node node = routers.nodes.get(n / 10);
+                node.host.kill();
+                node.start();
+                routers.awaitReady();
+            }
+        }
+        routers.runFor(5_000);
+
+        assertThat(routers.count(RouterEvent.STATE_DIFFERED)).isZero();
+    }
+
+    @Test
+    void aRefusalThatAllShareEndsTheLeadersTermAndStopsNobody() {
+        Order resting = rest();
+        for (Routers.Node node : routers.nodes) {
+            ledgerOf(node).apply(new Command.Evict(Long.MAX_VALUE), 0); // Every check for a repeat is now too old.
+        }
+
+        routers.refusal(routers.follower().send(front -> front.submit(Routers.key("refused"), RESTING)));
+        routers.awaitReady();
+        routers.ask(front -> front.cancel(Routers.ANN, new OrderRef.ById(resting.id())));
+        routers.runFor(3_000);
+
+        assertThat(routers.count(RouterEvent.PROPOSAL_REFUSED)).isEqualTo(1);
+        assertThat(routers.count(RouterEvent.STATE_DIFFERED)).isZero();
+        assertThat(routers.nodes).allMatch(node -> node.host.alive());
+        assertThat(routers.order("resting").status()).isEqualTo(Status.CANCELLED);
+    }
+
+    private Order rest() {
+        routers.ask(front -> front.submit(Routers.key("resting"), RESTING));
+        routers.runFor(500);
+        return routers.order("resting");
+    }
+
+    private static Ledger ledgerOf(Routers.Node node) {
+        return (Ledger) field(field(((List<?>) field(node.router, "held")).get(0), "shard"), "ledger");
+    }
+
+    private static Object field(Object owner, String name) {
+        try {
+            Field field = owner.getClass().getDeclaredField(name);
+            field.setAccessible(true);
+            return field.get(owner);
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError(e.getMessage(), e);
+        }
+    }
+}
