@@ -163,6 +163,17 @@ class FillExportTest {
         }
     }
 
+    @Test
+    void http10IsRefusedBecauseItCannotShowThatAnExportWasCutShort() throws IOException {
+        try (Socket reader =
+                server.raw("GET /v1/fills HTTP/1.0\r\nHost: a\r\nAuthorization: Bearer " + ALICE + "\r\n\r\n")) {
+            assertThat(reader.getInputStream().readAllBytes())
+                    .asString()
+                    .startsWith("HTTP/1.0 400")
+                    .contains("use HTTP/1.1");
+        }
+    }
+
     private List<CSVRecord> rows(String path, String key) throws IOException {
         return CSVParser.parse(
                         server.get(path, key).body(),

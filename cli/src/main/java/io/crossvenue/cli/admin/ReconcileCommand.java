@@ -16,23 +16,32 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** The end-of-day check. It runs here, on the desk's export, so that a day's records never sit in a trading process. */
-@Command(name = "reconcile", description = "Compare the desk's fills with the venues' records. Exits 1 if they differ.")
+@Command(
+        name = "reconcile",
+        description =
+                "Compare the desk's fills with the venues' records. Exits 1 if they differ, or if a venue with fills has no record.")
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class ReconcileCommand extends OperatorCommand {
     /** A fill younger than this may still be on its way to the desk. */
     private static final Duration IN_FLIGHT = Duration.ofSeconds(5);
-    /** How far a router's clock may be behind a venue's, at the start of the span. */
+    /** The export starts this much before the span, for fills that a record dates a little later than the desk does. */
     private static final Duration SKEW = Duration.ofHours(1);
 
     @Parameters(
             paramLabel = "VENUE=FILE",
             description = "A venue's record, as JSON Lines. Default: those in cluster.json.")
     Map<String, Path> given = Map.of();
+
+    @Option(names = "--partial", description = "Check only the venues given, though others have fills too.")
+    boolean partial;
 
     @Mixin
     Span span;
@@ -47,20 +56,32 @@ final class ReconcileCommand extends OperatorCommand {
         export.toFile().deleteOnExit();
         // The desk goes first: a venue records a fill before it reports it, so the records then have all that the desk
         // had.
-        api.download(admin("fills") + Span.query(from == null ? null : from.minus(SKEW), null), export);
+        Instant exportedFrom = from == null ? null : from.minus(SKEW);
+        api.download(admin("fills") + Span.query(exportedFrom, null), export);
+        long exportedMicros = micros(exportedFrom);
+        long fromMicros = micros(from);
+        long toMicros = micros(to);
+        LongPredicate inSpan = micros -> micros >= fromMicros && micros < toMicros;
         Set<String> unchecked = new TreeSet<>();
         try (Reconciliation both = new Reconciliation()) {
-            RecordedFill.readDesk(export, fill -> {
+            DeskRecord.read(export, fill -> {
                 if (records.containsKey(fill.venue())) {
                     both.add(fill);
-                } else {
+                } else if (inSpan.test(fill.atMicros())) {
                     unchecked.add(fill.venue());
                 }
             });
             for (Map.Entry<String, Path> record : records.entrySet()) {
-                RecordedFill.readVenue(record.getKey(), record.getValue(), both::add);
+                VenueRecord.read(record.getKey(), record.getValue(), line -> {
+                    // An earlier correction of the same fill is not in the export, and would count as missing.
+                    if (line.kind() == RecordedFill.Kind.FILL
+                            || line.kind() == RecordedFill.Kind.ORDER
+                            || line.atMicros() >= exportedMicros) {
+                        both.add(line);
+                    }
+                });
             }
-            report(both.judge(from == null ? 0 : micros(from), micros(to)), to, unchecked);
+            report(both.judge(inSpan), to, unchecked);
         }
     }
 
@@ -88,17 +109,25 @@ final class ReconcileCommand extends OperatorCommand {
         unchecked.forEach(report.put("to", to.toString()).putArray("uncheckedVenues")::add);
         show(report, (out, found) -> {
             out.line(found, "Fills until {to}: {agreed} agree, {differing} differ.");
+            if (result.withoutSide() > 0) {
+                out.line(
+                        found,
+                        "Side and symbol were not checked for {withoutSide} of them: the records do not give those.");
+            }
             if (!unchecked.isEmpty()) {
-                out.line(found, "Not checked, for want of a record: {uncheckedVenues}.");
+                out.line(
+                        found,
+                        "Not checked, for want of a record: {uncheckedVenues}."
+                                + (partial ? "" : " Give those too, or add --partial."));
             }
             out.section("Differences", found.path("differences"), "venue child=childId execId atDesk atVenue");
         });
-        if (result.differing() > 0) {
+        if (result.differing() > 0 || (!unchecked.isEmpty() && !partial)) {
             failAfterwards();
         }
     }
 
-    private static long micros(Instant time) {
-        return Words.micros("a time", time.toString());
+    private static long micros(@Nullable Instant time) {
+        return time == null ? 0 : Words.micros("a time", time.toString());
     }
 }

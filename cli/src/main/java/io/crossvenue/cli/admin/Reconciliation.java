@@ -9,13 +9,12 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
-import java.util.stream.Collectors;
+import java.util.function.LongPredicate;
 
 /**
- * Pairs the desk's fills with the venues'. A day has tens of millions, so both sides are dealt into files by identity,
+ * Pairs the desk's fills with the venues'. A day has tens of millions, so both sides are dealt into files by child,
  * and one file at a time is paired in memory.
  */
 final class Reconciliation implements AutoCloseable {
@@ -25,11 +24,16 @@ final class Reconciliation implements AutoCloseable {
     private final List<Path> files = new ArrayList<>();
     private final List<SequenceWriter> piles = new ArrayList<>();
 
-    /** A fill that the two sides do not agree on. A side that lacks it has no terms. */
+    /** A fill or correction that the two sides do not agree on. A side that lacks it has no terms. */
     record Difference(String venue, String childId, String execId, String atDesk, String atVenue) {}
 
-    /** @param differences the first thousand */
-    record Result(long agreed, long differing, List<Difference> differences) {}
+    /**
+     * What was found.
+     *
+     * @param withoutSide how many of those agreed have no side and symbol in their venue's record
+     * @param differences the first thousand
+     */
+    record Result(long agreed, long withoutSide, long differing, List<Difference> differences) {}
 
     Reconciliation() throws IOException {
         for (int i = 0; i < PILES; i++) {
@@ -45,52 +49,43 @@ final class Reconciliation implements AutoCloseable {
 
     void add(RecordedFill fill) {
         try {
-            piles.get(Math.floorMod(fill.identity().hashCode(), PILES)).write(fill);
+            piles.get(Math.floorMod(fill.child().hashCode(), PILES)).write(fill);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
-    /** The two sides time a fill differently, so it is judged if either has it within the span. */
-    Result judge(long fromMicros, long toMicros) throws IOException {
+    /** A fill counts in the span in which the export has it. A difference is shown if either side has it there. */
+    Result judge(LongPredicate inSpan) throws IOException {
         long agreed = 0;
+        long withoutSide = 0;
         long differing = 0;
         List<Difference> listed = new ArrayList<>();
         for (int pile = 0; pile < PILES; pile++) {
-            for (List<RecordedFill> same : byIdentity(pile)) {
-                if (same.stream().noneMatch(fill -> fill.atMicros() >= fromMicros && fill.atMicros() < toMicros)) {
-                    continue;
-                }
-                RecordedFill any = same.get(0);
-                Difference sides =
-                        new Difference(any.venue(), any.childId(), any.execId(), terms(same, false), terms(same, true));
-                if (sides.atDesk().equals(sides.atVenue())) {
+            for (FillPair pair : FillPair.all(read(pile))) {
+                if (!pair.agrees()) {
+                    if (pair.timesMicros().anyMatch(inSpan) && ++differing <= LISTED_MAX) {
+                        listed.add(pair.difference());
+                    }
+                } else if (inSpan.test(pair.atDesk().get(0).atMicros())) {
                     agreed++;
-                } else if (++differing <= LISTED_MAX) {
-                    listed.add(sides);
+                    withoutSide += pair.venuesTrade().isEmpty() ? 1 : 0;
                 }
             }
         }
-        listed.sort(Comparator.comparing(Difference::venue).thenComparing(Difference::childId));
-        return new Result(agreed, differing, listed);
+        listed.sort(Comparator.comparing(Difference::venue)
+                .thenComparing(Difference::childId)
+                .thenComparing(Difference::execId));
+        return new Result(agreed, withoutSide, differing, listed);
     }
 
-    private Collection<List<RecordedFill>> byIdentity(int pile) throws IOException {
+    private List<RecordedFill> read(int pile) throws IOException {
         piles.get(pile).close();
         try (MappingIterator<RecordedFill> fills = ApiClient.JSON
                 .readerFor(RecordedFill.class)
                 .readValues(files.get(pile).toFile())) {
-            return fills.readAll().stream()
-                    .collect(Collectors.groupingBy(RecordedFill::identity))
-                    .values();
+            return fills.readAll();
         }
-    }
-
-    private static String terms(List<RecordedFill> same, boolean byVenue) {
-        return same.stream()
-                .filter(fill -> fill.byVenue() == byVenue)
-                .map(RecordedFill::terms)
-                .collect(Collectors.joining(" and "));
     }
 
     @Override
