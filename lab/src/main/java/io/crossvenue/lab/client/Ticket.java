@@ -24,6 +24,7 @@ final class Ticket {
     /** Submits that reached no router, and so say nothing about the cluster. */
     private int unsent;
 
+    private boolean lastSentAside;
     private boolean refusalRecorded;
     private boolean givenUp;
     private boolean cancelWanted;
@@ -54,7 +55,7 @@ final class Ticket {
 
     /** Whatever was asked on the old line will not be answered. */
     void lineReplaced() {
-        if (submitting()) {
+        if (submitting() && !(lastSentAside && linesAreHopeless())) {
             floor.record().retry(floor.now(), order, "reconnected");
             submit();
         }
@@ -106,14 +107,21 @@ final class Ticket {
 
     private void submit() {
         TraderLine line = trader.line();
-        if (!trader.isUp() && floor.watch().onlyUnfitAnswer()) {
-            submitElsewhere(); // A line that is turned away takes its requests' answers with it.
+        if (linesAreHopeless()) {
+            submitElsewhere();
         } else if (line != null) {
+            lastSentAside = false;
             line.submit(order, new SubmitAnswer());
         }
     }
 
+    /** A line that is turned away takes its requests' answers with it. */
+    private boolean linesAreHopeless() {
+        return !trader.isUp() && floor.watch().onlyUnfitAnswer();
+    }
+
     private void submitElsewhere() {
+        lastSentAside = true;
         floor.dialer().submitAside(floor.watch().another(trader.router(), submits), order, new SubmitAnswer());
     }
 

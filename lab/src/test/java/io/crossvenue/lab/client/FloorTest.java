@@ -78,22 +78,15 @@ class FloorTest implements Dialer {
     }
 
     @Test
-    void aTraderWhoseLinesAreTurnedAwayStillHearsTheLastRoutersRefusal() {
+    void aTraderWhoseLinesAreTurnedAwayAsksTheLastRouterApartFromThemAndOnlyOnce() {
         start("iocShare=1");
-        step(() -> last().answer.unavailable("503"));
-        onlyRouterZeroAnswers = true;
-        step(() -> last().answer.unavailable("503"));
-        Request waiting = last();
+        step(() -> onlyRouterZeroAnswers = true);
 
         step(() -> dials.get(0).listener.down("reset"));
-        world.runFor(Duration.ofMillis(150));
-        requests.stream()
-                .dropWhile(request -> !request.equals(waiting))
-                .toList()
-                .forEach(request -> step(() -> request.answer.unavailable("503")));
+        world.runFor(Duration.ofSeconds(2));
 
-        assertThat(last().router()).isZero();
-        assertThat(events()).contains("refused");
+        assertThat(dials).hasSizeGreaterThan(3);
+        assertThat(requests).extracting(Request::router).containsExactly(0, 0);
     }
 
     @Test
