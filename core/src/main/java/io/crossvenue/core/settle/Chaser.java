@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -171,14 +172,16 @@ final class Chaser {
         return nextQueryId++;
     }
 
-    /** Sends one query that no watch waits for. Returns its id, or 0 if there is no connection or no room for it now. */
-    long askAside(Ticket child) {
-        if (line == null || !outbox.takeQuery(0, time.nowNs())) {
-            return 0;
+    /** Sends one query that no watch waits for, once there is room, and gives its id. With no connection it does nothing. */
+    void askAside(Ticket child, LongConsumer sent) {
+        VenueLine current = line;
+        if (current != null) {
+            outbox.askAside(child, () -> {
+                long queryId = newQueryId();
+                current.query(child, queryId);
+                sent.accept(queryId);
+            });
         }
-        long queryId = newQueryId();
-        line.query(child, queryId);
-        return queryId;
     }
 
     /** The child still works. Our cancel overtook it, or was refused or lost, unless this news is simply older. */

@@ -1,6 +1,7 @@
 package io.crossvenue.core.settle;
 
 import io.crossvenue.core.Time;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,22 +46,34 @@ public final class CorrectionPoller {
         }
     }
 
-    private void poll() {
+    private void poll(long sinceNs) {
         VenueLine line = chaser.line();
-        boolean asks = line != null && chaser.outbox.takeSpareQuery();
-        if (line != null && reader != null && asks) {
-            // The same question keeps its id, so that an answer which comes late is still of use.
-            if (requestId.isEmpty() || askedAfter != reader.cursor()) {
-                requestId = "C" + chaser.newQueryId();
-                askedAfter = reader.cursor();
-            }
-            line.corrections(requestId, askedAfter);
+        if (line == null) {
+            pollAfter(UNANSWERED_NS);
+        } else if (chaser.outbox.takeSpareQuery()) {
+            send(line);
+        } else if (time.nowNs() - sinceNs < EVERY_NS) {
+            alarm = time.after(SOON_NS, () -> poll(sinceNs));
+        } else {
+            // Queries may stay scarce all day, so this one now takes its turn with the urgent ones.
+            pollAfter(EVERY_NS);
+            chaser.outbox.askAside(this, () -> send(line));
         }
-        pollAfter(line == null || asks ? UNANSWERED_NS : SOON_NS);
+    }
+
+    private void send(VenueLine line) {
+        long cursor = Objects.requireNonNull(reader).cursor();
+        // The same question keeps its id, so that an answer which comes late is still of use.
+        if (requestId.isEmpty() || askedAfter != cursor) {
+            requestId = "C" + chaser.newQueryId();
+            askedAfter = cursor;
+        }
+        line.corrections(requestId, cursor);
+        pollAfter(UNANSWERED_NS);
     }
 
     private void pollAfter(long delayNs) {
         alarm.cancel();
-        alarm = time.after(delayNs, this::poll);
+        alarm = time.after(delayNs, () -> poll(time.nowNs()));
     }
 }

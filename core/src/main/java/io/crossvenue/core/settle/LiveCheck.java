@@ -63,14 +63,14 @@ public final class LiveCheck {
 
     private void round(Check check, long deadlineNs) {
         boolean away = chaser.line() == null && chaser.contact.availability() == Availability.AWAY;
-        if (away || check.queries == QUERIES_MAX || time.nowNs() - deadlineNs >= 0) {
+        if (away || check.queries >= QUERIES_MAX || time.nowNs() - deadlineNs >= 0) {
             end(check, false);
             return;
         }
         Watch watch = chaser.watch(check.child.id());
         boolean written = watch == null || watch.boundTo == null;
-        if (written && chaser.askAside(check.ticket) != 0) {
-            check.queries++;
+        if (written) {
+            chaser.askAside(check.ticket, queryId -> check.queries++);
         }
         check.alarm = time.after(ASK_EVERY_NS, () -> round(check, deadlineNs));
     }

@@ -39,6 +39,10 @@ final class Outbox {
     /** By id, for children that have no watch. */
     private final Map<String, Runnable> strayCancels = new LinkedHashMap<>();
 
+    /** Queries that no watch waits for, by their subject. They take turns with the urgent ones, so that neither starves. */
+    private final Map<Object, Runnable> asides = new LinkedHashMap<>();
+
+    private boolean asidesTurn = true;
     private @Nullable Runnable page;
     private double keptFromPage;
     private TokenBucket messages;
@@ -92,6 +96,11 @@ final class Outbox {
         pump();
     }
 
+    void askAside(Object subject, Runnable send) {
+        asides.put(subject, send);
+        pump();
+    }
+
     void forgetPage() {
         page = null;
     }
@@ -118,6 +127,7 @@ final class Outbox {
         urgent.clear();
         sweeps.clear();
         strayCancels.clear();
+        asides.clear();
         forgetPage();
     }
 
@@ -140,10 +150,18 @@ final class Outbox {
             forgetPage();
             sendPage.run();
         }
+        while (!asides.isEmpty() && (asidesTurn || urgent.isEmpty()) && takeQuery(0, now)) {
+            asidesTurn = false;
+            first(asides.values()).run();
+        }
         drain(urgent, 0, now);
         drain(sweeps, KEPT_FROM_SWEEPS, now);
-        boolean idle =
-                cancels.isEmpty() && strayCancels.isEmpty() && page == null && urgent.isEmpty() && sweeps.isEmpty();
+        boolean idle = cancels.isEmpty()
+                && strayCancels.isEmpty()
+                && page == null
+                && asides.isEmpty()
+                && urgent.isEmpty()
+                && sweeps.isEmpty();
         if (!retrying && !idle) {
             retrying = true;
             time.after(RETRY_NS, () -> {
@@ -155,6 +173,7 @@ final class Outbox {
 
     private void drain(Set<Watch> waiting, double kept, long now) {
         while (!waiting.isEmpty() && takeQuery(kept, now)) {
+            asidesTurn = true;
             sendQuery.accept(first(waiting));
         }
     }
@@ -164,7 +183,7 @@ final class Outbox {
         return takeQuery(KEPT_FROM_SWEEPS, time.nowNs());
     }
 
-    boolean takeQuery(double kept, long now) {
+    private boolean takeQuery(double kept, long now) {
         boolean room = messages.has(kept, now) && queries.has(kept, now);
         if (room) {
             messages.take();

@@ -92,8 +92,7 @@ public final class StrayChaser {
         long pauseNs = (time.nowNs() - chase.sinceNs) / PAUSE_DIVISOR;
         if (line != null) {
             chaser.outbox.cancelStray(ticket.childId(), () -> line.cancel(ticket));
-            chase.queryId = chaser.askAside(ticket);
-            pauseNs = chase.queryId == 0 ? 0 : pauseNs;
+            chaser.askAside(ticket, queryId -> chase.queryId = queryId);
         }
         long leastNs = PAUSE_MIN_NS + 2 * chaser.timing.roundTripNs(0.9);
         chase.alarm = time.after(Math.min(Math.max(leastNs, pauseNs), PAUSE_MAX_NS), () -> round(chase));

@@ -10,9 +10,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
+import io.crossvenue.core.Fees;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.desk.Limits;
+import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.order.Correction;
 import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.Fill;
@@ -112,6 +114,18 @@ class CorrectionsTest {
 
         assertThat(shard.order(order).netFilled()).isZero();
         assertThat(shard.a.polls).extracting(Map.Entry::getValue).containsExactly(1L);
+    }
+
+    @Test
+    void theListIsReadEvenWhileUnknownChildrenUseEveryQuery() {
+        TestShard scarce = new TestShard(new VenueTerms("A", Finality.NONE, 100, 3_000, 6, Fees.FREE), Outcome.YES);
+        scarce.a.asks(5_000, 10_000);
+        IntStream.range(0, 6).forEach(n -> scarce.buy(TimeInForce.IOC));
+
+        scarce.waitMillis(10_000);
+
+        assertThat(scarce.a.queries).hasSizeGreaterThan(40);
+        assertThat(scarce.a.polls).isNotEmpty();
     }
 
     @Test

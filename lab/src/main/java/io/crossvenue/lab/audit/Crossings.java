@@ -15,6 +15,10 @@ final class Crossings {
 
     /** Files the times at which each of the order's children joined and left a book. */
     static void file(Parent parent, long clockSlackMicros, Piles byContract) {
+        if (parent.settledByHand()) {
+            return; // The router was told that a child had ended, and may have rested against it before its cancel
+            // landed.
+        }
         for (Child child : parent.children) {
             long joined = child.restedAt + clockSlackMicros;
             if (child.restedAt != Line.NEVER && (child.done == null || child.done.t > joined)) {

@@ -4,6 +4,7 @@ import static io.crossvenue.lab.history.Routers.key;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.core.Refusal;
+import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.lead.ShardHealth;
 import io.crossvenue.core.order.Correction;
@@ -15,7 +16,10 @@ import io.crossvenue.core.order.Status;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TimeInForce;
 import io.crossvenue.router.front.Front;
+import io.crossvenue.venue.config.Fault;
+import io.crossvenue.venue.config.Faults;
 import io.crossvenue.venue.config.VenueEvent;
+import io.crossvenue.venue.config.VenueSettings;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -57,6 +61,30 @@ class LateFillTest {
         ShardHealth health = routers.ask(front -> front.health(0));
         assertThat(health.alerts().get(0).text()).contains(child, "late fill", "adds 40");
         assertThat(routers.ask(LateFillTest::kills)).isEmpty();
+    }
+
+    @Test
+    void aVenueThatContradictsAnArchivedOrderIsSwitchedOffForEveryShardUntilAnOperatorSaysOtherwise() {
+        // The desk believes that this venue takes messages in order, and so gives up a child that is only late.
+        Routers trusting = Routers.trading(1);
+        trusting.restartVenueAs(VenueSettings.Finality.NONE);
+        Kill alder = new Kill(Kill.Scope.VENUE, "alder");
+        trusting.play(new VenueEvent.SetFaults(Faults.NONE.with(Fault.LATE_ORDER, 1), 0.5));
+        Order ended = trusting.trade("o", 100);
+        assertThat(ended.filled()).isZero();
+
+        trusting.runFor(4_000);
+
+        ShardHealth health = trusting.ask(front -> front.health(0));
+        assertThat(health.venues().get(0).halt()).contains(ended.id());
+        assertThat(trusting.ask(LateFillTest::kills)).containsExactly(alder);
+        assertThat(trusting.order("o").fills()).isEmpty();
+        assertThat(trusting.order("o").netFilled()).isEqualTo(100 * trusting.childrenAtVenue());
+
+        trusting.ask(front -> front.change("ops", new DeskChange.SetKill(alder, false)));
+        trusting.runFor(1_000);
+        assertThat(trusting.ask(LateFillTest::kills)).isEmpty();
+        assertThat(trusting.trade("next", 5).filled()).isEqualTo(5);
     }
 
     private String rest() {

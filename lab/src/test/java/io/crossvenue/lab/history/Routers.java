@@ -77,6 +77,7 @@ final class Routers {
 
     private final IntFunction<RouterSettings> settings;
     private final Function<Host, OrderStore.Factory> stores;
+    private VirtualHost venueHost;
     Venue venue;
 
     /** Nothing runs until it is started. */
@@ -146,11 +147,22 @@ final class Routers {
     }
 
     void startVenue() {
-        String finality = settings.apply(0).venues().get(0).terms().finality().name();
-        VenueSettings free = new VenueSettings(
-                VenueSettings.Finality.valueOf(finality), null, null, null, 0, 0, null, null, null, false, 0, null);
+        startVenue(VenueSettings.Finality.valueOf(
+                settings.apply(0).venues().get(0).terms().finality().name()));
+    }
+
+    /** The desk is not told. */
+    void restartVenueAs(VenueSettings.Finality finality) {
+        venueHost.kill();
+        startVenue(finality);
+        runFor(2_000);
+    }
+
+    private void startVenue(VenueSettings.Finality finality) {
+        venueHost = (venueHost == null ? world.machine("alder") : venueHost.machine()).start();
+        VenueSettings free = new VenueSettings(finality, null, null, null, 0, 0, null, null, null, false, 0, null);
         venue = new Venue(
-                world.machine("alder").start(),
+                venueHost,
                 new VenueConfig(
                         "alder", 1, 0, ORDERS, FEED, null, null, Path.of("/r"), 1, null, 1, 0, null, free, null));
         offerAt("0.50");
