@@ -16,7 +16,6 @@ const COLUMNS = [
   { title: "Term", style: "number", cell: ({ replica }) => (replica ? count(replica.term) : NONE) },
   { title: "Applied", style: "number", cell: ({ replica }) => (replica ? count(replica.appliedIndex) : NONE) },
   { title: "Venues", style: "number", cell: ({ replica }) => (replica ? venuesInReach(replica) : NONE) },
-  { title: "Waiting for", style: "prose", cell: ({ replica }) => waitingFor(replica?.waitingFor) },
 ];
 
 /** Health is asked for every second, and may itself take a second. */
@@ -64,6 +63,7 @@ function draw(replicas, problems, note) {
     byId("replicas-body"),
     tag("div", ...problems.map((problem) => tag("p.problem", excerpt(problem)))),
     table(COLUMNS, lines, "", ({ router, replica }) => `${router} ${replica?.shard}`),
+    tag("div", ...sorted.filter((replica) => replica.waitingFor).map(waiting)),
   );
   say(byId("replicas-note"), note);
   shownAt = Date.now();
@@ -84,9 +84,13 @@ function venuesInReach({ venuesInReach: venues, logonsFailed }) {
   return element("span", { title: `Feeds heard: ${venues.join(", ") || "none"}` }, label);
 }
 
-/** The cause may be cut short, but never the step that an operator must take. @param {string | undefined} text */
-function waitingFor(text) {
-  if (!text) return tag("span.faint", NONE);
-  const [cause, ...step] = text.split(". Next: ");
-  return tag("div", excerpt(cause), step.length > 0 && tag("b", `Next: ${step.join(". Next: ")}`));
+/** The cause may be cut short, but never the step that an operator must take. @param {Replica} replica */
+function waiting({ router, shard, waitingFor }) {
+  const [cause, ...step] = waitingFor.split(". Next: ");
+  return element(
+    "p.waiting-for",
+    { "data-key": `${router} ${shard}` },
+    excerpt(`Router ${router}, shard ${shard}, waits for ${cause}.`),
+    step.length > 0 && tag("b", `Next: ${step.join(". Next: ")}`),
+  );
 }

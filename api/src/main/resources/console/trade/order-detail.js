@@ -13,6 +13,7 @@ import { timeline } from "./timeline.js";
 import {
   childNumber,
   isOpen,
+  lastActiveMillis,
   optionsText,
   passedOverSentence,
   savingSentence,
@@ -109,7 +110,7 @@ export function startOrderDetail(orders) {
 function summary(order) {
   const until = order.expireAt ? ` until ${time(order.expireAt)}` : "";
   const terms = [`${termsText(order)}, ${order.timeInForce.toUpperCase()}${until}`, optionsText(order)];
-  const took = duration(epochMillis(order.updatedAt) - epochMillis(order.createdAt));
+  const took = duration(lastActiveMillis(order) - epochMillis(order.createdAt));
   return tag(
     "div",
     tag(

@@ -5,7 +5,7 @@ import { element, tag } from "../ui/dom.js";
 import { count, counted, duration, epochMillis, price } from "../ui/format.js";
 import { table } from "../ui/table.js";
 import { venueClass, venueLabel } from "../ui/venues.js";
-import { childNumber, isOpen } from "./words.js";
+import { childNumber, isOpen, lastActiveMillis } from "./words.js";
 
 const CHILDREN_SHOWN = 100;
 
@@ -14,7 +14,7 @@ const CHILDREN_SHOWN = 100;
 /** @param {import("../net/types.js").Order} order */
 export function timeline(order) {
   const start = epochMillis(order.createdAt);
-  const end = Math.max(epochMillis(order.updatedAt), isOpen(order) ? routers.now() : 0, start + 1);
+  const end = Math.max(lastActiveMillis(order), isOpen(order) ? routers.now() : 0, start + 1);
   /** @param {string | undefined} instant the end of the axis if it has not come yet */
   const percent = (instant) => (instant ? (100 * Math.max(0, epochMillis(instant) - start)) / (end - start) : 100);
 

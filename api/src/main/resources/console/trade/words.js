@@ -1,7 +1,7 @@
 // How orders are put into words, wherever they appear.
 
 import { tag } from "../ui/dom.js";
-import { capitalised, count, duration, micros, money } from "../ui/format.js";
+import { capitalised, count, duration, epochMillis, micros, money } from "../ui/format.js";
 import { state } from "../ui/table.js";
 
 /** @typedef {import("../net/types.js").Summary} Summary */
@@ -66,6 +66,15 @@ export function statusLabel({ status, amending, corrections }) {
 
 /** @param {Summary} order */
 export const sideLabel = ({ side, outcome }) => tag(`span.${side}`, `${capitalised(side)} ${outcome.toUpperCase()}`);
+
+/**
+ * When the order last changed, leaving out corrections that came after its end.
+ * @param {Summary & {children?: import("../net/types.js").Child[]}} order
+ */
+export function lastActiveMillis({ updatedAt, corrections, children = [] }) {
+  const ends = children.map(({ endedAt }) => epochMillis(endedAt ?? updatedAt));
+  return corrections.length > 0 && ends.length > 0 ? Math.max(...ends) : epochMillis(updatedAt);
+}
 
 /** @param {string} childId */
 export const childNumber = (childId) => childId.split("-")[1];

@@ -31,8 +31,8 @@ class OperationsPageTest extends ConsoleFixture {
         try {
             browser.sees("#replicas tr", leader + " Unreachable");
             browser.sees("#replicas tr", other + " Unreachable");
-            browser.sees(
-                    "#replicas:not(.stale) tr", "0 " + survivor, "not ready", "a majority", "(Connection refused)");
+            browser.sees("#replicas:not(.stale) tr", "0 " + survivor, "not ready");
+            browser.sees(".waiting-for", "Router " + survivor, "a majority", "(Connection refused)", "Next: start");
             browser.sees("#unknown-note", "Not known");
         } finally {
             CLUSTER.restart(leader, other);
@@ -44,6 +44,58 @@ class OperationsPageTest extends ConsoleFixture {
     void aRoundTripThatWasNeverMeasuredIsNotShown() {
         openOperations(0, CLUSTER.info().operatorKey());
         browser.sees("#venue-health tr", "cedar Logged on Live – 0 In use");
+    }
+
+    @Test
+    void aVenueThatHaltedItselfIsNotSaidToHaveBeenKilled() {
+        openOperations(0, CLUSTER.info().operatorKey());
+        // The desk expects no fee, so the venue's usual one breaks the limit.
+        operate("PUT", "/v1/admin/venues/birch/fee", Map.of("taker", Map.of(), "maker", Map.of()));
+        CLUSTER.setBook("birch", "C3", "", "0.50 100");
+        operate(
+                "POST",
+                "/v1/orders",
+                Map.of(
+                        "clientOrderId",
+                        "tight",
+                        "contract",
+                        "C3",
+                        "side",
+                        "buy",
+                        "size",
+                        100,
+                        "limit",
+                        "0.50",
+                        "timeInForce",
+                        "gtc",
+                        "venues",
+                        List.of("birch")));
+
+        browser.sees("#kills-body", "Venue birch");
+        browser.sees("#venue-health tr", "birch", "Halted", "limit", "Resume");
+        operate("PUT", "/v1/admin/kills", Map.of("scope", "venue", "name", "alder", "on", true));
+        browser.sees("#venue-health tr", "alder", "Killed");
+    }
+
+    @Test
+    void lostHistoryIsShownOnThePageAndAgainBeforeTradingResumes() {
+        openOperations(0, CLUSTER.info().operatorKey());
+        // Only the page is under test, so the loss is put into the routers' answers.
+        browser.run("""
+                const real = fetch;
+                window.fetch = async (url, options) => {
+                    const answer = await real(url, options);
+                    if (!url.endsWith("/v1/admin/health")) return answer;
+                    const health = await answer.json();
+                    Object.assign(health.shards[0], {lostHistory: "fills may be missing", uncheckedVenues: ["cedar"]});
+                    return Response.json({...health, kills: [{scope: "desk"}]});
+                };
+                """);
+
+        browser.sees("#loss-banner", "Shard 0: fills may be missing");
+        browser.sees("#unchecked-banner", "cedar");
+        browser.click("#kills-body button");
+        browser.sees("dialog", "Resume trading for the whole desk?", "fills may be missing");
     }
 
     @Test

@@ -233,12 +233,14 @@ class WhatIsSeenIsSentTest extends ConsoleFixture {
         browser.choose("#ticket [name=timeInForce]", "U");
         browser.click("#ticket-options summary");
         browser.click("#ticket-post input");
+        browser.type("#ticket [name=account]", "fund-a");
         browser.click("#ticket-options summary");
-        browser.sees("#ticket-options", "post only; only alder");
+        browser.sees("#ticket-options", "post only; only alder; account fund-a");
         restBuy();
-        browser.sees("#detail .terms", "Buy 50 YES of C16, limit 0.45, GTC; post only; only alder");
+        browser.sees("#detail .terms", "Buy 50 YES of C16, limit 0.45, GTC; post only; only alder; account fund-a");
 
-        assertThat(saved("workForMs", "postOnly", "venues")).containsExactly("- true [\"alder\"]", "0 - [\"alder\"]");
+        assertThat(saved("workForMs", "postOnly", "venues", "account"))
+                .containsExactly("- true [\"alder\"] fund-a", "0 - [\"alder\"] -");
     }
 
     @Test
