@@ -10,7 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.LongConsumer;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -111,6 +111,13 @@ final class Chaser {
         }
     }
 
+    /** The answer so far has left some of the child's fills out. The next query follows once it has all come. */
+    void readOn(Watch watch) {
+        if (watch.doubted) {
+            await(watch, overdueNs());
+        }
+    }
+
     void doubt(String childId) {
         Watch watch = watches.get(childId);
         if (watch != null && watch.quiet() && time.nowNs() - watch.heardNs > DOUBT_AGE_NS) {
@@ -172,14 +179,13 @@ final class Chaser {
         return nextQueryId++;
     }
 
-    /** Sends one query that no watch waits for, once there is room, and gives its id. With no connection it does nothing. */
-    void askAside(Ticket child, LongConsumer sent) {
+    /** Sends one query that no watch waits for, once there is room, and learns from its id where its fills start. With no connection it does nothing. */
+    void askAside(Ticket child, LongUnaryOperator afterSize) {
         VenueLine current = line;
         if (current != null) {
             outbox.askAside(child, () -> {
                 long queryId = newQueryId();
-                current.query(child, queryId);
-                sent.accept(queryId);
+                current.query(child, queryId, afterSize.applyAsLong(queryId));
             });
         }
     }
@@ -214,7 +220,7 @@ final class Chaser {
             pace.asked();
         }
         contact.sent();
-        Objects.requireNonNull(line).query(watch.ticket, watch.lastQueryId);
+        Objects.requireNonNull(line).query(watch.ticket, watch.lastQueryId, watch.fills.ask(watch.lastQueryId));
         if (watch.waitingSinceNs == Watch.NEVER) {
             watch.doubted = true;
             await(watch, asking.firstAskNs(timing, Asking.NO_HURRY));

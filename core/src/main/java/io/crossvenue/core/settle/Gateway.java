@@ -286,6 +286,9 @@ public final class Gateway {
             listener.count(RoutingEvent.CHILD_FOUND_BY_QUERY);
         }
         chaser.heard(watch, child, answer, venue.finality());
+        if (watch.fills.heard(report)) {
+            chaser.readOn(watch);
+        }
     }
 
     private void notFound(Watch watch, VenueReport.NotFound answer) {

@@ -70,7 +70,10 @@ public final class LiveCheck {
         Watch watch = chaser.watch(check.child.id());
         boolean written = watch == null || watch.boundTo == null;
         if (written) {
-            chaser.askAside(check.ticket, queryId -> check.queries++);
+            chaser.askAside(check.ticket, queryId -> {
+                check.queries++;
+                return 0;
+            });
         }
         check.alarm = time.after(ASK_EVERY_NS, () -> round(check, deadlineNs));
     }

@@ -32,6 +32,7 @@ public final class StrayChaser {
     private static final class Chase {
         final Ticket ticket;
         final Owner owner;
+        final FillCursor fills = new FillCursor();
         long sinceNs;
         long queryId;
         Time.Alarm alarm = Time.Alarm.NONE;
@@ -63,10 +64,11 @@ public final class StrayChaser {
         if (chase == null) {
             return;
         }
-        if (report instanceof VenueReport.Found found && found.state() == ChildState.WORKING) {
-            if (found.queryId() == 0) {
+        if (report instanceof VenueReport.Found found) {
+            boolean live = found.state() == ChildState.WORKING;
+            if (live && found.queryId() == 0) {
                 restart(chase);
-            } else {
+            } else if (chase.fills.heard(found) || live) {
                 chase.sinceNs = time.nowNs();
             }
         } else if (report instanceof VenueReport.NotFound answer
@@ -92,7 +94,10 @@ public final class StrayChaser {
         long pauseNs = (time.nowNs() - chase.sinceNs) / PAUSE_DIVISOR;
         if (line != null) {
             chaser.outbox.cancelStray(ticket.childId(), () -> line.cancel(ticket));
-            chaser.askAside(ticket, queryId -> chase.queryId = queryId);
+            chaser.askAside(ticket, queryId -> {
+                chase.queryId = queryId;
+                return chase.fills.ask(queryId);
+            });
         }
         long leastNs = PAUSE_MIN_NS + 2 * chaser.timing.roundTripNs(0.9);
         chase.alarm = time.after(Math.min(Math.max(leastNs, pauseNs), PAUSE_MAX_NS), () -> round(chase));

@@ -15,7 +15,8 @@ public interface VenueLine {
 
     void cancel(String childId, String symbol, Side side);
 
-    void query(Ticket child, long queryId);
+    /** The answer lists the child's fills from this cumulative size on, or the first so many of those. */
+    void query(Ticket child, long queryId, long afterSize);
 
     /** Whether the venue takes {@link #list} at all. */
     default boolean givesLists() {

@@ -12,6 +12,7 @@ final class Watch {
 
     final long order;
     final Ticket ticket;
+    final FillCursor fills = new FillCursor();
 
     /** How old its parent was when it was made, if that is an immediate order; else negative. */
     final long parentAgeNs;

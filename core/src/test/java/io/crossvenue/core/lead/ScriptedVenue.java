@@ -68,7 +68,7 @@ final class ScriptedVenue {
                             }
 
                             @Override
-                            public void query(Ticket child, long queryId) {
+                            public void query(Ticket child, long queryId, long afterSize) {
                                 queries.add(queryId);
                             }
                         },

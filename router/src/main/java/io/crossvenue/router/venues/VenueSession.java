@@ -97,8 +97,9 @@ public final class VenueSession {
         }
 
         @Override
-        public void query(Ticket child, long queryId) {
-            session.send(new Request.Query(child.childId(), child.symbol(), child.side() == Side.BUY, queryId));
+        public void query(Ticket child, long queryId, long afterSize) {
+            session.send(
+                    new Request.Query(child.childId(), child.symbol(), child.side() == Side.BUY, queryId, afterSize));
         }
 
         @Override

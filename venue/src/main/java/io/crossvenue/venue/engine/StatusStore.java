@@ -45,7 +45,7 @@ public final class StatusStore {
 
         Reason reason = history == null ? Reason.NONE : history.reasonAsOf(asOf);
         List<Report> pages = new ArrayList<>();
-        List<Reply.Trade> all = trades(fills, asOf);
+        List<Reply.Trade> all = trades(after(query.afterSize(), fills), asOf);
         for (int from = 0; from == 0 || from < all.size(); from += Dialect.FILLS_PER_ANSWER) {
             List<Reply.Trade> trades = all.subList(from, Math.min(all.size(), from + Dialect.FILLS_PER_ANSWER));
             pages.add(new Report(
@@ -119,6 +119,14 @@ public final class StatusStore {
     private Reply.Corrected corrected(CorrectionLog.Entry entry) {
         History history = Objects.requireNonNull(engine.history(entry.childId()));
         return new Reply.Corrected(entry.childId(), history.filled(), entry.trade());
+    }
+
+    private static List<Fill> after(long size, List<Fill> fills) {
+        int first = 0;
+        for (long left = size; first < fills.size() && left >= fills.get(first).size(); first++) {
+            left -= fills.get(first).size();
+        }
+        return fills.subList(first, Math.min(fills.size(), first + Dialect.FILLS_PER_QUERY));
     }
 
     /** The fills, and then their corrections. */

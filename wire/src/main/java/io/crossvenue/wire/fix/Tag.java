@@ -108,7 +108,7 @@ public final class Tag {
     /** User-defined: a mass status request also wants the orders that ended at this time or later. */
     public static final int ENDED_SINCE = 20002;
 
-    /** User-defined: where a page of a mass status answer, or of corrections, starts. */
+    /** User-defined: where a page of orders, of corrections or of one order's fills starts. */
     public static final int PAGE_CURSOR = 20003;
 
     /** User-defined: when a fill traded. */

@@ -16,6 +16,9 @@ public final class Dialect {
     /** The most orders on a page of a mass status answer. */
     public static final int ORDERS_PER_PAGE = 200;
 
+    /** The most fills in all the messages that answer one query, so that they cannot overrun the connection. */
+    public static final int FILLS_PER_QUERY = 1_024;
+
     /** The most on a page of corrections. */
     public static final int CORRECTIONS_PER_PAGE = 32;
 

@@ -33,8 +33,16 @@ public sealed interface Request {
     /** Asks to cancel what is left of an order. */
     record Cancel(String id, String symbol, boolean buy) implements Request {}
 
-    /** Asks for an order's state. The answer echoes {@code queryId}. */
-    record Query(String id, String symbol, boolean buy, long queryId) implements Request {}
+    /**
+     * Asks for an order's state. The answer echoes {@code queryId}.
+     *
+     * @param afterSize the answer leaves out the fills that lie within this cumulative size
+     */
+    record Query(String id, String symbol, boolean buy, long queryId, long afterSize) implements Request {
+        public Query(String id, String symbol, boolean buy, long queryId) {
+            this(id, symbol, buy, queryId, 0);
+        }
+    }
 
     /**
      * Asks for one page of the session's open orders, and of those that ended at or after {@code sinceMicros}.

@@ -39,6 +39,9 @@ public final class RequestCodec {
         } else if (request instanceof Request.Query query) {
             FixWriter out =
                     fix.begin('H').text(Tag.CL_ORD_ID, query.id()).number(Tag.ORD_STATUS_REQ_ID, query.queryId());
+            if (query.afterSize() != 0) {
+                out.number(Tag.PAGE_CURSOR, query.afterSize());
+            }
             Dialect.instrument(out, query.symbol(), query.buy()).send();
         } else if (request instanceof Request.MassStatus list) {
             MassStatusCodec.send(fix, list);
@@ -60,7 +63,11 @@ public final class RequestCodec {
             case 'F' -> new Request.Cancel(in.text(Tag.ORIG_CL_ORD_ID), in.text(Tag.SYMBOL), buy(in));
             case 'H' ->
                 new Request.Query(
-                        in.text(Tag.CL_ORD_ID), in.text(Tag.SYMBOL), buy(in), in.number(Tag.ORD_STATUS_REQ_ID));
+                        in.text(Tag.CL_ORD_ID),
+                        in.text(Tag.SYMBOL),
+                        buy(in),
+                        in.number(Tag.ORD_STATUS_REQ_ID),
+                        in.has(Tag.PAGE_CURSOR) ? in.number(Tag.PAGE_CURSOR) : 0);
             default -> throw new MalformedException("MsgType " + in.text(Tag.MSG_TYPE) + " is not a request");
         };
     }

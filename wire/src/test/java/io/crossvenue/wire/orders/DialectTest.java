@@ -26,6 +26,7 @@ class DialectTest {
             new Request.NewOrder("A-2", "Zürich=rain", false, 9999, 1_000_000_000, false, 0),
             new Request.Cancel("A-1", "C0", false),
             new Request.Query("A-1", "C0", true, Long.MAX_VALUE),
+            new Request.Query("A-1", "C0", true, 7, 1_024),
             new Request.MassStatus("list1", AT, -7),
             new Request.Corrections("list2", 7));
 
