@@ -69,6 +69,13 @@ class InputTest {
     }
 
     @Test
+    void anEmptyScenarioIsNotTheDefaultOne() throws IOException {
+        Path empty = Files.createFile(folder.resolve("empty.yaml"));
+
+        assertThatThrownBy(() -> ScenarioFile.read(empty, List.of())).hasMessageContaining("is empty");
+    }
+
+    @Test
     void aLoadReadsItsTradersAsInitDoes() throws IOException {
         Path file = Files.writeString(folder.resolve("traders.csv"), "\uFEFFName;Key\r\nT1;second \r\nT0;first\r\n");
         assertThat(TraderKeys.read(file, 2)).containsExactly("first", "second");
