@@ -87,7 +87,8 @@ class HttpApiTest {
         api.call(409, trader, "submitOrder", body.replace("100", "99"));
         api.call(200, trader, "cancelOrder", "", id);
         api.call(200, trader, "explainOrder", "", id);
-        assertThat(api.call(200, trader, "exportFills", "").asText()).contains(",alder,C0,yes,0.50,60,1.05\r\n");
+        assertThat(api.call(200, trader, "exportFills", "").asText())
+                .containsPattern(",alder,C0,yes,0\\.50,60,1\\.05,[-0-9T:.]+Z,taker,fill,,\r\n");
 
         String resting = api.call(
                         201,
