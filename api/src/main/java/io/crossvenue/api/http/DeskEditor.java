@@ -75,7 +75,11 @@ final class DeskEditor {
     CompletableFuture<Answer> history(Call call) {
         Query query = call.query("before", "limit");
         List<Revision> history = desk().history();
-        int end = Math.min(query.number("before", Integer.MAX_VALUE, Integer.MAX_VALUE) - 1, history.size());
+        // Old revisions may have been dropped, so a number is not a place in the list.
+        int end = history.size()
+                - desk().past()
+                        .after(query.number("before", Integer.MAX_VALUE, Integer.MAX_VALUE) - 1)
+                        .size();
         List<Revision> page = new ArrayList<>(history.subList(Math.max(0, end - query.limit(PAGE)), end));
         Collections.reverse(page);
         return Answer.ok(page, (out, changes) -> out.list("changes", changes, ChangeSummary::revision))

@@ -79,7 +79,7 @@ final class ListingCalls {
         Desk basis = editor.desk();
         return new Upload<Contract>(editor, call, DeskChange.PutContracts::new)
                 .save(
-                        csv -> DeskCsv.contracts(csv, venueNames(basis), basis),
+                        csv -> SymbolOrder.giversFirst(basis, DeskCsv.contracts(csv, venueNames(basis), basis)),
                         (desk, row) -> row.equals(desk.contract(row.name())),
                         rows -> editor.checkListings(basis, rows));
     }

@@ -3,6 +3,7 @@ package io.crossvenue.api.http;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.DeskChanges;
 import io.crossvenue.core.desk.Revision;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,7 +16,6 @@ import java.util.function.Function;
  * 30,000 contracts in one entry held a shard's thread for so long that its followers elected another leader.
  */
 final class Upload<T> {
-    private static final int STEP_ROWS = 500;
 
     private final DeskEditor editor;
     private final Call call;
@@ -46,23 +46,29 @@ final class Upload<T> {
                 .thenCompose(plan -> check.apply(plan.changed()).thenCompose(checked -> carryOut(plan)));
     }
 
-    /** Rows that are valid only together, such as two contracts that swap symbols, make it one step. */
+    /** A step grows until it holds all of the rows that are valid only together, such as contracts that swap symbols. */
     private List<DeskChange> steps(List<T> changed) {
         DeskChange whole = put.apply(changed);
         after(before, whole);
         List<DeskChange> steps = new ArrayList<>();
-        try {
-            Desk desk = before;
-            for (int from = 0; from < changed.size(); from += STEP_ROWS) {
-                DeskChange step =
-                        put.apply(List.copyOf(changed.subList(from, Math.min(from + STEP_ROWS, changed.size()))));
+        Desk desk = before;
+        int rows = DeskChanges.SLICE_ROWS;
+        for (int from = 0; from < changed.size(); ) {
+            int to = Math.min(from + rows, changed.size());
+            DeskChange step = put.apply(List.copyOf(changed.subList(from, to)));
+            try {
                 desk = after(desk, step);
                 steps.add(step);
+                from = to;
+                rows = DeskChanges.SLICE_ROWS;
+            } catch (Refusal e) {
+                if (to == changed.size()) {
+                    return List.of(whole);
+                }
+                rows *= 2;
             }
-            return steps;
-        } catch (Refusal e) {
-            return List.of(whole);
         }
+        return steps;
     }
 
     private CompletableFuture<Answer> carryOut(Plan<T> plan) {

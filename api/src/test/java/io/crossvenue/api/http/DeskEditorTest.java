@@ -6,9 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.crossvenue.core.desk.Contract;
+import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.DeskHistory;
 import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.desk.Limits;
+import io.crossvenue.core.desk.Revision;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.money.FeeRates;
 import io.crossvenue.core.money.FeeSchedule;
@@ -19,6 +22,7 @@ import io.crossvenue.router.config.Keys;
 import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -123,6 +127,45 @@ class DeskEditorTest {
         assertThat(server.call("POST", "/v1/admin/traders", OPERATOR, csv).statusCode())
                 .isEqualTo(200);
         assertThat(server.front.desk.revision()).isEqualTo(2);
+    }
+
+    @Test
+    void aChainOfSymbolsIsSavedInSmallStepsAndARingInOne() throws IOException {
+        FeeSchedule free = new FeeSchedule(FeeRates.FREE, FeeRates.FREE, 1, Rounding.UP);
+        server.front
+                .change(
+                        "init",
+                        new DeskChange.PutVenues(List.of(new VenueTerms("alder", Finality.ORDERED, 100, 100, 0, free))))
+                .join();
+
+        assertThat(uploadSymbols(n -> n)).isEqualTo(3);
+        assertThat(uploadSymbols(n -> n + 1)).isEqualTo(3);
+        assertThat(uploadSymbols(n -> (n + 1) % 1_200 + 1)).isEqualTo(1);
+        assertThat(server.front.desk.contract("X1199").on("alder").symbol()).isEqualTo("S1");
+    }
+
+    /** Returns the number of steps. */
+    private int uploadSymbols(IntUnaryOperator symbol) throws IOException {
+        int before = server.front.desk.revision();
+        String csv = IntStream.range(0, 1_200)
+                .mapToObj(n -> "X" + n + ",S" + symbol.applyAsInt(n) + "\n")
+                .collect(Collectors.joining("", "name,alder\n", ""));
+        return json(server.call("POST", "/v1/admin/contracts", OPERATOR, csv))
+                        .path("revision")
+                        .asInt()
+                - before;
+    }
+
+    @Test
+    void historyIsPagedByNumberOnceOldChangesHaveBeenDropped() throws IOException {
+        for (int i = 0; i < DeskHistory.LINES_MAX + 10; i++) {
+            Desk desk = server.front.desk;
+            server.front.desk = desk.after(
+                    Revision.following(desk.version(), i, "operator", 1, new DeskChange.SetLimits("", Limits.DEFAULT)));
+        }
+
+        assertThat(json(server.get("/v1/admin/history?before=14", OPERATOR)).findValuesAsText("number"))
+                .containsExactly("13", "12", "1");
     }
 
     @Test

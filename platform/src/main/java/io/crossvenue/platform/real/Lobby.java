@@ -55,6 +55,9 @@ public final class Lobby extends ChannelInboundHandlerAdapter {
         }
         channel.closeFuture().addListener(closed -> leave(channel));
         port.fireChannelRead(accepted);
+        if (!channel.isOpen()) {
+            leave(channel); // No loop would take it, so none will tell that it has closed.
+        }
         if (port.channel().config().isAutoRead()) {
             makeRoom(port);
         }
