@@ -30,12 +30,15 @@ order number that a declared loss covers. Numbers only rise, so a later loss is 
 
 **New orders after a power cut.** Holding only old orders lets a repeat of a forgotten submit, or a revoked key, trade in the
 moment before the lists arrive. Holding everything until all venues answer lets one dead venue stop the desk. New orders wait
-for all shards' lists, for 2.5 s at most. On three real routers with two shards and cold JVMs, the first order after a power cut
+for all shards' lists, for 2.5 s at most. With cold JVMs under 200 orders/s the lists took up to 1.8 s, and forgotten children come
+last in them, so a venue that is logged on gets up to 8 s, during which orders are refused. On three real routers with two shards and cold JVMs, the first order after a power cut
 was acknowledged 0.55 s after the leaders were in reach (one run, on a busy machine).
 
 **Pulling children with no majority.** The pull reuses the gateway for its message limits, with no ledger behind it. It never
 logs on a second time, because a leader that it displaced redials within 5 ms and the two would fight. Its cancels are not in
 the log, so a leader that returns before the kill request stops by the rule above, and routes nothing again.
+
+Seeds 500001 to 502000 of the campaign restored 374 clusters, and each stopped. No seed stopped without a restore.
 
 ## What went wrong on the way
 

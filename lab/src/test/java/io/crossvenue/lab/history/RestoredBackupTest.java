@@ -106,6 +106,22 @@ class RestoredBackupTest {
     }
 
     @Test
+    void newOrdersAreRefusedWhileAVenueThatIsLoggedOnTakesLongToList() {
+        backUp();
+        routers.trade("forgotten", 7);
+        routers.play(new VenueEvent.SetFaults(Faults.NONE.with(Fault.LOST_ANSWER, 1), 6.0));
+
+        restore();
+        routers.runFor(2_500);
+
+        assertThat(routers.refusal(
+                        routers.leader().send(front -> front.submit(Routers.key("forgotten"), Routers.buy(7)))))
+                .isEqualTo(Refusal.Kind.UNAVAILABLE);
+        routers.await(() -> !health().lostHistory().isEmpty());
+        assertThat(routers.childrenAtVenue()).isEqualTo(1);
+    }
+
+    @Test
     void aForgottenOrderIsNotCalledNeverEntered() {
         backUp();
         Terms terms = Routers.buy(7).with(OrderOptions.NONE.withEnterByMicros(routers.world.wallMicros() + 2_000_000));

@@ -1,5 +1,6 @@
 package io.crossvenue.router.shard;
 
+import io.crossvenue.core.Refusal;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.ledger.History;
@@ -7,28 +8,39 @@ import io.crossvenue.core.ledger.Ledger;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /**
- * Makes new orders wait, after a start with no witness, until every shard has heard from its venues that nothing was lost.
- * The wait is short, so that one venue's or shard's absence does not stop the desk.
+ * Keeps new orders back, after a start with no witness, until every shard has heard from its venues that nothing was
+ * lost. Only a short time is given to a venue or shard that is away, so that it does not stop the desk.
  */
 final class Reopening {
     /** Within a front's patience, and longer than a venue that lets the old connection win keeps us out. */
     private static final long WAIT_MICROS = 2_500_000;
 
-    private static final long LOOK_NS = 10 * Time.MILLIS;
+    /** For a venue that is logged on. A large desk's list is long, and the forgotten children are at its end. */
+    private static final long LISTING_MICROS = 8_000_000;
+
+    private static final long LOOK_NS = 20 * Time.MILLIS;
     private static final int WAITING_MAX = 5_000;
 
     private final Site site;
     private final Term term;
     private final Ledger committed;
-    private final List<Runnable> waiting = new ArrayList<>();
-    private final Set<Integer> unheard = new HashSet<>();
+    private final List<Waiting> waiting = new ArrayList<>();
+
+    /** The other shards that are not yet known to be clear, and whether each was last heard to be listing. */
+    private final Map<Integer, Boolean> others = new TreeMap<>();
+
     private final Set<Integer> asked = new HashSet<>();
     private boolean closed;
-    private long openByNs;
+    private boolean newCluster;
+    private long restartedNs;
+
+    private record Waiting(Caller caller, Runnable task) {}
 
     Reopening(Site site, Term term, Ledger committed) {
         this.site = site;
@@ -38,13 +50,14 @@ final class Reopening {
 
     void start() {
         long sinceMicros = Math.abs(term.wallMicros() - history().restart().atMicros());
-        if (sinceMicros >= WAIT_MICROS) {
+        if (sinceMicros >= LISTING_MICROS) {
             return;
         }
-        openByNs = term.nowNs() + (WAIT_MICROS - sinceMicros) * 1_000;
+        restartedNs = term.nowNs() - sinceMicros * 1_000;
+        newCluster = history().restart().ordersThrough() == 0;
         IntStream.range(0, site.settings().membership().shards())
                 .filter(shard -> shard != committed.ids().shard())
-                .forEach(unheard::add);
+                .forEach(shard -> others.put(shard, false));
         if (!closed) {
             closed = true;
             look();
@@ -55,24 +68,33 @@ final class Reopening {
         return closed;
     }
 
-    /** Runs the task on opening. Returns false, and does nothing, if too many wait. */
-    boolean await(Runnable task) {
-        return waiting.size() < WAITING_MAX && waiting.add(task);
+    /** Runs the task on opening, or refuses the caller if that takes too long. */
+    void await(Caller caller, Runnable task) {
+        if (waiting.size() < WAITING_MAX && !past(WAIT_MICROS)) {
+            waiting.add(new Waiting(caller, task));
+        } else {
+            refuse(caller);
+        }
     }
 
     private void look() {
-        boolean checked = history().restart().unchecked().isEmpty();
-        boolean refusing =
+        List<String> unchecked = history().restart().unchecked();
+        boolean stopped =
                 !history().loss().isEmpty() || committed.desk().kills().contains(Kill.DESK);
-        if (refusing || (checked && unheard.isEmpty()) || term.nowNs() - openByNs >= 0) {
+        boolean listing = others.containsValue(true) || unchecked.stream().anyMatch(this::loggedOn);
+        if (stopped
+                || (unchecked.isEmpty() && others.isEmpty())
+                || past(listing && !newCluster ? LISTING_MICROS : WAIT_MICROS)) {
             closed = false;
-            waiting.forEach(Runnable::run);
+            waiting.forEach(each -> each.task.run());
             waiting.clear();
             return;
         }
-        if (checked) {
-            unheard.stream().sorted().filter(asked::add).forEach(this::ask);
+        if (past(WAIT_MICROS)) {
+            waiting.forEach(each -> refuse(each.caller));
+            waiting.clear();
         }
+        others.keySet().stream().filter(asked::add).forEach(this::ask);
         term.after(LOOK_NS, this::look);
     }
 
@@ -86,9 +108,34 @@ final class Reopening {
                             if (health != null
                                     && health.uncheckedVenues().isEmpty()
                                     && health.lostHistory().isEmpty()) {
-                                unheard.remove(shard);
+                                others.remove(shard);
+                            } else {
+                                others.put(
+                                        shard,
+                                        health != null
+                                                && (!health.lostHistory().isEmpty()
+                                                        || health.venues().stream()
+                                                                .anyMatch(venue -> venue.loggedOn()
+                                                                        && health.uncheckedVenues()
+                                                                                .contains(venue.name()))));
                             }
                         }));
+    }
+
+    private static void refuse(Caller caller) {
+        caller.refuse(
+                new Refusal(
+                        Refusal.Kind.UNAVAILABLE,
+                        "after a restart, the cluster is checking with the venues that it has lost no orders; try again shortly"));
+    }
+
+    private boolean loggedOn(String venue) {
+        return committed.desk().venue(venue) != null
+                && term.leader.gateway(venue).loggedOn();
+    }
+
+    private boolean past(long micros) {
+        return term.nowNs() - restartedNs >= micros * 1_000;
     }
 
     private History history() {

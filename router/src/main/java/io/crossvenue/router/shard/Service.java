@@ -60,10 +60,10 @@ final class Service {
     void take(Caller caller) {
         if (caller.ask().call() instanceof Call.Submit submit
                 && term.leader.ahead().orders().byKey(submit.key()) == null) {
-            if (!history.reopening().closed()) {
+            if (history.reopening().closed()) {
+                history.reopening().await(caller, () -> take(caller));
+            } else {
                 intake.offer(caller);
-            } else if (!history.reopening().await(() -> take(caller))) {
-                shed(caller);
             }
         } else {
             serve(caller);
