@@ -45,6 +45,9 @@ settlement, which is safe because by default nothing is routed on it, and the ch
 | **Read the venue's list of corrections from a cursor** | One query every 2 s for each venue and shard, and a log entry only when there was a correction. |
 
 The cursor is in the ledger and moves only after the page's corrections, so a failover reads a page again and never skips one.
+At first the list took only spare queries. In campaign seed 5171, six unknown children used all 15 queries a second of a venue with
+no finality, and a price correction was never found. After 2 s without a spare one, the list now takes its turn.
+
 A correction carries its fill's figures, so it can be booked before that fill's own report has come.
 
 ## Very many fills
@@ -52,9 +55,16 @@ A correction carries its fill's figures, so it can be booked before that fill's 
 Merging a report scanned and copied all of the order's fills, so n fills cost n² steps, and again for each status answer.
 `TradeList` shares one array and one index between an order's versions.
 
+On real processes, 70,000 fills of one contract each then showed a fault that no test had: the status answer was 8 MB, the
+venue's connection closed at a backlog of 4 MB, and the order stayed paused at 40,000 while the router asked again and again. An
+answer now has 1,024 fills at most, and a query says after which cumulative size they start.
+
 | Bound | Why not, or why |
 |---|---|
 | Fold fills beyond a number into one | It loses execution ids, which reconciliation and busts need. |
 | Keep no more contracts at risk than there is room for fills | A hard bound, but every large order would be worked in slices for the sake of a rare one. |
 | Move old fills to the archive | A hard bound. Streams, FIX and exports would all have to page through one order. |
 | **Stop the order at 10,000 fills** | It loses nothing. What live children fill before their cancels land is still kept, so their size is the hard bound. |
+
+That leaves a gap. An archived order of over 50,000 fills may not fit in the entry that would correct it, so its correction only
+alerts. Storing fills apart from their order would close it.

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -128,7 +129,14 @@ class HttpApiTest {
         terminal.await("explain " + id, "paused");
         api.call(200, operator, "resumeOrder", "", id);
         terminal.await("explain " + id, "acknowledged " + id + "-2");
-        api.call(200, operator, "settleChild", "{'note':'a drill','fills':[]}", id + "-2");
+        api.call(409, operator, "settleChild", "{'note':'a drill','fills':[]}", id + "-2");
+        String venue = api.call(200, trader, "getOrder", "", id)
+                .at("/children/1/venue")
+                .asText();
+        CLUSTER.control(venue, "POST", "/events", Map.of("do", "venueCut"));
+        api.call(200, operator, "settleChild", "{'note':'a drill','fills':[],'route':false}", id + "-2");
+        CLUSTER.control(venue, "POST", "/events", Map.of("do", "undo"));
+        terminal.await("explain " + id, "settled one of its children by hand");
         api.call(200, operator, "setTraderLimits", "{'children':0}", "T0");
     }
 

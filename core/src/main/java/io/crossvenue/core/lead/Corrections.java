@@ -6,8 +6,10 @@ import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.ledger.Stray;
 import io.crossvenue.core.order.Child;
+import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderIds;
+import io.crossvenue.core.order.TradeList;
 import io.crossvenue.core.settle.CorrectionPage;
 import io.crossvenue.core.settle.CorrectionPoller;
 import io.crossvenue.core.settle.Gateway;
@@ -24,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 final class Corrections {
     /** A venue that can never rule a child out is asked about it for this long. */
     private static final long STRAY_LIFE_MICROS = 7 * 86_400_000_000L;
+
+    /** An archived order comes back in one log entry, which can hold this many fills, or half as many corrections. */
+    private static final int RECALLED_ROWS_MAX = 50_000;
 
     private final Proposals proposals;
     private final ChildEnds ends;
@@ -144,11 +149,29 @@ final class Corrections {
         if (order == null || child == null || !child.venue().equals(venue)) {
             return;
         }
-        if (late(order, child.id())) {
+        if (held == null && order.fills().size() + 2 * order.corrections().size() > RECALLED_ROWS_MAX) {
+            tooLarge(order, child, report);
+        } else if (late(order, child.id())) {
             proposals.propose(
                     new Command.Correct(Leader.command(order, child, report, 0), held == null ? order : null, through));
         } else {
             openOrders.accept(venue, report);
+        }
+    }
+
+    private void tooLarge(Order order, Child child, VenueReport.Found report) {
+        boolean news = report.filled() > child.filled()
+                || report.executions().stream()
+                        .map(Execution::restatement)
+                        .anyMatch(word ->
+                                word != null && TradeList.find(order.corrections(), child.id(), word.id()) == null);
+        String text = child.id() + ": " + child.venue()
+                + " has corrections that are not booked, because the order has too many fills; run admin reconcile";
+        if (news && ledger().alerts().stream().noneMatch(alert -> alert.text().equals(text))) {
+            proposals.propose(new Command.Alert(child.venue(), text));
+        }
+        if (report.state().endedByVenue()) {
+            proposals.propose(new Command.ForgetStray(child.id()));
         }
     }
 

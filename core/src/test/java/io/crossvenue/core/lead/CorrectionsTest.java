@@ -178,7 +178,7 @@ class CorrectionsTest {
     void anOrderIsStoppedAtTheCapOnFillsAndKeepsThoseThatFollow() {
         shard.b.drop();
         long order = shard.submit(new Terms(Side.BUY, Outcome.YES, 100_000, 5_200, TimeInForce.GTC, 0));
-        int fills = 5 * Order.FILLS_CAP;
+        int fills = 6 * Order.FILLS_CAP;
 
         IntStream.range(1, Order.FILLS_CAP).forEach(n -> shard.a.reports(WORKING, n, fill("e" + n, 1)));
         assertThat(shard.a.cancels).isEmpty();
@@ -190,6 +190,10 @@ class CorrectionsTest {
         assertThat(shard.order(order))
                 .extracting(Order::status, Order::stop, Order::filled)
                 .containsExactly(Status.CANCELLED, Stop.FILL_CAP, (long) fills);
+
+        shard.archive();
+        shard.a.reports(CANCELLED, fills, restated(fill("e1", 1), new Restatement("c1", true, 5)));
+        assertThat(shard.ledger.alerts()).singleElement().asString().contains("not booked");
     }
 
     private long filledForty() {
