@@ -74,3 +74,17 @@ removed the limits of 64 fields and 256 bytes that ended sessions, and the 44 KB
 QuickFIX/J's 65 scripts for FIX 4.4 were played against a real router by a throwaway script. They found one fault in the new code:
 after a short CheckSum field, skipping the whole frame took the start of the next message with it. `docs/fix.md` lists the ten that
 differ on purpose.
+
+## What QuickFIX/J found
+
+Five initiators with file stores sent 25 requests a second each to three routers and two shards, for 110 s and then 90 s. Routers
+were killed singly and all together, and paused; engines were killed and restarted. In 15,600 orders no fill or ending was missed,
+no refused order traded, and every repeated fill was marked (up to 140 of an engine's 1,200). Only the engine with `ResetOnLogon`
+lost requests, which it discards itself.
+
+- With NextExpectedMsgSeqNum, it ended a replay with a gap fill of nothing and then used that number again. We rejected the first and
+  logged out at the second. Such a gap fill is now ignored.
+- One trader's kill switch was flipped every 0.7 s, so its session was always refusing. After each crash all that it had stored
+  while disconnected was doubtful: 806 orders were rejected as stale, and none of the 705 refused ones was entered.
+- After an upgrade from the first release, whose sessions have no checkpoint, two of 173 fills were missed. Their orders had ended
+  before the stream began, so their replays got only a status. Those orders are now told from their beginning.

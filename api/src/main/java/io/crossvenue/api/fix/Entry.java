@@ -152,7 +152,9 @@ final class Entry {
 
     /** The ClOrdID names an order, which an earlier attempt with this very message may have made. */
     private void found(Order order, String whyNot) {
-        Story story = seat.reporter().answered(order);
+        boolean noCheckpoint = origin.replayed() && seat.checkpoints().firstWanted() == 1;
+        Story story =
+                noCheckpoint ? seat.reporter().retold(order) : seat.reporter().answered(order);
         if (!origin.resent() && !message.equals(order.submitted().options().fix())) {
             seat.host().count(FixEvent.CLIENT_ID_REUSED);
             seat.answers().rejectDuplicate(request, story);

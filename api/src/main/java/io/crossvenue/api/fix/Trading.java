@@ -182,7 +182,8 @@ final class Trading implements Front.StreamListener {
     }
 
     private void pauseWhileBusy() {
-        boolean busy = seat.checkpoints().unanswered() >= REQUESTS_MAX / 2
+        boolean busy = turns.unfinished() >= REQUESTS_MAX / 2
+                || seat.checkpoints().unanswered() >= REQUESTS_AND_CANCELS_MAX
                 || seat.outbox().crowded();
         if (busy != paused) {
             paused = busy;

@@ -255,6 +255,17 @@ class SessionTest {
     }
 
     @Test
+    void aGapFillOfNothingSpendsNoNumber() {
+        RawTrader alice = bench.logOn("alice");
+
+        alice.send("4", "43=Y|123=Y|36=" + alice.nextOut);
+        alice.nextOut--;
+        alice.send("D", "11=a|" + BUY_100);
+
+        assertThat(alice.heard(35, 11)).containsExactly("35=8 11=a");
+    }
+
+    @Test
     void silentConnectionsGiveWayToATraderButTradersDoNotGiveWayToThem() {
         RawTrader alice = bench.logOn("alice");
         List<RawTrader> silent =

@@ -116,6 +116,21 @@ class StockEngineTest {
     }
 
     @Test
+    void aSessionThatNoRouterRemembersIsToldTheFillsOfEachOrderThatItReplays() {
+        cluster.fill("a", "birch", 5_100, 90, 0);
+        disconnect(false);
+
+        alice = bench.connect("an-engine-of-the-last-release");
+        alice.nextOut = nextOut;
+        alice.send("A", LOGON + "|553=alice");
+        alice.send("2", "7=" + nextIn + "|16=0");
+        replay(2, 600, "D", "11=a|" + BUY_100);
+
+        assertThat(reports(97, 17))
+                .containsExactly("97=Y 17=K001:new", "97=Y 17=K001-1:e1", "97=Y 17=K001-2:e2", "17=0");
+    }
+
+    @Test
     void whatIsSentAfterTheLogonWaitsForTheGapBeforeIt() {
         disconnect(false);
         long order = nextOut++;

@@ -10,7 +10,7 @@ import java.util.List;
 
 /** What both ends of a venue's order session agree on: FIX 5.0 SP2 over FIXT.1.1. */
 public final class Dialect {
-    /** Philadelphia reads a repeating group as flat fields, so a status answer holds only this many fills. */
+    /** A message has a bound on its fields, so a status answer holds only this many fills. */
     public static final int FILLS_PER_ANSWER = 8;
 
     /** The most orders on a page of a mass status answer. */

@@ -96,6 +96,11 @@ public final class Reporter {
         return tell(order, true, "");
     }
 
+    /** The same, from its beginning unless this session has told of it, because nobody knows what earlier ones told. */
+    public Story retold(Order order) {
+        return tell(order, true, "", stories.toldOf(order.key()) ? told : Cursor.START);
+    }
+
     /** Drops the stories that neither the stream nor an answer on its way can bring up again. */
     public void forget() {
         stories.forget(order -> told.covers(shardOf.applyAsInt(order.key().contract()), order.version()));
@@ -142,6 +147,10 @@ public final class Reporter {
     }
 
     private Story tell(Order order, boolean mayBeKnown, String cursor) {
+        return tell(order, mayBeKnown, cursor, told);
+    }
+
+    private Story tell(Order order, boolean mayBeKnown, String cursor, Cursor known) {
         Request.Cancel cancel = firstCancelOf(order);
         String cancelId = cancel == null ? null : cancel.origin().id();
         Story story = stories.get(new OrderRef.ById(order.id()));
@@ -153,7 +162,7 @@ public final class Reporter {
         if (story == null) {
             int shard = shardOf.applyAsInt(order.key().contract());
             story = new Story(order);
-            reports = story.begin(version -> told.covers(shard, version), cancelId);
+            reports = story.begin(version -> known.covers(shard, version), cancelId);
         } else {
             reports = story.advance(order, cancelId);
         }

@@ -254,6 +254,13 @@ public final class Session extends FixLink implements Outbox {
         if (!fromTheTrader(message, sequence)) {
             return;
         }
+        // QuickFIX/J can end a replay with a gap fill of nothing, and then uses its number again.
+        if (type.equals("4")
+                && !unnumbered
+                && message.has(Tag.NEW_SEQ_NO)
+                && message.number(Tag.NEW_SEQ_NO) == sequence) {
+            return;
+        }
         numbering.heard(sequence);
         if (stage == Stage.ANSWERED && type.equals("2")) {
             inbound.handled(sequence);
