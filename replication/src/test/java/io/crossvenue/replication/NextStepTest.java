@@ -126,7 +126,7 @@ class NextStepTest {
         restore(cluster, backups);
 
         cluster.commit(10).awaitReady();
-        assertThat(losses(cluster)).singleElement().asString().startsWith("The shard recovered");
+        assertThat(losses(cluster)).singleElement().asString().startsWith("the shard recovered");
     }
 
     private static Cluster withRouter0LostAndRouter1Rebooted() {

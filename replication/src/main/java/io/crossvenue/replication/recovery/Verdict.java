@@ -92,10 +92,10 @@ final class Verdict {
             return Optional.empty();
         }
         Position witnessed = highest(Standing::witnessed);
-        String text = (vouched ? "An operator vouched for a recovery" : "The shard recovered")
+        String text = (vouched ? "an operator vouched for a recovery" : "the shard recovered")
                 + " from disks that may be old" + (absent.isEmpty() ? "" : ", and without routers " + absent)
-                + ". Orders, cancels, fills and changes to the desk after " + newest + " may be missing."
-                + (witnessed.isAfter(newest) ? " The log once reached " + witnessed + "." : "");
+                + "; whatever came after " + newest + " may be missing"
+                + (witnessed.isAfter(newest) ? ", and the log once reached " + witnessed : "");
         return Optional.of(new HistoryDoubt(HistoryDoubt.Kind.LOSS, serial, text));
     }
 

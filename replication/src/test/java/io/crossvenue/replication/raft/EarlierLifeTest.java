@@ -84,6 +84,35 @@ class EarlierLifeTest {
         assertThat(later.heard).isNotEmpty().doesNotContain(GRANTED);
     }
 
+    @Test
+    void aVoterTellsOfANewLifeBeforeItVotes() {
+        Life candidate = new Life(1, EARLIER);
+        new Life(0, LATER);
+
+        candidate.say(LONG_LOG);
+
+        assertThat(candidate.heard.subList(0, candidate.heard.indexOf(GRANTED)))
+                .anyMatch(message -> message instanceof Message.Known known
+                        && known.generations().get(0) == LATER);
+    }
+
+    /** Standing down makes MicroRaft store its own idea of the vote again. */
+    @Test
+    void aWithdrawnVoteStaysWithdrawnWhenTheVoterLosesALeaderInThatTerm() {
+        Life earlier = new Life(0, EARLIER);
+        earlier.say(LONG_LOG);
+        earlier.host.kill();
+        Life later = new Life(0, LATER);
+        Life leader = new Life(1, EARLIER);
+        leader.say(new Message.Append(50, Position.START, 0, 0, 1, List.of()));
+        leader.host.kill();
+        cluster.world.runFor(Duration.ofMillis(5));
+
+        later.say(SHORT_LOG);
+
+        assertThat(later.heard).contains(new Message.Vote(false, 50, false)).doesNotContain(GRANTED);
+    }
+
     private final class Life implements Link.Handler {
         final List<Message> heard = new ArrayList<>();
         final VirtualHost host;

@@ -1,0 +1,51 @@
+# Recovering from a working majority
+
+## The problem
+A rebooted replica asked all the others. With one of five routers gone for good it waited for ever, and three reboots
+stopped the shard until an operator vouched. Asking fewer is unsafe as it stands: a leader that was not asked may still
+hold an acknowledgement from the replica's earlier life, and commit on it after the new life has recovered without that entry.
+
+## Options
+Only the chosen one was built.
+
+| Option | Why not, or why |
+|---|---|
+| Admit the replica as a new member, and retire its old self | Needs a leader, two membership entries and a change of quorum size for each reboot. The members are fixed in the store, the feeder and the archive, and asking all would still be needed after a power cut. |
+| Put the known generations in every vote and acknowledgement | Safe, but adds 40 bytes and a comparison to each message, for news that comes once in a reboot. |
+| Send them once on each link, and again when they change | Chosen. Links keep order, so this is as good as the line above, and free in normal running. |
+| Copy only from the leader of the highest term | A recovery would wait for an election. The newest log among a majority has every committed entry, as an election's winner does, and is what asking all already took. |
+
+The argument is in [docs/replication.md](../docs/replication.md#why-a-majority-is-enough).
+
+## What writing the argument found
+- **A vote belongs to one life.** A new life can stand in a term in which its earlier life stood unseen. MicroRaft repeats a
+  vote to the same router without looking at its log again, and a vote that waits for the disk went to whoever then had the
+  link. A voter now withdraws the vote, durably, and drops a held one.
+- **MicroRaft cannot forget one vote,** so a candidate that hears of any newer life gives up the term.
+- **A router that was vouched away could come back** with entries that the others had replaced. The manual forbade it and nothing
+  checked. Its generation is now written off. That also spares later recoveries from waiting for it.
+
+## Would the tests notice?
+We removed twelve rules, one at a time. Scripted tests caught ten, and two more tests were written for the others: telling
+links that are already open, and keeping a withdrawn vote. 200 random storms caught only one, a quorum that is too small.
+With one of five dead, a recovery must ask everyone who is left, the leader included, so that storm tests progress more than
+this race. The scripted tests are the evidence for it.
+
+## Two machines under one number
+The campaign's draws of a backup restored on a replacement, and of an old machine that returns empty, had been removed
+because the routers failed them.
+
+| Fault | Fix |
+|---|---|
+| A restored folder had the old seat at a new address, so peers kept dialling the old one. | A folder records its addresses, and takes a new seat when its own has changed. |
+| An empty machine took the number from a router that was running. | Peers refuse it while the holder has a link. The price is up to 2.5 s of waiting when a machine is replaced straight after it falls silent. |
+| The router that lost the number was turned away for good. | It takes it back once peers have reported the other gone for 10 s. We passed over doing so only if the other had never voted, which leaves a longer mistake to an operator. |
+| A superseded router halted. | It recovers in its process. The simulator's referee no longer excuses that halt. |
+
+The cost of taking a number back: an old machine that was left running takes over when its replacement is down for 10 s.
+It recovers first, as a damaged disk would, so that is safe.
+
+## One step for an operator
+After a restore with no reboot, each router asked to be vouched for "without" itself, then without another, and the manual
+said that a router vouched away must be emptied. No operator's key could be checked either. Now the status prints one whole
+command, and the other routers take a loss that was accepted while they waited as accepted for them too.
