@@ -41,4 +41,15 @@ mvn -pl router -am test -Dtest=DamagedFilesTest -Drounds=150 -Dseed=1
 
 - The chain starts when this release first opens an archive. A hole that 0.1.0 had already let in stays unseen.
 - Opening does not read the sorted files' blocks. Damage there is found by the read that meets it, which stops the router.
-- The cost of the chain and of atomic flushes has not been measured on a day's orders.
+
+## The cost
+
+Families now flush together, which makes more and smaller files. `OrderStoreBenchmark fill` wrote 2 million orders, twice
+with each release, alternately, on a busy 32-core machine. The new figures include this release's other changes to an
+order's row. A whole day's orders have not been measured again.
+
+| | 0.1.0 | Now |
+|---|--:|--:|
+| CPU for each order, with compaction | 32.3, 31.7 µs | 35.7, 37.2 µs |
+| Bytes written | 2.25 GB | 2.56 GB |
+| Sorted files | 28, 29 | 52, 52 |

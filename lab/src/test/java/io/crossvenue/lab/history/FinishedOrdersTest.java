@@ -104,6 +104,7 @@ class FinishedOrdersTest {
 
         routers.nodes.get(1).router.vouchWithout(1);
         routers.awaitReady();
+        assertThat(routers.count(ArchiveEvent.LOSS_ACCEPTED)).isOne();
         assertThatThrownBy(() -> routers.ask(front -> front.submit(key("o1"), buy(1))))
                 .hasMessageContaining("kill switch");
         assertThat(routers.ask(front -> front.health(0)).lostHistory()).contains("in no archive");

@@ -13,6 +13,7 @@ class CampaignTest {
     /** Branches that these seeds cannot or need not reach. docs/simulator.md says why. */
     private static final List<String> RARER = List.of(
             "ArchiveEvent.COPY_INTERRUPTED",
+            "ArchiveEvent.LOSS_ACCEPTED",
             "ReplicationEvent.LOG_BACKED_UP",
             "ReplicationEvent.OLD_GENERATION_REFUSED",
             "ReplicationEvent.SEAT_TAKEN_BACK",
