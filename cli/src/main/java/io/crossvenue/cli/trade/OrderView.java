@@ -11,7 +11,11 @@ public final class OrderView {
     public static void print(Printer out, JsonNode order) {
         summary(out, order)
                 .section("Children", order.path("children"), "id venue price size filled state reason")
-                .section("Fills", order.path("fills"), "child=childId venue price size fee");
+                .section("Fills", order.path("fills"), "child=childId venue price size fee")
+                .section(
+                        "Corrections",
+                        order.path("corrections"),
+                        "kind child=childId exec=execId venue price size fee");
     }
 
     static Printer summary(Printer out, JsonNode order) {
@@ -25,6 +29,7 @@ public final class OrderView {
     static String progress(JsonNode order) {
         return ", filled {filled} of {size}"
                 + (order.path("filled").asLong() > 0 ? " at {averageNetPrice} net, fees {fees}" : "")
+                + (order.path("corrections").isEmpty() ? "" : ", before corrections")
                 + (order.has("amending") ? ", amending to {amending/size} at {amending/limit}" : "");
     }
 

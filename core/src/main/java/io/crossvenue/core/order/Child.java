@@ -23,8 +23,9 @@ public record Child(
     /** The reason of a child that ended on an operator's word. */
     public static final String BY_HAND = "settled by hand";
 
+    /** In the first release such a child could come back to life with its reason, and then it is an ordinary one. */
     public boolean settledByHand() {
-        return reason.equals(BY_HAND);
+        return reason.equals(BY_HAND) && settled();
     }
 
     public String venue() {
