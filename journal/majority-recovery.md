@@ -26,10 +26,12 @@ The argument is in [docs/replication.md](../docs/replication.md#why-a-majority-i
   checked. Its generation is now written off. That also spares later recoveries from waiting for it.
 
 ## Would the tests notice?
-We removed twelve rules, one at a time. Scripted tests caught ten, and two more tests were written for the others: telling
-links that are already open, and keeping a withdrawn vote. 200 random storms caught only one, a quorum that is too small.
-With one of five dead, a recovery must ask everyone who is left, the leader included, so that storm tests progress more than
-this race. The scripted tests are the evidence for it.
+We removed twelve rules, one at a time. Scripted tests caught ten. One more, telling links that are already open, now has a
+test. The last, a guard against MicroRaft storing a withdrawn vote again, was needless and is gone: it stores only on a change.
+
+The random storms caught only one removal, a quorum that is too small, and 500 seeds passed with the generations of others
+ignored. With one of five dead, a recovery must ask everyone who is left, the leader included, so that storm tests progress
+and not this race. A third storm keeps all five alive and mostly cuts the leader off from a reboot. It fails without the rule at its second seed.
 
 ## Two machines under one number
 The campaign's draws of a backup restored on a replacement, and of an old machine that returns empty, had been removed

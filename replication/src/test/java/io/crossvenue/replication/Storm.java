@@ -43,18 +43,30 @@ final class Storm {
     private final List<Machine> machines = new ArrayList<>();
     private final List<Threat> threats = new ArrayList<>();
     private final int dead;
+    private final int faultChoices;
     private boolean raging = true;
 
     /** Something that has been set going, and may yet make a router forget. */
     private record Threat(int router, BooleanSupplier lasts) {}
 
-    Storm(long seed) {
-        this(seed, false);
+    /** Which faults a storm draws. The last choices among them are all hauntings. */
+    enum Kind {
+        ANY(18),
+        ONE_OF_FIVE_DEAD(22),
+        HAUNTED_FIVE(80);
+
+        private final int choices;
+
+        Kind(int choices) {
+            this.choices = choices;
+        }
     }
 
-    Storm(long seed, boolean oneDead) {
+    Storm(long seed, Kind kind) {
+        boolean oneDead = kind == Kind.ONE_OF_FIVE_DEAD;
+        faultChoices = kind.choices;
         random = new SplittableRandom(seed);
-        int[] shape = oneDead ? new int[] {5, 1, 5} : SHAPES[random.nextInt(SHAPES.length)];
+        int[] shape = kind != Kind.ANY ? new int[] {5, 1, 5} : SHAPES[random.nextInt(SHAPES.length)];
         dead = oneDead ? random.nextInt(5) : -1;
         Options options = Cluster.SMALL.withSnapshotEntries(random.nextInt(10, 400));
         cluster = new Cluster(seed, shape[0], shape[1], shape[2], options);
@@ -127,7 +139,7 @@ final class Storm {
         Machine machine = cluster.machine(router);
         VirtualHost host = cluster.host(router);
         Step step = List.of(Step.values()).get(random.nextInt(Step.values().length));
-        switch (random.nextInt(dead < 0 ? 18 : 22)) {
+        switch (random.nextInt(faultChoices)) {
             case 0 -> host.kill();
             case 1 -> powerOff(router);
             case 2 -> {

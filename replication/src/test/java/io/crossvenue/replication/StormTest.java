@@ -48,21 +48,26 @@ class StormTest {
 
     @Test
     void noFaultLosesACommittedEntryAndAllAgreeOnceTheFaultsStop() {
-        assertThat(play(false)).containsKeys(REACHED_BY_ALL);
+        assertThat(play(Storm.Kind.ANY)).containsKeys(REACHED_BY_ALL);
     }
 
     @Test
     void withOneOfFiveDeadForGoodNoOperatorIsEverNeeded() {
-        assertThat(play(true))
+        assertThat(play(Storm.Kind.ONE_OF_FIVE_DEAD))
                 .containsKeys(REACHED_BY_ALL)
                 .containsKey(Host.nameOf(ReplicationEvent.RECOVERED_FROM_A_MAJORITY));
     }
 
-    private Map<String, Long> play(boolean oneDead) {
+    @Test
+    void noWordFromAnEarlierLifeCommitsAnEntryThatIsThenLost() {
+        assertThat(play(Storm.Kind.HAUNTED_FIVE)).containsKey(Host.nameOf(ReplicationEvent.RECOVERED_FROM_A_MAJORITY));
+    }
+
+    private Map<String, Long> play(Storm.Kind kind) {
         long first = Long.getLong("firstSeed", 0);
         Map<String, Long> counts = new TreeMap<>();
         LongStream.range(first, first + Long.getLong("seeds", 60)).forEach(seed -> {
-            assertThatCode(() -> new Storm(seed, oneDead)
+            assertThatCode(() -> new Storm(seed, kind)
                             .run()
                             .counts()
                             .forEach((event, count) -> counts.merge(event, count, Long::sum)))
@@ -75,7 +80,7 @@ class StormTest {
 
     @Test
     void aSeedReplaysExactly() {
-        assertThat(new Storm(3).run().fingerprint())
-                .isEqualTo(new Storm(3).run().fingerprint());
+        assertThat(new Storm(3, Storm.Kind.ANY).run().fingerprint())
+                .isEqualTo(new Storm(3, Storm.Kind.ANY).run().fingerprint());
     }
 }

@@ -3,7 +3,6 @@ package io.crossvenue.replication.raft;
 import io.crossvenue.replication.log.DurableLog;
 import io.crossvenue.replication.log.Entry;
 import io.crossvenue.replication.log.Position;
-import io.crossvenue.replication.log.Promises;
 import io.microraft.model.log.LogEntry;
 import io.microraft.model.log.RaftGroupMembersView;
 import io.microraft.model.log.SnapshotChunk;
@@ -20,13 +19,9 @@ import java.util.function.Supplier;
  * Outbox} holds back every vote and acknowledgement until they are.
  */
 record StoreAdapter(DurableLog log, Supplier<Position> lastInMemory, LongConsumer onCompacted) implements RaftStore {
-    /** MicroRaft does not know when {@link Mesh} has withdrawn a vote from a router, so a stored vote is kept. */
     @Override
     public void persistAndFlushTerm(RaftTermPersistentState state) {
-        Promises promises = log.promises();
-        if (state.getTerm() != promises.term() || promises.vote() == Promises.NO_VOTE) {
-            log.promise(promises.withVote(state.getTerm(), Member.routerOf(state.getVotedFor())));
-        }
+        log.promise(log.promises().withVote(state.getTerm(), Member.routerOf(state.getVotedFor())));
     }
 
     /** Called before the entries join the log in memory. */

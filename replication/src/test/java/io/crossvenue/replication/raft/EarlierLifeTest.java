@@ -96,7 +96,7 @@ class EarlierLifeTest {
                         && known.generations().get(0) == LATER);
     }
 
-    /** Standing down makes MicroRaft store its own idea of the vote again. */
+    /** MicroRaft still has the old vote in memory, and must not store it again when it stands down. */
     @Test
     void aWithdrawnVoteStaysWithdrawnWhenTheVoterLosesALeaderInThatTerm() {
         Life earlier = new Life(0, EARLIER);
