@@ -110,6 +110,17 @@ class ReplacementTest {
         assertThat(cluster.count(ReplicationEvent.PEER_MOVED)).isZero();
     }
 
+    @Test
+    void peersThatStillHearTheOldMachineFollowThoseThatAdmittedTheNew() {
+        cluster.warm().world.partition(cluster.machine(1), cluster.machine(2));
+        cluster.replaceMachine(1);
+        cluster.start(1);
+
+        cluster.warm().commit(20).awaitReady().host(2).kill();
+
+        assertThat(cluster.commitsAnything()).isTrue();
+    }
+
     /** The mistake gets as far as a seat, or a whole recovery, while the real router is cut off. */
     @ParameterizedTest
     @ValueSource(ints = {0, 4_000})

@@ -32,6 +32,7 @@ final class Directory {
     private @Nullable Identity identity;
     private long highestOwnSeat;
     private boolean learned;
+    private boolean admitted;
     private volatile boolean isolated;
 
     Directory(Host host, Loop clock, Membership membership, Consumer<Identity> onNews) {
@@ -62,9 +63,16 @@ final class Directory {
     synchronized Hello hello(int to, String service) {
         int self = membership.self();
         return identity == null
-                ? new Hello("", membership.shape(), self, to, 0, addressOf(self), service)
+                ? new Hello("", membership.shape(), self, to, 0, false, addressOf(self), service)
                 : new Hello(
-                        identity.cluster(), membership.shape(), self, to, identity.seat(), addressOf(self), service);
+                        identity.cluster(),
+                        membership.shape(),
+                        self,
+                        to,
+                        identity.seat(),
+                        admitted,
+                        addressOf(self),
+                        service);
     }
 
     synchronized Welcome admit(Hello hello) {
@@ -88,8 +96,12 @@ final class Directory {
             host.count(ReplicationEvent.PEER_REFUSED);
             String why = "router " + from + Trouble.REPLACED + addressOf(from);
             return new Welcome(why, "", List.copyOf(replacements.values()), holderAbsent);
-        } else if (elsewhere && !holderAbsent && (hello.identity().isEmpty() || hello.seat() > seatOf(from))) {
+        } else if (elsewhere
+                && !holderAbsent
+                && !hello.admitted()
+                && (hello.identity().isEmpty() || hello.seat() > seatOf(from))) {
             // A machine that is started under the wrong number must not put out a router that works.
+            // But once one peer has admitted it, all must, or they would stay split between the two machines.
             return refuse("router " + from + Trouble.RUNNING + addressOf(from));
         } else if (hello.identity().isEmpty()) {
             return new Welcome(Trouble.OWN_DISK_IS_EMPTY, identity.cluster(), List.copyOf(replacements.values()));
@@ -103,6 +115,7 @@ final class Directory {
     synchronized void answered(int router, Welcome welcome) {
         Trouble trouble = Trouble.after(welcome);
         troubles.put(router, trouble);
+        admitted |= welcome.accepts();
         welcome.replacements().forEach(this::hear);
         if (welcome.identity().matches(Identity.PATTERN)) {
             toldIdentities.put(router, welcome.identity());

@@ -10,9 +10,11 @@ import java.nio.ByteBuffer;
  * @param identity of its cluster; empty if it has an empty disk and wants to be told
  * @param shape the cluster's numbers of routers, shards and replicas, in words
  * @param seat 0 for a folder that was made with the cluster, and higher for each replacement
+ * @param admitted whether some peer has accepted a link from this process
  * @param address where it listens
  */
-record Hello(String identity, String shape, int from, int to, long seat, Address address, String service) {
+record Hello(
+        String identity, String shape, int from, int to, long seat, boolean admitted, Address address, String service) {
     static final int BYTES_MAX = 2048;
     private static final int MAGIC = 0x43565052; // CVPR
     /** Of every message between routers' replicas. Routers of different versions do not link. */
@@ -23,7 +25,7 @@ record Hello(String identity, String shape, int from, int to, long seat, Address
             bytes.putInt(MAGIC).putInt(VERSION);
             Fields.putText(bytes, identity);
             Fields.putText(bytes, shape);
-            bytes.putInt(from).putInt(to).putLong(seat);
+            bytes.putInt(from).putInt(to).putLong(seat).put(Fields.flag(admitted));
             putAddress(bytes, address);
             Fields.putText(bytes, service);
         });
@@ -54,6 +56,7 @@ record Hello(String identity, String shape, int from, int to, long seat, Address
                     Fields.natural(bytes),
                     Fields.natural(bytes),
                     Fields.naturalLong(bytes),
+                    Fields.flag(bytes),
                     address(bytes),
                     Fields.text(bytes));
         });

@@ -85,7 +85,8 @@ class PeerPortTest {
     void garbageOnThePortGetsItsSenderDisconnectedAndNothingElse() {
         Recorder served = first.serve();
         End second = new End(1, "CLUSTER1", 1);
-        byte[] hello = new Hello("CLUSTER2", "routers=3 shards=1 replicas=3", 1, 0, 0, ROUTERS.get(1), "test").encode();
+        byte[] hello =
+                new Hello("CLUSTER2", "routers=3 shards=1 replicas=3", 1, 0, 0, false, ROUTERS.get(1), "test").encode();
         byte[] framed = Fields.write(
                 hello.length + 4,
                 to -> to.putInt(Integer.reverseBytes(hello.length)).put(hello));
@@ -120,7 +121,7 @@ class PeerPortTest {
 
     @Test
     void aRouterOfTheFirstReleaseIsToldWhyItCannotLink() {
-        byte[] hello = new Hello("CLUSTER1", "shape", 1, 0, 0, ROUTERS.get(1), "test").encode();
+        byte[] hello = new Hello("CLUSTER1", "shape", 1, 0, 0, false, ROUTERS.get(1), "test").encode();
         ByteBuffer.wrap(hello).putInt(Integer.BYTES, 1);
 
         assertThatThrownBy(() -> Hello.decode(hello))
@@ -132,7 +133,8 @@ class PeerPortTest {
 
     @Test
     void aDamagedHandshakeIsNeverWorseThanMalformed() {
-        Fuzz.parser(new Hello("CLUSTER1", "shape", 1, 0, 2, ROUTERS.get(1), "test"), Hello::encode, Hello::decode);
+        Fuzz.parser(
+                new Hello("CLUSTER1", "shape", 1, 0, 2, true, ROUTERS.get(1), "test"), Hello::encode, Hello::decode);
         Fuzz.parser(
                 new Welcome("no", "CLUSTER1", List.of(new Identity.Replacement(2, 1, ROUTERS.get(2))), true),
                 Welcome::encode,
