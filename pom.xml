@@ -12,11 +12,16 @@
     <module>core</module>
     <module>platform</module>
     <module>virtual</module>
-    <module>wire</module>
     <module>replication</module>
-    <module>venue</module>
+    <module>fix</module>
+    <module>venue-api</module>
+    <module>venue-fix</module>
+    <module>venue-testkit</module>
     <module>router</module>
+    <module>config</module>
     <module>api</module>
+    <module>server</module>
+    <module>venue</module>
     <module>lab</module>
     <module>cli</module>
   </modules>
@@ -74,7 +79,32 @@
       </dependency>
       <dependency>
         <groupId>io.crossvenue</groupId>
-        <artifactId>crossvenue-wire</artifactId>
+        <artifactId>crossvenue-fix</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.crossvenue</groupId>
+        <artifactId>crossvenue-venue-api</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.crossvenue</groupId>
+        <artifactId>crossvenue-venue-fix</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.crossvenue</groupId>
+        <artifactId>crossvenue-venue-testkit</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.crossvenue</groupId>
+        <artifactId>crossvenue-config</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.crossvenue</groupId>
+        <artifactId>crossvenue-server</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

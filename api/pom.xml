@@ -12,7 +12,16 @@
   <dependencies>
     <dependency>
       <groupId>io.crossvenue</groupId>
-      <artifactId>crossvenue-router</artifactId>
+      <artifactId>crossvenue-config</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.crossvenue</groupId>
+      <artifactId>crossvenue-fix</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.crossvenue</groupId>
+      <artifactId>crossvenue-venue-fix</artifactId>
+      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>io.vertx</groupId>

@@ -8,19 +8,11 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>crossvenue-cli</artifactId>
-  <description>The crossvenue command.</description>
+  <description>The lab's commands, the tests on real processes, and the release archive.</description>
   <dependencies>
     <dependency>
       <groupId>io.crossvenue</groupId>
       <artifactId>crossvenue-lab</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>info.picocli</groupId>
-      <artifactId>picocli</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>ch.qos.logback</groupId>
-      <artifactId>logback-classic</artifactId>
     </dependency>
     <dependency>
       <groupId>io.vertx</groupId>
@@ -58,16 +50,6 @@
     <finalName>crossvenue-cli</finalName>
     <plugins>
       <plugin>
-        <artifactId>maven-jar-plugin</artifactId>
-        <configuration>
-          <archive>
-            <manifest>
-              <addDefaultImplementationEntries>true</addDefaultImplementationEntries>
-            </manifest>
-          </archive>
-        </configuration>
-      </plugin>
-      <plugin>
         <artifactId>maven-assembly-plugin</artifactId>
         <executions>
           <execution>
@@ -100,7 +82,7 @@
               <goal>copy-dependencies</goal>
             </goals>
             <configuration>
-              <includeScope>runtime</includeScope>
+              <includeArtifactIds>crossvenue-virtual,crossvenue-venue,crossvenue-lab</includeArtifactIds>
               <outputDirectory>${project.build.directory}/lib</outputDirectory>
             </configuration>
           </execution>

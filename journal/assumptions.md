@@ -11,8 +11,8 @@ This is a reading of each assumption against the other side's source, and of the
 | Only an entry of the current term commits by counting. | `tryAdvanceCommitIndex` | Yes. |
 | An answer with index 0 confirms a read and moves no match index. | `AppendEntriesSuccessResponseHandler` | Yes. |
 | A read that arrives during a round of confirmation waits for the next one. | `QueryState` | Yes. A refusal from a later term carries round 0, and confirms nothing. |
-| Our executor may drop its timers, and its own appends may be thrown away. | `sendAppendEntriesRequest` | Yes. They only set a back-off, which `Feeder` does not read. |
-| A follower acknowledges all that an append carried. | `AppendEntriesRequestHandler` | Not always. It drops the entries if their base is below its commit index, and cuts them short if its ring is full. It names the index that it has, and the next append's mismatch rewinds `Feeder`. |
+| Our executor may drop its timers, and its own appends may be thrown away. | `sendAppendEntriesRequest` | Yes. They only set a back-off, which `FollowerReplicator` does not read. |
+| A follower acknowledges all that an append carried. | `AppendEntriesRequestHandler` | Not always. It drops the entries if their base is below its commit index, and cuts them short if its ring is full. It names the index that it has, and the next append's mismatch rewinds `FollowerReplicator`. |
 | A vote that we record as spent is never given again in that term. | `VoteRequestHandler` | Yes. |
 | Its failures stop the process. | `RaftNodeStatusAwareTask` | **No.** A handler's exception is logged and swallowed. Our state machine runs outside it for that reason. Its own are left as they are. |
 
@@ -49,7 +49,7 @@ This is a reading of each assumption against the other side's source, and of the
 | Claims never expired on a book with an empty side. | They expire before that check. | none |
 | `init` accepted a first desk larger than a log entry. | It is refused. | `ClusterInitTest` |
 | A router that was cut off kept FIX sessions and streams open and silent. | It ends them after 10 s. | `SessionTest`, for FIX |
-| The warm-up could take the loopback port of a real venue that was down, and a kill left its folder behind. | It avoids the cluster's ports, and deletes dead warm-ups' folders. | `ThrowawayTest` |
+| The warm-up could take the loopback port of a real venue that was down, and a kill left its folder behind. | It avoids the cluster's ports, and deletes dead warm-ups' folders. | `PortsTest` |
 
 ## Left as they are
 

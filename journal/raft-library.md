@@ -27,11 +27,11 @@ again. We kept the part that is hard to get right, and replaced the part that is
 | MicroRaft decides | We decide |
 |---|---|
 | Who gets a vote, and who has won | When to give up on a leader, and when to stand (`Elections`) |
-| Whether a follower's log matches, and what to cut | What to send, and when (`Feeder`) |
+| Whether a follower's log matches, and what to cut | What to send, and when (`FollowerReplicator`) |
 | What is committed | When a write counts as synced (`DurableLog`, `Outbox`) |
 | When a read is confirmed | How snapshots are stored and moved (`Snapshots`) |
 
-The price is that `Node` uses classes in MicroRaft's `impl` package. The version is pinned, no other class does so, and
+The price is that `MicroRaftNode` uses classes in MicroRaft's `impl` package. The version is pinned, no other class does so, and
 an upgrade means reading the handlers again and running a long `StormTest`. What remains of the library is small enough
 that writing it ourselves would be a fair alternative.
 
@@ -46,4 +46,4 @@ that writing it ourselves would be a fair alternative.
 | It commits on two of four. | Even numbers of replicas are refused. |
 | It votes for itself without the transport, so dropping votes there is not enough. | A recovering replica has no Raft node at all. |
 | It ignores the term in a refused pre-vote. If the only electable replica is two terms behind, no one is ever elected. | We adopt the term. Found by reading; `ImpostorTest` fails without it. |
-| A snapshot soon after a restored one moves the start of its log back over dropped entries, which then read as null. | `Node` keeps its own low mark. Found by a seed among the first 3,000. |
+| A snapshot soon after a restored one moves the start of its log back over dropped entries, which then read as null. | `MicroRaftNode` keeps its own low mark. Found by a seed among the first 3,000. |

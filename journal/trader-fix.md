@@ -51,7 +51,7 @@ answer below to a ClOrdID that is in use.
 
 ## States into events
 
-The cluster gives whole states of an order, from answers and from the stream, in either order and with gaps. `Story` keeps
+The cluster gives whole states of an order, from answers and from the stream, in either order and with gaps. `ReportedOrder` keeps
 how much has been told and derives the reports in between. ExecIDs are made from the order, so every router derives the same.
 
 - **Skipping fills that a cursor covers** looked safe and was not. A catch-up delivers orders by their latest version, so

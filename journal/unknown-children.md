@@ -41,7 +41,7 @@ We expected a query right behind the child to be fastest. It is not: on a `deadl
 beats the status store, and "not found" comes back. A percentile also wastes most of its queries on quick venues, where
 a rescued child finishes far inside the p99 anyway. Asking by the order's age spends them where they count.
 
-A fixed goal suits only one set of venues: with six equally slow ones it would query every child. `Pace` therefore moves
+A fixed goal suits only one set of venues: with six equally slow ones it would query every child. `QueryPace` therefore moves
 the goal until the queries are a fixed share. Asking again after half a round trip instead of a whole one took 1.8 ms
 off the p99 for 0.07 queries a child (8 seeds).
 

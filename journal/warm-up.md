@@ -18,7 +18,7 @@ The rehearsal runs beside the real router, which votes and syncs from the start 
 It takes about 7 s and 5,000 orders with five cores or more, and trades for 2 s on two cores.
 
 A turn of the loop is bounded too. A socket gives 64 KiB a turn, where Netty's default is 1 MiB, and reads and stream
-catch-ups run 16 a turn (`Slices`). These were not measured apart from the rehearsal.
+catch-ups run 16 a turn (`SlicedTasks`). These were not measured apart from the rehearsal.
 
 ## Numbers
 

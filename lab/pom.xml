@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>io.crossvenue</groupId>
-      <artifactId>crossvenue-api</artifactId>
+      <artifactId>crossvenue-server</artifactId>
     </dependency>
     <dependency>
       <groupId>io.crossvenue</groupId>
@@ -29,6 +29,11 @@
     <dependency>
       <groupId>com.fasterxml.jackson.dataformat</groupId>
       <artifactId>jackson-dataformat-yaml</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.crossvenue</groupId>
+      <artifactId>crossvenue-venue-testkit</artifactId>
+      <scope>test</scope>
     </dependency>
   </dependencies>
   <build>

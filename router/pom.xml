@@ -12,11 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>io.crossvenue</groupId>
-      <artifactId>crossvenue-core</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.crossvenue</groupId>
-      <artifactId>crossvenue-wire</artifactId>
+      <artifactId>crossvenue-venue-api</artifactId>
     </dependency>
     <dependency>
       <groupId>io.crossvenue</groupId>
@@ -29,22 +25,6 @@
     <dependency>
       <groupId>com.fasterxml.jackson.dataformat</groupId>
       <artifactId>jackson-dataformat-cbor</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>com.fasterxml.jackson.dataformat</groupId>
-      <artifactId>jackson-dataformat-yaml</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.apache.commons</groupId>
-      <artifactId>commons-csv</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>commons-io</groupId>
-      <artifactId>commons-io</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.bouncycastle</groupId>
-      <artifactId>bcpkix-jdk18on</artifactId>
     </dependency>
     <dependency>
       <groupId>org.rocksdb</groupId>

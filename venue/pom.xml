@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>io.crossvenue</groupId>
-      <artifactId>crossvenue-wire</artifactId>
+      <artifactId>crossvenue-venue-fix</artifactId>
     </dependency>
     <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>

@@ -38,6 +38,23 @@
     <dependencySet>
       <outputDirectory>lib</outputDirectory>
       <fileMode>0644</fileMode>
+      <excludes>
+        <exclude>io.crossvenue:crossvenue-virtual</exclude>
+        <exclude>io.crossvenue:crossvenue-venue</exclude>
+        <exclude>io.crossvenue:crossvenue-lab</exclude>
+        <exclude>io.crossvenue:crossvenue-cli</exclude>
+      </excludes>
+    </dependencySet>
+    <!-- A router's class path leaves this folder out. -->
+    <dependencySet>
+      <outputDirectory>lib/lab</outputDirectory>
+      <fileMode>0644</fileMode>
+      <includes>
+        <include>io.crossvenue:crossvenue-virtual</include>
+        <include>io.crossvenue:crossvenue-venue</include>
+        <include>io.crossvenue:crossvenue-lab</include>
+        <include>io.crossvenue:crossvenue-cli</include>
+      </includes>
     </dependencySet>
   </dependencySets>
 </assembly>

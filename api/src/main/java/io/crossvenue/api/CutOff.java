@@ -11,17 +11,17 @@ public final class CutOff {
 
     private static final int SECONDS = 10;
 
-    private final Lane lane;
+    private final ApiThread lane;
     private final Runnable then;
     private int seconds;
 
-    private CutOff(Lane lane, Runnable then) {
+    private CutOff(ApiThread lane, Runnable then) {
         this.lane = lane;
         this.then = then;
     }
 
     /** Call it on the lane's loop. The task runs there, again and again while the router stays cut off. */
-    public static void watch(Lane lane, Runnable then) {
+    public static void watch(ApiThread lane, Runnable then) {
         new CutOff(lane, then).checkLater();
     }
 

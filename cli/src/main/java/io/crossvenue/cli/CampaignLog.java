@@ -1,7 +1,7 @@
 package io.crossvenue.cli;
 
 import io.crossvenue.lab.sim.Campaign;
-import io.crossvenue.lab.sim.Verdict;
+import io.crossvenue.lab.sim.SimResult;
 import java.io.PrintWriter;
 import java.util.Locale;
 import java.util.concurrent.TimeUnit;
@@ -31,7 +31,7 @@ final class CampaignLog implements Campaign.Listener {
     }
 
     @Override
-    public void finished(long seed, Verdict verdict) {
+    public void finished(long seed, SimResult verdict) {
         done++;
         fingerprint += verdict.fingerprint();
         orders += verdict.report().counts().getOrDefault("submitted", 0L);

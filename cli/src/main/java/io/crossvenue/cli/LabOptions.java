@@ -2,6 +2,7 @@ package io.crossvenue.cli;
 
 import io.crossvenue.lab.cluster.Jvms;
 import io.crossvenue.lab.scenario.Scenario;
+import io.crossvenue.server.Crossvenue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

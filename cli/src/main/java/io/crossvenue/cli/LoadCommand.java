@@ -1,7 +1,8 @@
 package io.crossvenue.cli;
 
-import io.crossvenue.lab.client.Floor;
-import io.crossvenue.lab.cluster.Calls;
+import io.crossvenue.config.YamlFile;
+import io.crossvenue.lab.client.TradingFloor;
+import io.crossvenue.lab.cluster.JsonCalls;
 import io.crossvenue.lab.cluster.VenueStage;
 import io.crossvenue.lab.load.Load;
 import io.crossvenue.lab.load.LoadConfig;
@@ -11,7 +12,7 @@ import io.crossvenue.lab.scenario.ScenarioFile;
 import io.crossvenue.lab.scenario.Timetable;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.platform.real.RealHost;
-import io.crossvenue.router.config.YamlFile;
+import io.crossvenue.server.Lifetime;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -75,7 +76,7 @@ final class LoadCommand implements Callable<Integer> {
         PrintWriter out = spec.commandLine().getOut();
         try (Load load = new Load(
                         scenario,
-                        new Floor.Plan(part, parts, idPrefix),
+                        new TradingFloor.Plan(part, parts, idPrefix),
                         config.routers(),
                         TraderKeys.read(file.resolveSibling(config.tradersFile()), scenario.traders()),
                         config.authority() == null ? null : file.resolveSibling(config.authority()),
@@ -86,14 +87,14 @@ final class LoadCommand implements Callable<Integer> {
             long startMicros = start();
             CompletableFuture<Void> played = CompletableFuture.completedFuture(null);
             if (!led && part == 0) {
-                VenueStage stage = new VenueStage(new Calls(), config.venues(), out::println);
+                VenueStage stage = new VenueStage(new JsonCalls(), config.venues(), out::println);
                 stage.startPrices(startMicros);
                 Loop loop = host.newLoop("timetable");
                 loop.execute(new Timetable(scenario, loop, startMicros, stage)::start);
                 played = stage.over();
             }
             load.trade(startMicros, out::println);
-            Calls.await(played);
+            JsonCalls.await(played);
         }
         return 0;
     }

@@ -7,6 +7,7 @@ import io.crossvenue.lab.cluster.LocalCluster;
 import io.crossvenue.lab.cluster.ScenarioRun;
 import io.crossvenue.lab.scenario.Scenario;
 import io.crossvenue.lab.scenario.ScenarioFile;
+import io.crossvenue.server.Lifetime;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;

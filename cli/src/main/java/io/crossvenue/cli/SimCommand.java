@@ -4,14 +4,15 @@ import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.LoggerContext;
 import io.crossvenue.lab.cluster.Folders;
 import io.crossvenue.lab.policy.Baseline;
+import io.crossvenue.lab.policy.Policy;
 import io.crossvenue.lab.scenario.Scenario;
 import io.crossvenue.lab.scenario.ScenarioFile;
 import io.crossvenue.lab.sim.Campaign;
 import io.crossvenue.lab.sim.Setup;
-import io.crossvenue.lab.sim.Shapes;
+import io.crossvenue.lab.sim.SetupGenerator;
+import io.crossvenue.lab.sim.SimResult;
 import io.crossvenue.lab.sim.Simulation;
-import io.crossvenue.lab.sim.Verdict;
-import io.crossvenue.router.Policy;
+import io.crossvenue.server.Lifetime;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -93,7 +94,7 @@ final class SimCommand implements Callable<Integer> {
             throw new IllegalArgumentException("--seeds needs a range such as 1..100, not '" + seeds + "'");
         }
         return inFolder(folder -> first == last
-                ? single(Shapes.draw(scenario, first, chosen), folder)
+                ? single(SetupGenerator.draw(scenario, first, chosen), folder)
                 : campaign(scenario, chosen, first, last, folder));
     }
 
@@ -121,7 +122,7 @@ final class SimCommand implements Callable<Integer> {
     private boolean single(Setup setup, Path folder) {
         PrintWriter err = spec.commandLine().getErr();
         int[] seconds = {0};
-        Verdict verdict = Simulation.run(setup, folder, progress -> {
+        SimResult verdict = Simulation.run(setup, folder, progress -> {
             if (++seconds[0] % PROGRESS_EVERY_SECONDS == 0) {
                 err.println(progress);
             }

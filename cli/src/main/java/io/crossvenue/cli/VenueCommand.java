@@ -1,6 +1,7 @@
 package io.crossvenue.cli;
 
-import io.crossvenue.router.config.YamlFile;
+import io.crossvenue.config.YamlFile;
+import io.crossvenue.server.Lifetime;
 import io.crossvenue.venue.VenueProcess;
 import io.crossvenue.venue.config.VenueConfig;
 import java.nio.file.Path;

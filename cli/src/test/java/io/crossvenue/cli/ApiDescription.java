@@ -3,7 +3,7 @@ package io.crossvenue.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.crossvenue.cli.client.ApiClient;
+import io.crossvenue.server.client.ApiClient;
 import io.vertx.core.json.Json;
 import io.vertx.core.json.JsonObject;
 import io.vertx.json.schema.Draft;

@@ -3,16 +3,28 @@ package io.crossvenue.cli;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.fields;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
-import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static java.util.Map.entry;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaAccess;
+import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
-import com.tngtech.archunit.library.Architectures.LayeredArchitecture;
+import io.crossvenue.lab.cluster.ClassPaths;
+import java.io.File;
+import java.io.IOException;
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ArchitectureTest {
@@ -34,32 +46,79 @@ class ArchitectureTest {
         return "io.crossvenue." + name + "..";
     }
 
+    /** Each module's package, and the modules that it may use. */
+    private static final Map<String, String> USES = Map.ofEntries(
+            entry("core", ""),
+            entry("platform", ""),
+            entry("replication", "platform"),
+            entry("fix", "platform"),
+            entry("adapter", "core platform"),
+            entry("venuefix", "core platform fix adapter"),
+            entry("router", "core platform replication adapter"),
+            entry("config", "core platform replication adapter router"),
+            entry("api", "core platform replication fix router config"),
+            entry("server", "core platform replication router config api"),
+            entry("virtual", "platform"),
+            entry("venue", "platform fix venuefix"));
+
+    private static final List<String> LAB = List.of("virtual", "venue", "lab", "cli", "testkit");
+
     @Test
     void dependenciesBetweenModulesPointOneWay() {
-        LayeredArchitecture modules = layeredArchitecture().consideringOnlyDependenciesInLayers();
-        for (String module :
-                List.of("core", "platform", "virtual", "wire", "replication", "venue", "router", "api", "lab", "cli")) {
-            modules = modules.layer(module).definedBy(in(module));
-        }
-        modules.whereLayer("core")
-                .mayNotAccessAnyLayer()
-                .whereLayer("platform")
-                .mayNotAccessAnyLayer()
-                .whereLayer("virtual")
-                .mayOnlyAccessLayers("platform")
-                .whereLayer("wire")
-                .mayOnlyAccessLayers("platform")
-                .whereLayer("replication")
-                .mayOnlyAccessLayers("platform")
-                .whereLayer("venue")
-                .mayOnlyAccessLayers("platform", "wire")
-                .whereLayer("router")
-                .mayOnlyAccessLayers("core", "platform", "wire", "replication")
-                .whereLayer("api")
-                .mayOnlyAccessLayers("core", "platform", "wire", "replication", "router")
-                .whereLayer("cli")
-                .mayNotBeAccessedByAnyLayer()
+        USES.forEach((module, uses) -> noClasses()
+                .that()
+                .resideInAPackage(in(module))
+                .should()
+                .dependOnClassesThat()
+                .haveNameMatching(
+                        "io\\.crossvenue\\.(?!(" + (module + " " + uses).strip().replace(' ', '|') + ")\\.).*")
+                .check(CODE));
+        noClasses()
+                .that()
+                .resideOutsideOfPackage(in("cli"))
+                .should()
+                .dependOnClassesThat()
+                .resideInAPackage(in("cli"))
                 .check(CODE);
+    }
+
+    @Test
+    void aSimulatedVenueSharesOnlyWireFormatsWithTheRouter() {
+        noClasses()
+                .that()
+                .resideInAnyPackage(in("venue"), in("venuefix.orders"), in("venuefix.feed"))
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage(in("core"), in("adapter"), "io.crossvenue.venuefix")
+                .check(CODE);
+    }
+
+    /** The launcher gives a router what the server module depends on, and the lab gives it its own class path less itself. */
+    @Test
+    void aRoutersClassPathHoldsNothingOfTheLab() throws IOException {
+        for (String classPath :
+                List.of(Files.readString(Path.of("../server/target/classpath")), ClassPaths.of("router"))) {
+            List<String> entries = List.of(classPath.split(File.pathSeparator));
+            Set<String> modules = new TreeSet<>();
+            for (String entry : entries) {
+                try (URLClassLoader contents =
+                        new URLClassLoader(new URL[] {Path.of(entry).toUri().toURL()}, null)) {
+                    Stream.concat(USES.keySet().stream(), LAB.stream())
+                            .filter(name -> contents.findResource("io/crossvenue/" + name + "/") != null)
+                            .forEach(modules::add);
+                }
+            }
+            assertThat(modules).contains("router", "venuefix").doesNotContainAnyElementsOf(LAB);
+        }
+    }
+
+    @Test
+    void noTwoClassesHaveOneName() {
+        assertThat(CODE.stream()
+                        .filter(JavaClass::isTopLevelClass)
+                        .map(JavaClass::getSimpleName)
+                        .filter(name -> !name.equals("package-info")))
+                .doesNotHaveDuplicates();
     }
 
     @Test
@@ -92,9 +151,15 @@ class ArchitectureTest {
         noClasses()
                 .that()
                 .resideInAnyPackage(
-                        in("wire"), in("replication"), in("venue"), in("router"), in("lab.traffic"), in("lab.client"))
+                        in("fix"),
+                        in("venuefix"),
+                        in("replication"),
+                        in("venue"),
+                        in("router"),
+                        in("lab.traffic"),
+                        in("lab.client"))
                 .and()
-                .resideOutsideOfPackages(in("router.config"), in("replication.probe"))
+                .resideOutsideOfPackages(in("replication.probe"))
                 .and()
                 .haveNameNotMatching(".*\\.(RocksTables|VenueProcess|ControlServer).*")
                 .should()

@@ -3,9 +3,9 @@ package io.crossvenue.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.crossvenue.config.YamlFile;
 import io.crossvenue.lab.load.TraderKeys;
 import io.crossvenue.lab.scenario.ScenarioFile;
-import io.crossvenue.router.config.YamlFile;
 import io.crossvenue.venue.config.Latency;
 import io.crossvenue.venue.config.VenueConfig;
 import java.io.IOException;

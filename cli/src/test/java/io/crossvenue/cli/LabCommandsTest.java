@@ -4,8 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import io.crossvenue.lab.cluster.Calls;
 import io.crossvenue.lab.cluster.ClusterInfo;
+import io.crossvenue.lab.cluster.JsonCalls;
+import io.crossvenue.server.Crossvenue;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -141,7 +142,7 @@ class LabCommandsTest {
     }
 
     private static JsonNode submit(ClusterInfo cluster, Map<String, Object> order) {
-        return new Calls()
+        return new JsonCalls()
                 .call(
                         "POST",
                         cluster.routers().get(1).http() + "/v1/orders",

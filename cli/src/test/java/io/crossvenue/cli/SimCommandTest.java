@@ -2,6 +2,7 @@ package io.crossvenue.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crossvenue.server.Crossvenue;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.charset.StandardCharsets;

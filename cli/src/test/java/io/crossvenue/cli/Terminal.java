@@ -3,7 +3,8 @@ package io.crossvenue.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.crossvenue.cli.client.ApiClient;
+import io.crossvenue.server.Crossvenue;
+import io.crossvenue.server.client.ApiClient;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;

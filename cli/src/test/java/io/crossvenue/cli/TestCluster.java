@@ -6,6 +6,7 @@ import io.crossvenue.lab.cluster.Folders;
 import io.crossvenue.lab.cluster.Jvms;
 import io.crossvenue.lab.cluster.LocalCluster;
 import io.crossvenue.lab.scenario.ScenarioFile;
+import io.crossvenue.server.Crossvenue;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

@@ -48,7 +48,7 @@ public final class Cluster {
 
     /** One run of a router. */
     static final class Run {
-        final Map<Integer, Ledger> ledgers = new TreeMap<>();
+        final Map<Integer, HashChain> ledgers = new TreeMap<>();
         VirtualHost host;
         Replication replication;
     }
@@ -101,12 +101,12 @@ public final class Cluster {
         return run(router).host;
     }
 
-    Ledger ledger(int router) {
+    HashChain ledger(int router) {
         return run(router).ledgers.get(0);
     }
 
     public ReplicaStatus status(int router) {
-        Ledger ledger = ledger(router);
+        HashChain ledger = ledger(router);
         return ledger == null ? run(router).replication.unidentifiedStatus() : ledger.replica.status();
     }
 
@@ -169,7 +169,7 @@ public final class Cluster {
                     .forEach(shard -> {
                         Loop loop = process.host.newLoop("shard");
                         loop.execute(() -> {
-                            Ledger ledger = new Ledger(judges.get(shard), router, loop);
+                            HashChain ledger = new HashChain(judges.get(shard), router, loop);
                             ledger.recoveryNs = recoveryTime.toNanos();
                             ledger.replica = process.replication.join(shard, loop, ledger);
                             process.ledgers.put(shard, ledger);
@@ -180,7 +180,7 @@ public final class Cluster {
     }
 
     /** Of a shard's replicas in processes that are alive, those that believe that they lead. */
-    List<Ledger> leaders(int shard) {
+    List<HashChain> leaders(int shard) {
         return runs.stream()
                 .filter(process -> process.host.alive())
                 .map(process -> process.ledgers.get(shard))

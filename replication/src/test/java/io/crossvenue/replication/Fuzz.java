@@ -2,7 +2,7 @@ package io.crossvenue.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crossvenue.replication.format.MalformedException;
+import io.crossvenue.replication.format.FormatException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.SplittableRandom;
@@ -39,7 +39,7 @@ public final class Fuzz {
             T parsed;
             try {
                 parsed = decode.apply(mutate(valid, random));
-            } catch (MalformedException e) {
+            } catch (FormatException e) {
                 refused++;
                 continue;
             }

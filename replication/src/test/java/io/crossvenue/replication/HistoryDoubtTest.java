@@ -59,7 +59,7 @@ class HistoryDoubtTest {
         }
         cluster.startAll().world.runFor(Duration.ofSeconds(1));
         for (int router = 0; router < 3; router++) {
-            Ledger ledger = cluster.ledger(router);
+            HashChain ledger = cluster.ledger(router);
             ledger.onLoop(() -> IntStream.range(0, 3).forEach(ledger.replica::vouchWithout));
         }
         cluster.awaitReady();
@@ -74,7 +74,7 @@ class HistoryDoubtTest {
                 .contains("after entry 51 of term 1", "once reached entry 81 of term 1");
     }
 
-    private static Ledger leader(Cluster cluster) {
+    private static HashChain leader(Cluster cluster) {
         return cluster.ledger(cluster.leader());
     }
 

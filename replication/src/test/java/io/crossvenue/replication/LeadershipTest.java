@@ -103,7 +103,7 @@ class LeadershipTest {
         Conditions calm = Conditions.CALM;
         cluster.world.setConditions(
                 new Conditions(Delay.micros(5000, 5000), calm.handoff(), calm.worker(), calm.sync(), 0));
-        Ledger leader = cluster.ledger(cluster.leader());
+        HashChain leader = cluster.ledger(cluster.leader());
         long before = leader.count;
 
         leader.propose(10);
@@ -118,7 +118,7 @@ class LeadershipTest {
     void aHandoverFirstAppliesWhatWasProposedUnderTheOldLeader() {
         Cluster cluster = Cluster.running(3).warm();
         int old = cluster.leader();
-        Ledger ledger = cluster.ledger(old);
+        HashChain ledger = cluster.ledger(old);
         long before = ledger.count;
 
         IntStream.range(0, 5).forEach(entry -> ledger.propose(10));
@@ -134,7 +134,7 @@ class LeadershipTest {
     @Test
     void aLeaderWithTooMuchPendingStopsLeadingAndLeavesNoHole() {
         Cluster cluster = Cluster.running(3);
-        Ledger ledger = cluster.ledger(cluster.leader());
+        HashChain ledger = cluster.ledger(cluster.leader());
 
         IntStream.range(0, 25_000).forEach(entry -> ledger.propose(1));
         cluster.world.runFor(Duration.ofSeconds(1));
@@ -172,7 +172,7 @@ class LeadershipTest {
     @Test
     void aFirstChoiceThatIsLessFitGivesUpTheLeadAndAsksForItOnlyOnceItIsFitAgain() {
         Cluster cluster = new Cluster(1, 3, 2, 3, Cluster.SMALL).startAll().awaitReady();
-        Ledger first = cluster.ledger(0);
+        HashChain first = cluster.ledger(0);
         first.onLoop(first.replica::handOverToFitter);
         assertThat(cluster.warm().leader(0)).as("when no other is fitter").isZero();
 

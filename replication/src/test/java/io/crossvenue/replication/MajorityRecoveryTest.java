@@ -65,7 +65,7 @@ class MajorityRecoveryTest {
     @Test
     void anAcknowledgementFromAnEarlierLifeMakesNoMajority() {
         Machine leader = cluster.machine(cluster.leader());
-        Ledger leading = cluster.ledger(cluster.leader());
+        HashChain leading = cluster.ledger(cluster.leader());
         int rebooted = cluster.follower(1);
         Machine late = cluster.machine(cluster.follower(2));
         List.of(2, 3, 4).forEach(places -> cluster.world.partition(leader, cluster.machine(cluster.follower(places))));

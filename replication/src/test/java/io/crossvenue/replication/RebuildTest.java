@@ -13,7 +13,7 @@ class RebuildTest {
     @CsvSource({"0,0", "0,500", "1,0", "1,500"})
     void theStateIsReplacedWhetherOrNotThereIsASnapshot(int placesAfterLeader, int entries) {
         Cluster cluster = Cluster.running(3).commit(entries).awaitReady();
-        Ledger wrong = cluster.ledger(cluster.follower(placesAfterLeader));
+        HashChain wrong = cluster.ledger(cluster.follower(placesAfterLeader));
         int restores = wrong.restores;
         wrong.hash++;
 
@@ -27,7 +27,7 @@ class RebuildTest {
     @Test
     void aLoneReplicaCanEndItsTermAndKeepsItsSnapshot() {
         Cluster cluster = Cluster.running(1).commit(500);
-        Ledger lone = cluster.ledger(0);
+        HashChain lone = cluster.ledger(0);
 
         lone.onLoop(() -> {
             lone.replica.rebuild("no one can tell");

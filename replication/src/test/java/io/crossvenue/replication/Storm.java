@@ -110,7 +110,7 @@ final class Storm {
 
     private void load() {
         for (int shard = 0; shard < cluster.referees.size(); shard++) {
-            for (Ledger leader : cluster.leaders(shard)) {
+            for (HashChain leader : cluster.leaders(shard)) {
                 IntStream.range(0, random.nextInt(4)).forEach(entry -> leader.propose(random.nextInt(300)));
                 if (random.nextInt(4) == 0) {
                     leader.read();
@@ -182,7 +182,7 @@ final class Storm {
     private void rebuild(int router) {
         Cluster.Run run = cluster.run(router);
         if (cluster.hasRecovered(router) && mayForget(router)) {
-            for (Ledger ledger : run.ledgers.values()) {
+            for (HashChain ledger : run.ledgers.values()) {
                 int restores = ledger.restores;
                 threats.add(new Threat(router, () -> run.host.alive() && ledger.restores == restores));
                 ledger.onLoop(() -> ledger.replica.rebuild("a storm"));

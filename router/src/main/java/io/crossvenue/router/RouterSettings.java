@@ -1,8 +1,9 @@
 package io.crossvenue.router;
 
+import io.crossvenue.adapter.VenueAdapter;
+import io.crossvenue.adapter.VenueAddress;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.VenueTerms;
-import io.crossvenue.platform.Address;
 import io.crossvenue.platform.Tls;
 import io.crossvenue.replication.Membership;
 import io.crossvenue.replication.Options;
@@ -31,13 +32,13 @@ public record RouterSettings(
     public static final long KEEP_IN_MEMORY_MILLIS = 5_000;
 
     /**
-     * Where a venue is.
+     * A venue, and how to reach it.
      *
      * @param terms what the desk starts with, if it does not know this venue yet
      */
     public record VenueEndpoint(
             VenueTerms terms,
-            Address orders,
-            Address feed,
+            VenueAdapter adapter,
+            VenueAddress address,
             @Nullable Tls tls) {}
 }

@@ -10,7 +10,7 @@ import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.exc.ValueInstantiationException;
 import io.crossvenue.platform.Address;
 import io.crossvenue.venue.config.Faults;
-import io.crossvenue.venue.config.Listing;
+import io.crossvenue.venue.config.ListingSettings;
 import io.crossvenue.venue.config.OtherOrders;
 import io.crossvenue.venue.config.SettingsChange;
 import io.crossvenue.venue.config.VenueEvent;
@@ -90,7 +90,7 @@ final class ControlServer implements AutoCloseable {
         });
         routes.put("/listings/:contract").handler(call -> {
             String contract = call.pathParam("contract");
-            change(call, Listing.class, terms -> venue.play(new VenueEvent.SetListing(contract, terms)));
+            change(call, ListingSettings.class, terms -> venue.play(new VenueEvent.SetListing(contract, terms)));
         });
         routes.put("/faults").handler(call -> change(call, Faults.class, venue::setFaults));
         routes.put("/settings").handler(call -> change(call, SettingsChange.class, venue::setSettings));

@@ -8,26 +8,26 @@ import io.crossvenue.platform.Network;
 import io.crossvenue.venue.book.Matcher;
 import io.crossvenue.venue.child.FinishedChildren;
 import io.crossvenue.venue.config.Faults;
-import io.crossvenue.venue.config.Listing;
+import io.crossvenue.venue.config.ListingSettings;
 import io.crossvenue.venue.config.OtherOrders;
 import io.crossvenue.venue.config.SettingsChange;
 import io.crossvenue.venue.config.VenueConfig;
 import io.crossvenue.venue.config.VenueEvent;
 import io.crossvenue.venue.engine.Engine;
 import io.crossvenue.venue.feed.Feed;
-import io.crossvenue.venue.gateway.Gateway;
-import io.crossvenue.venue.gateway.Replies;
+import io.crossvenue.venue.gateway.OrderGateway;
+import io.crossvenue.venue.gateway.ReplyPath;
 import io.crossvenue.venue.gateway.Sessions;
 import io.crossvenue.venue.market.FairPrices;
 import io.crossvenue.venue.market.GivenBooks;
 import io.crossvenue.venue.market.Makers;
-import io.crossvenue.venue.market.Market;
+import io.crossvenue.venue.market.MarketDriver;
+import io.crossvenue.venue.record.RecordReplay;
 import io.crossvenue.venue.record.Recorder;
-import io.crossvenue.venue.record.Recovery;
 import io.crossvenue.venue.runtime.Context;
 import io.crossvenue.venue.runtime.InForce;
-import io.crossvenue.wire.feed.FeedSession.Trading;
-import io.crossvenue.wire.orders.Reply;
+import io.crossvenue.venuefix.feed.Trading;
+import io.crossvenue.venuefix.orders.Reply;
 import java.nio.file.Path;
 import java.util.NoSuchElementException;
 import java.util.concurrent.TimeUnit;
@@ -46,8 +46,8 @@ public final class Venue {
     private final Feed feed;
     private final Makers makers;
     private final Engine engine;
-    private final Gateway gateway;
-    private final Market market;
+    private final OrderGateway gateway;
+    private final MarketDriver market;
     private final GivenBooks givenBooks;
     private final Address fixAddress;
     private final Address feedAddress;
@@ -60,17 +60,17 @@ public final class Venue {
         Path record = config.record();
         Disk.File file = host.disk().open(record);
         finished = new FinishedChildren(host.disk(), record.resolveSibling(record.getFileName() + ".index"));
-        Recovery earlier = new Recovery(context, file, finished);
+        RecordReplay earlier = new RecordReplay(context, file, finished);
         recorder = new Recorder(loop(), config.name(), file);
 
         FairPrices fair = new FairPrices(config.seed(), config.contracts(), config.venueCount(), config.market());
         feed = new Feed(context, contract -> fair.listed(contract, config.venueIndex()));
         makers = new Makers(context, feed.books(), fair, this::matcher);
         Sessions sessions = new Sessions(context);
-        Replies replies = new Replies(context, sessions);
+        ReplyPath replies = new ReplyPath(context, sessions);
         engine = new Engine(context, feed.books(), makers, recorder, finished, replies::unasked);
-        gateway = new Gateway(context, sessions, engine, recorder, replies);
-        market = new Market(context, fair, makers, matcher(), feed);
+        gateway = new OrderGateway(context, sessions, engine, recorder, replies);
+        market = new MarketDriver(context, fair, makers, matcher(), feed);
         givenBooks = new GivenBooks(context, feed.books(), makers, matcher());
 
         config.venue().listings().forEach((symbol, terms) -> {
@@ -156,7 +156,7 @@ public final class Venue {
         finished.close();
     }
 
-    private void start(Recovery earlier) {
+    private void start(RecordReplay earlier) {
         recorder.start();
         earlier.closedContracts().stream()
                 .mapToInt(context::contract)
@@ -195,7 +195,7 @@ public final class Venue {
         market.wake();
     }
 
-    private void setListing(int contract, Listing change) {
+    private void setListing(int contract, ListingSettings change) {
         boolean quoted = context.inForce().updatesPerSec() > 0;
         feed.termsChanged(
                 contract,

@@ -2,12 +2,12 @@ package io.crossvenue.venue;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crossvenue.wire.feed.FeedSession;
+import io.crossvenue.venuefix.feed.Trading;
 import org.junit.jupiter.api.Test;
 
 class EventsTest {
     private final Rig rig = new Rig("");
-    private final Desk desk = rig.logOn();
+    private final DeskConnection desk = rig.logOn();
 
     @Test
     void aCutDropsConnectionsAndRefusesLogonsWhileRestingChildrenStillFill() {
@@ -54,8 +54,8 @@ class EventsTest {
         rig.play("do: 'close', contract: 'C0'");
 
         assertThat(desk.take("B-1", 60, 1).news()).containsExactly("A-1 CANCELLED 0 CLOSED", "B-1 REJECTED 0 CLOSED");
-        assertThat(screen.trading.values()).containsExactly(FeedSession.Trading.CLOSED, FeedSession.Trading.OPEN);
-        assertThat(rig.watch(1).trading).containsValue(FeedSession.Trading.CLOSED);
+        assertThat(screen.trading.values()).containsExactly(Trading.CLOSED, Trading.OPEN);
+        assertThat(rig.watch(1).trading).containsValue(Trading.CLOSED);
     }
 
     @Test

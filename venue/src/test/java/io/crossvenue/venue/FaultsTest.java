@@ -2,7 +2,7 @@ package io.crossvenue.venue;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crossvenue.wire.orders.Reply;
+import io.crossvenue.venuefix.orders.Reply;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 
 class FaultsTest {
     private final Rig rig = new Rig("venue: {finality: 'deadline'}");
-    private final Desk desk = rig.logOn();
+    private final DeskConnection desk = rig.logOn();
 
     @BeforeEach
     void offer() {

@@ -2,8 +2,8 @@ package io.crossvenue.venue;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crossvenue.wire.orders.Reply;
-import io.crossvenue.wire.orders.Request;
+import io.crossvenue.venuefix.orders.Reply;
+import io.crossvenue.venuefix.orders.Request;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -27,9 +27,9 @@ class FinalityTest {
     @Test
     void aNewLogonEndsTheOldConnectionAndWhatWasReadFromItComesFirst() {
         Rig rig = new Rig("venue: {latencyMs: 500}");
-        Desk old = rig.logOn().bid("A-1", 50, 10);
+        DeskConnection old = rig.logOn().bid("A-1", 50, 10);
         rig.play("do: 'settings', set: {latencyMs: 0}");
-        Desk successor = rig.logOn();
+        DeskConnection successor = rig.logOn();
         old.bid("B-1", 50, 10);
 
         assertThat(old.closed).contains("replaced");
@@ -42,7 +42,7 @@ class FinalityTest {
     void aLateAnswerNeverReachesALaterConnection() {
         Rig rig = new Rig("faults: {lateAnswer: 1}");
         rig.logOn().query("A-1");
-        Desk successor = rig.logOn();
+        DeskConnection successor = rig.logOn();
         rig.run(4000);
 
         assertThat(successor.closed).isNull();
@@ -68,8 +68,8 @@ class FinalityTest {
     @Test
     void aDeadlineVenueKeepsOldConnectionsAndEnforcesTheLastEntryOnItsOwnClock() {
         Rig rig = new Rig("venue: {finality: 'deadline', clockOffsetMs: 60000}");
-        Desk old = rig.logOn();
-        Desk successor = rig.logOn();
+        DeskConnection old = rig.logOn();
+        DeskConnection successor = rig.logOn();
         old.send(enterBy("A-1", rig.world.wallMicros() + 50_000))
                 .send(enterBy("B-1", successor.loggedOnMicros + 50_000));
 
@@ -87,7 +87,7 @@ class FinalityTest {
     @Test
     void aLaggingStatusStoreTellsThePastAndSaysSo() {
         Rig rig = new Rig("venue: {finality: 'deadline', statusLagMs: 1000}");
-        Desk desk = rig.logOn().bid("A-1", 50, 10);
+        DeskConnection desk = rig.logOn().bid("A-1", 50, 10);
         rig.run(400);
         rig.book("asks: [['0.50', 4]]");
         rig.run(400);
@@ -107,7 +107,7 @@ class FinalityTest {
     void restingOrdersSurviveADisconnectUnlessTheVenueCancelsOnIt() {
         for (boolean cancels : new boolean[] {false, true}) {
             Rig rig = new Rig("venue: {latencyMs: 10, cancelOnDisconnect: " + cancels + "}");
-            Desk desk = rig.logOn().bid("A-1", 50, 10);
+            DeskConnection desk = rig.logOn().bid("A-1", 50, 10);
             rig.run(30);
             desk.bid("STILL-ON-ITS-WAY", 49, 20).disconnect();
             rig.run(30);
@@ -119,8 +119,8 @@ class FinalityTest {
     @Test
     void sessionsShareOneBucketAndQueriesHaveATighterOne() {
         Rig rig = new Rig("venue: {messagesPerSec: 3, queriesPerSec: 1}");
-        Desk first = rig.logOn();
-        Desk second = rig.logOn("S1");
+        DeskConnection first = rig.logOn();
+        DeskConnection second = rig.logOn("S1");
 
         assertThat(first.query("A-1").query("A-1").bid("A-1", 50, 1).news())
                 .containsExactly("A-1 is NOT_FOUND 0", "A-1 not answered: RATE_LIMIT", "A-1 WORKING 0");
@@ -136,7 +136,7 @@ class FinalityTest {
     @Test
     void latencyHasItsMedianAndP99() {
         Rig rig = new Rig("venue: {finality: 'deadline', latencyMs: {median: 11, p99: 25}}");
-        Desk desk = rig.logOn();
+        DeskConnection desk = rig.logOn();
         IntStream.range(0, 5000).forEach(n -> desk.query("A-1"));
         rig.run(100);
 
@@ -150,7 +150,7 @@ class FinalityTest {
 
     private static long notFoundAmongQueriesBehindTheirOrders(String keys) {
         Rig rig = new Rig(keys);
-        Desk desk = rig.logOn();
+        DeskConnection desk = rig.logOn();
         IntStream.range(0, 100).forEach(n -> desk.take("A-" + n, 50, 1).query("A-" + n));
         rig.run(500);
         List<String> answers =

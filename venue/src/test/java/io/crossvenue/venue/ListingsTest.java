@@ -2,8 +2,8 @@ package io.crossvenue.venue;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crossvenue.wire.feed.ListedTerms;
-import io.crossvenue.wire.orders.Request;
+import io.crossvenue.venuefix.feed.ListedTerms;
+import io.crossvenue.venuefix.orders.Request;
 import java.math.RoundingMode;
 import org.junit.jupiter.api.Test;
 
@@ -14,7 +14,7 @@ class ListingsTest {
     void aListingsTermsArePublishedAndEnforcedAsTheyChange() {
         Rig rig = new Rig("venue: {listings: {C0: {minSize: 5}}}");
         Screen screen = rig.watch(2);
-        Desk desk = rig.logOn();
+        DeskConnection desk = rig.logOn();
         assertThat(screen.terms.get(0)).isEqualTo(new ListedTerms(100, 5, null));
         assertThat(desk.bid("A-1", 40, 4).bid("A-2", 40, 5).news())
                 .containsExactly("A-1 REJECTED 0 INVALID", "A-2 WORKING 0");
@@ -45,7 +45,7 @@ class ListingsTest {
     @Test
     void aVenueMayCancelTheRestingOrderAndLetTheNewOneGoOn() {
         Rig rig = new Rig("venue: {selfTrade: 'cancel-resting'}");
-        Desk desk = rig.logOn();
+        DeskConnection desk = rig.logOn();
         rig.book("bids: [], asks: [['0.55', 100]]");
         desk.send(new Request.NewOrder("A-1", "C0", false, 5_400, 1, false, 0)).news();
 
@@ -56,7 +56,7 @@ class ListingsTest {
     @Test
     void aPostOnlyOrderThatWouldTradeIsRejected() {
         Rig rig = new Rig("");
-        Desk desk = rig.logOn();
+        DeskConnection desk = rig.logOn();
         rig.book("bids: [], asks: [['0.55', 100]]");
 
         desk.send(new Request.NewOrder("A-1", "C0", true, 5_500, 1, false, 0, true));

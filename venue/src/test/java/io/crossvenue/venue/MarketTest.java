@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.crossvenue.venue.config.VenueEvent;
 import io.crossvenue.venue.market.FairPrices;
+import io.crossvenue.venuefix.orders.Request;
 import io.crossvenue.virtual.World;
-import io.crossvenue.wire.orders.Request;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
@@ -85,7 +85,7 @@ class MarketTest {
     void takenSizeComesInPiecesAndReturnsAfterTheRefillTime() {
         Rig rig = rig("movesPerSec: 0, rivalTakesPerSec: 0, updatesPerSec: 6, levels: 5", "");
         Screen screen = rig.watch(CONTRACTS);
-        Desk desk = rig.logOn();
+        DeskConnection desk = rig.logOn();
         Supplier<Double> offered = () -> perContract(c -> screen.asks.get(c).values().stream()
                         .mapToLong(size -> size)
                         .sum())
@@ -112,7 +112,7 @@ class MarketTest {
                         .isLessThan(screen.asks.get(0).firstKey());
             }
         };
-        Desk desk = rig.logOn();
+        DeskConnection desk = rig.logOn();
         Random random = new Random(3);
         for (int n = 0; n < 2000; n++) {
             boolean buy = random.nextBoolean();
@@ -139,7 +139,7 @@ class MarketTest {
         LongSupplier history = () -> {
             Rig rig = rig("", "venue: {latencyMs: {median: 2, p99: 5}}, faults: {lateAck: 0.5, partialFill: 0.5}");
             rig.watch(50);
-            Desk desk = rig.logOn();
+            DeskConnection desk = rig.logOn();
             IntStream.range(0, 200).forEach(n -> desk.take("A-" + n, 99, 300));
             return rig.world.fingerprint();
         };

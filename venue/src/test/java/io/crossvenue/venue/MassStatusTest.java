@@ -2,8 +2,8 @@ package io.crossvenue.venue;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crossvenue.wire.orders.Reply;
-import io.crossvenue.wire.orders.Request;
+import io.crossvenue.venuefix.orders.Reply;
+import io.crossvenue.venuefix.orders.Request;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -16,7 +16,8 @@ class MassStatusTest {
     void itListsTheSessionsOpenOrdersAndThoseThatEndedSince() {
         Rig rig = new Rig("");
         rig.book("asks: [['0.50', 40]]");
-        Desk desk = rig.logOn().take("OLD-1", 40, 5).bid("A-1", 40, 10).bid("B-1", 40, 10);
+        DeskConnection desk =
+                rig.logOn().take("OLD-1", 40, 5).bid("A-1", 40, 10).bid("B-1", 40, 10);
         long since = desk.cancel("none").last().atMicros();
         desk.cancel("B-1").take("C-1", 50, 100);
         rig.logOn("S1").bid("OTHER-1", 40, 1);
@@ -31,7 +32,7 @@ class MassStatusTest {
     @Test
     void noOrderIsMissedWhileOrdersEndBetweenPagesAndEachPageIsAQuery() {
         Rig rig = new Rig("");
-        Desk desk = rig.logOn();
+        DeskConnection desk = rig.logOn();
         IntStream.range(0, 300).forEach(i -> desk.take("OLD" + i + "-1", 40, 1));
         long since = desk.cancel("none").last().atMicros();
         List<String> ids = IntStream.range(0, 900).mapToObj(i -> "A" + i + "-1").toList();
@@ -55,7 +56,7 @@ class MassStatusTest {
     @Test
     void aLaggingStoreListsWhatHeldThen() {
         Rig rig = new Rig("venue: {finality: 'deadline', statusLagMs: 100}");
-        Desk desk = rig.logOn().bid("A-1", 40, 10);
+        DeskConnection desk = rig.logOn().bid("A-1", 40, 10);
         rig.run(200);
         long now = desk.cancel("A-1").bid("B-1", 40, 10).last().atMicros();
 
@@ -65,7 +66,7 @@ class MassStatusTest {
 
     @Test
     void aPagePastTheQueryLimitIsRefused() {
-        Desk desk = new Rig("venue: {queriesPerSec: 1}").logOn().query("A-1");
+        DeskConnection desk = new Rig("venue: {queriesPerSec: 1}").logOn().query("A-1");
 
         assertThat(desk.send(new Request.MassStatus("list1", 0, 0)).last())
                 .isInstanceOfSatisfying(
@@ -79,13 +80,13 @@ class MassStatusTest {
         rig.logOn().bid("A-1", 40, 10).cancel("A-1");
         rig.host.kill();
         rig.start();
-        Desk desk = rig.logOn();
+        DeskConnection desk = rig.logOn();
 
         assertThat(((Reply.Status) desk.query("A-1").last()).reason()).isEqualTo(Reply.Reason.REQUESTED);
         assertThat(page(desk, 0, 0).orders()).extracting(Reply.Listed::reason).containsExactly(Reply.Reason.REQUESTED);
     }
 
-    private static Reply.MassStatus page(Desk desk, long sinceMicros, long cursor) {
+    private static Reply.MassStatus page(DeskConnection desk, long sinceMicros, long cursor) {
         return (Reply.MassStatus)
                 desk.send(new Request.MassStatus("list1", sinceMicros, cursor)).last();
     }

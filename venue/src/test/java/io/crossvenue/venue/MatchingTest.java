@@ -3,8 +3,8 @@ package io.crossvenue.venue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.venue.runtime.VenueBranch;
-import io.crossvenue.wire.orders.Reply;
-import io.crossvenue.wire.orders.Request;
+import io.crossvenue.venuefix.orders.Reply;
+import io.crossvenue.venuefix.orders.Request;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 class MatchingTest {
     private final Rig rig =
             new Rig("venue: {fee: {taker: {quadratic: '0.07'}, maker: {quadratic: '0.0175'}, roundTo: '0.01'}}");
-    private final Desk desk = rig.logOn();
+    private final DeskConnection desk = rig.logOn();
 
     @Test
     void anImmediateOrderTakesTheBestPricesFirstAndItsRestIsCancelled() {

@@ -7,10 +7,10 @@ import io.crossvenue.venue.config.Faults;
 import io.crossvenue.venue.config.OtherOrders;
 import io.crossvenue.venue.config.VenueConfig;
 import io.crossvenue.venue.config.VenueEvent;
+import io.crossvenue.venuefix.feed.FeedClient;
+import io.crossvenue.venuefix.orders.OrderClient;
 import io.crossvenue.virtual.VirtualHost;
 import io.crossvenue.virtual.World;
-import io.crossvenue.wire.feed.FeedClient;
-import io.crossvenue.wire.orders.OrderClient;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -43,13 +43,13 @@ final class Rig {
         world.runFor(Duration.ofMillis(millis));
     }
 
-    Desk logOn() {
+    DeskConnection logOn() {
         return logOn("S0");
     }
 
-    Desk logOn(String session) {
+    DeskConnection logOn(String session) {
         Loop loop = customers.newLoop("orders");
-        Desk desk = new Desk(
+        DeskConnection desk = new DeskConnection(
                 this,
                 loop,
                 listener ->

@@ -1,8 +1,8 @@
 package io.crossvenue.venue;
 
-import io.crossvenue.wire.feed.FeedSession;
-import io.crossvenue.wire.feed.FeedSession.Trading;
-import io.crossvenue.wire.feed.ListedTerms;
+import io.crossvenue.venuefix.feed.FeedClient;
+import io.crossvenue.venuefix.feed.ListedTerms;
+import io.crossvenue.venuefix.feed.Trading;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -10,7 +10,7 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /** Books rebuilt from one feed connection, keyed by contract number. */
-final class Screen implements FeedSession.Listener {
+final class Screen implements FeedClient.Listener {
     final Map<Integer, Trading> trading = new HashMap<>();
     final Map<Integer, NavigableMap<Integer, Long>> bids = new HashMap<>();
     final Map<Integer, NavigableMap<Integer, Long>> asks = new HashMap<>();

@@ -4,13 +4,12 @@ import io.crossvenue.platform.Loop;
 import io.crossvenue.platform.real.RealHost;
 import io.crossvenue.venue.config.VenueConfig;
 import io.crossvenue.venue.random.Zipf;
-import io.crossvenue.wire.feed.FeedClient;
-import io.crossvenue.wire.feed.FeedSession;
-import io.crossvenue.wire.feed.ListedTerms;
-import io.crossvenue.wire.orders.OrderClient;
-import io.crossvenue.wire.orders.OrderSession;
-import io.crossvenue.wire.orders.Reply;
-import io.crossvenue.wire.orders.Request;
+import io.crossvenue.venuefix.feed.FeedClient;
+import io.crossvenue.venuefix.feed.ListedTerms;
+import io.crossvenue.venuefix.feed.Trading;
+import io.crossvenue.venuefix.orders.OrderClient;
+import io.crossvenue.venuefix.orders.Reply;
+import io.crossvenue.venuefix.orders.Request;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadInfo;
 import java.lang.management.ThreadMXBean;
@@ -40,7 +39,7 @@ public final class VenueLoad {
     private final RealHost host = new RealHost();
     private final Loop loop = host.newLoop("orders");
     private final LongAdder updatesHeard = new LongAdder();
-    private final List<OrderSession> sessions = new ArrayList<>();
+    private final List<OrderClient> sessions = new ArrayList<>();
     private final long[] roundTripsNs = new long[(WARMUP_SEC + TIMED_SEC) * ORDERS_PER_SEC];
     private final Zipf contracts = new Zipf(CONTRACTS, 0.8);
     private final RandomGenerator random = new SplittableRandom(1);
@@ -126,7 +125,7 @@ public final class VenueLoad {
         }
     }
 
-    private final class Timer implements OrderSession.Listener {
+    private final class Timer implements OrderClient.Listener {
         @Override
         public void received(Reply reply) {
             int order = Integer.parseInt(reply.id(), 0, reply.id().length() - 2, 10);
@@ -145,7 +144,7 @@ public final class VenueLoad {
         }
     }
 
-    private final class Counter implements FeedSession.Listener {
+    private final class Counter implements FeedClient.Listener {
         private long levels;
 
         @Override
@@ -169,7 +168,7 @@ public final class VenueLoad {
         public void opened() {}
 
         @Override
-        public void reset(int key, FeedSession.Trading trading) {}
+        public void reset(int key, Trading trading) {}
 
         @Override
         public void closed(String why) {

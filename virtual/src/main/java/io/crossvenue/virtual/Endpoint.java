@@ -24,7 +24,7 @@ final class Endpoint implements Connection {
     private final Deque<Piece> travelling = new ArrayDeque<>();
     private final Deque<Piece> arrived = new ArrayDeque<>();
     private Endpoint peer = this;
-    private Strand loop;
+    private VirtualLoop loop;
     private @Nullable Handler handler;
     private ByteBuffer gathered = ByteBuffer.allocate(0);
     private long unreadBytes;
@@ -41,7 +41,7 @@ final class Endpoint implements Connection {
         }
     }
 
-    Endpoint(World world, Strand loop) {
+    Endpoint(World world, VirtualLoop loop) {
         this.world = world;
         this.loop = loop;
         process = loop.process;
@@ -114,7 +114,7 @@ final class Endpoint implements Connection {
         flush();
         handler = null;
         paused = false;
-        loop = (Strand) target;
+        loop = (VirtualLoop) target;
         loop.execute(() -> open(next));
     }
 

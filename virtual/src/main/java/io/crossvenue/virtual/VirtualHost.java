@@ -25,7 +25,7 @@ public final class VirtualHost implements Host {
 
     private final World world;
     private final Machine machine;
-    private final List<Strand> strands = new ArrayList<>();
+    private final List<VirtualLoop> strands = new ArrayList<>();
     private final SplittableRandom random;
     private boolean alive = true;
     private int pauses;
@@ -79,7 +79,7 @@ public final class VirtualHost implements Host {
 
     public void resume() {
         if (pauses > 0 && --pauses == 0) {
-            strands.forEach(Strand::resume);
+            strands.forEach(VirtualLoop::resume);
         }
     }
 
@@ -192,8 +192,8 @@ public final class VirtualHost implements Host {
         }
     }
 
-    private Strand newStrand(String name, boolean worker) {
-        Strand strand = new Strand(world, this, name, worker);
+    private VirtualLoop newStrand(String name, boolean worker) {
+        VirtualLoop strand = new VirtualLoop(world, this, name, worker);
         strands.add(strand);
         return strand;
     }

@@ -23,13 +23,13 @@ public final class World {
     public static final long EPOCH_MICROS = 1_893_456_000_000_000L;
 
     final SplittableRandom random;
-    final Wires wires = new Wires(this);
+    final VirtualNetwork wires = new VirtualNetwork(this);
     Conditions conditions = Conditions.CALM;
     /** The thread whose task is running, or null while the world's driver is. */
     @Nullable
-    Strand running;
+    VirtualLoop running;
 
-    private final PriorityQueue<Event> events = new PriorityQueue<>();
+    private final PriorityQueue<ScheduledEvent> events = new PriorityQueue<>();
     private final Map<String, Machine> machines = new LinkedHashMap<>();
     private final Map<Enum<?>, long[]> counts = new LinkedHashMap<>();
     private Consumer<Halt> onHalt = halt -> {
@@ -80,7 +80,7 @@ public final class World {
     public boolean runUntil(BooleanSupplier condition, Duration limit) {
         long endNs = nowNs + limit.toNanos();
         while (!condition.getAsBoolean()) {
-            Event next = events.peek();
+            ScheduledEvent next = events.peek();
             if (next == null || next.atNs > endNs) {
                 nowNs = endNs;
                 return false;
@@ -149,8 +149,8 @@ public final class World {
         return fingerprint;
     }
 
-    Event at(long atNs, @Nullable Strand strand, Runnable task) {
-        Event event = new Event(atNs, eventsMade++, strand, task);
+    ScheduledEvent at(long atNs, @Nullable VirtualLoop strand, Runnable task) {
+        ScheduledEvent event = new ScheduledEvent(atNs, eventsMade++, strand, task);
         events.add(event);
         return event;
     }

@@ -1,7 +1,7 @@
 package io.crossvenue.api.fix;
 
+import io.crossvenue.api.fix.session.AcceptorSession;
 import io.crossvenue.api.fix.session.Logon;
-import io.crossvenue.api.fix.session.Session;
 import io.crossvenue.core.session.FixSession;
 import io.crossvenue.core.session.FixSession.Checkpoint;
 import io.crossvenue.router.call.Call;
@@ -22,8 +22,8 @@ final class Checkpoints {
     /** For so long after a refusal the saved session says that there may be more, and those need not wait. */
     private static final long REFUSING_NS = TimeUnit.SECONDS.toNanos(5);
 
-    private final Tasks tasks;
-    private final Session session;
+    private final SessionTasks tasks;
+    private final AcceptorSession session;
     private final SessionSaver saver;
     private final FixSession.Id id;
     private final long connection;
@@ -54,7 +54,8 @@ final class Checkpoints {
     private boolean refusingSaved;
 
     /** {@code nextExpected} is the first of our numbers that the trader has not read, or 0 if it did not say. */
-    Checkpoints(Tasks tasks, SessionSaver saver, FixSession was, long connection, Logon logon, long nextExpected) {
+    Checkpoints(
+            SessionTasks tasks, SessionSaver saver, FixSession was, long connection, Logon logon, long nextExpected) {
         this.tasks = tasks;
         this.session = tasks.session();
         this.saver = saver;

@@ -1,7 +1,7 @@
 package io.crossvenue.api.fix;
 
+import io.crossvenue.api.ApiThread;
 import io.crossvenue.api.CutOff;
-import io.crossvenue.api.Lane;
 import io.crossvenue.platform.Address;
 import io.crossvenue.platform.Connection;
 import io.crossvenue.platform.Host;
@@ -22,14 +22,14 @@ import org.jspecify.annotations.Nullable;
 public final class FixAcceptor implements AutoCloseable {
     private final Host host;
     private final List<Room> rooms;
-    private final Census census;
+    private final ConnectionCounts census;
     private final RandomGenerator random;
     private final Network.Listener listener;
     private int nextRoom;
 
-    private FixAcceptor(Host host, List<Lane> lanes, Address address, @Nullable Tls tls, int connectionsMax) {
+    private FixAcceptor(Host host, List<ApiThread> lanes, Address address, @Nullable Tls tls, int connectionsMax) {
         this.host = host;
-        census = new Census(connectionsMax);
+        census = new ConnectionCounts(connectionsMax);
         random = host.newRandom();
         rooms = lanes.stream()
                 .map(lane -> new Room(lane, new SessionSaver(lane), new LinkedHashSet<>()))
@@ -45,7 +45,7 @@ public final class FixAcceptor implements AutoCloseable {
 
     /** Binds before it returns. Call it from outside any loop. */
     public static FixAcceptor start(
-            Host host, List<Lane> lanes, Address address, @Nullable Tls tls, int connectionsMax) {
+            Host host, List<ApiThread> lanes, Address address, @Nullable Tls tls, int connectionsMax) {
         return new FixAcceptor(host, lanes, address, tls, connectionsMax);
     }
 
@@ -67,9 +67,9 @@ public final class FixAcceptor implements AutoCloseable {
     }
 
     /** One lane's connections, used only on its loop. */
-    private record Room(Lane lane, SessionSaver saver, Set<Visitor> visitors) {
+    private record Room(ApiThread lane, SessionSaver saver, Set<ClientConnection> visitors) {
         void checkKeys() {
-            visitors.forEach(Visitor::checkKey);
+            visitors.forEach(ClientConnection::checkKey);
         }
 
         void empty(String why) {
@@ -83,10 +83,11 @@ public final class FixAcceptor implements AutoCloseable {
         public void opened(Connection connection) {
             Room room = rooms.get(nextRoom);
             nextRoom = (nextRoom + 1) % rooms.size();
-            Visitor visitor = new Visitor(host, room.lane(), census, room.saver(), random.nextLong() | 1, left -> {
-                room.visitors().remove(left);
-                census.removeConnection(left.evict());
-            });
+            ClientConnection visitor =
+                    new ClientConnection(host, room.lane(), census, room.saver(), random.nextLong() | 1, left -> {
+                        room.visitors().remove(left);
+                        census.removeConnection(left.evict());
+                    });
             if (!census.addConnection(visitor.evict())) {
                 host.count(FixEvent.CONNECTION_REFUSED);
                 connection.close();

@@ -1,6 +1,6 @@
 package io.crossvenue.api.fix;
 
-import io.crossvenue.api.Lane;
+import io.crossvenue.api.ApiThread;
 import io.crossvenue.core.session.FixSession;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -14,14 +14,14 @@ final class SessionSaver {
     private static final long SOON_NS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final int BATCH_MAX = 200;
 
-    private final Lane lane;
+    private final ApiThread lane;
     /** Sessions that have changed, each with those who wait to hear whether it was saved. */
     private final Map<Checkpoints, List<Consumer<Boolean>>> changed = new LinkedHashMap<>();
 
     private boolean timed;
     private boolean hurried;
 
-    SessionSaver(Lane lane) {
+    SessionSaver(ApiThread lane) {
         this.lane = lane;
     }
 

@@ -3,7 +3,7 @@ package io.crossvenue.api.http;
 import io.crossvenue.api.metrics.Metrics;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.Trader;
-import io.crossvenue.platform.real.Lobby;
+import io.crossvenue.platform.real.PendingConnections;
 import io.netty.channel.Channel;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -16,7 +16,7 @@ public final class Capacity {
 
     private final Pool traders;
     private final Pool operators;
-    private final Lobby lobby;
+    private final PendingConnections lobby;
     private final ConnectionWatch.Patience patience;
     private final Pool requests;
     private final Pool streams;
@@ -27,7 +27,7 @@ public final class Capacity {
         int shared = connectionsMax - 2 * kept;
         traders = new Pool("connections", shared, Math.max(1, shared / 2));
         operators = new Pool("operators' connections", kept, kept);
-        lobby = new Lobby(() -> Math.max(kept, connectionsMax - seated()));
+        lobby = new PendingConnections(() -> Math.max(kept, connectionsMax - seated()));
         this.patience = patience;
         this.requests = requests;
         this.streams = streams;
@@ -44,7 +44,7 @@ public final class Capacity {
     }
 
     /** Connections that have shown no key. They have whatever room the others leave. */
-    Lobby lobby() {
+    PendingConnections lobby() {
         return lobby;
     }
 

@@ -1,6 +1,6 @@
 package io.crossvenue.api.http;
 
-import io.crossvenue.api.Lane;
+import io.crossvenue.api.ApiThread;
 import io.crossvenue.api.json.DeskJson;
 import io.crossvenue.api.json.HealthJson;
 import io.crossvenue.api.metrics.LatencySeries;
@@ -16,19 +16,19 @@ final class ClusterCalls {
     private static final Logger LOG = LoggerFactory.getLogger(ClusterCalls.class);
     private static final long SKEW_MILLIS_MAX = TimeUnit.DAYS.toMillis(3_650);
 
-    private final Lane lane;
+    private final ApiThread lane;
     private final LocalRouter local;
     private final LatencySeries latency;
 
-    ClusterCalls(Lane lane, LocalRouter local, LatencySeries latency) {
+    ClusterCalls(ApiThread lane, LocalRouter local, LatencySeries latency) {
         this.lane = lane;
         this.local = local;
         this.latency = latency;
     }
 
-    CompletableFuture<Answer> health(Call call) {
+    CompletableFuture<HttpAnswer> health(HttpCall call) {
         return ShardReports.ask(lane, IntStream.range(0, local.shards()).boxed().toList())
-                .thenApply(reports -> Answer.ok(lane.front(), (out, front) -> {
+                .thenApply(reports -> HttpAnswer.ok(lane.front(), (out, front) -> {
                     out.list("replicas", front.replicas(), HealthJson::replica)
                             .list("shards", reports.heard(), HealthJson::shard)
                             .list(
@@ -40,19 +40,19 @@ final class ClusterCalls {
                 }));
     }
 
-    CompletableFuture<Answer> latency(Call call) {
-        return Answer.ok(
+    CompletableFuture<HttpAnswer> latency(HttpCall call) {
+        return HttpAnswer.ok(
                         latency.points(),
                         (out, points) -> out.number("router", local.id()).list("points", points, HealthJson::latency))
                 .now();
     }
 
-    CompletableFuture<Answer> handOver(Call call) {
+    CompletableFuture<HttpAnswer> handOver(HttpCall call) {
         local.handOver();
-        return Answer.empty(202).now();
+        return HttpAnswer.empty(202).now();
     }
 
-    CompletableFuture<Answer> vouch(Call call) {
+    CompletableFuture<HttpAnswer> vouch(HttpCall call) {
         int gone = call.body("router").count("router");
         Refusal.require(local.urls().containsKey(gone), "router must be the id of one of this cluster's routers");
         LOG.warn(
@@ -60,22 +60,22 @@ final class ClusterCalls {
                 call.trader().name(),
                 gone);
         local.vouchWithout(gone);
-        return Answer.empty(202).now();
+        return HttpAnswer.empty(202).now();
     }
 
-    CompletableFuture<Answer> isolate(Call call) {
+    CompletableFuture<HttpAnswer> isolate(HttpCall call) {
         hooks().isolate(call.body("on").flag("on"));
-        return Answer.empty(204).now();
+        return HttpAnswer.empty(204).now();
     }
 
-    CompletableFuture<Answer> isolateFromVenues(Call call) {
+    CompletableFuture<HttpAnswer> isolateFromVenues(HttpCall call) {
         hooks().isolateFromVenues(call.body("on").flag("on"));
-        return Answer.empty(204).now();
+        return HttpAnswer.empty(204).now();
     }
 
-    CompletableFuture<Answer> skewClock(Call call) {
+    CompletableFuture<HttpAnswer> skewClock(HttpCall call) {
         hooks().skewClock(call.body("skewMs").whole("skewMs", -SKEW_MILLIS_MAX, SKEW_MILLIS_MAX));
-        return Answer.empty(204).now();
+        return HttpAnswer.empty(204).now();
     }
 
     private LocalRouter.FaultHooks hooks() {

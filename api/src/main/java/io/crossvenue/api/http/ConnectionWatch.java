@@ -3,7 +3,7 @@ package io.crossvenue.api.http;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.Trader;
 import io.crossvenue.platform.Loop;
-import io.crossvenue.platform.real.Lobby;
+import io.crossvenue.platform.real.PendingConnections;
 import io.netty.channel.Channel;
 import io.netty.util.AttributeKey;
 import io.vertx.core.http.HttpServerRequest;
@@ -59,7 +59,7 @@ final class ConnectionWatch {
         return HttpApi.channel(request.connection()).attr(KEY).get();
     }
 
-    /** A request's head has arrived. Until the {@link Gate} takes it, it counts as answered. */
+    /** A request's head has arrived. Until the {@link RequestGate} takes it, it counts as answered. */
     void requested() {
         if (requests == 0) {
             allow(patience.next);
@@ -97,7 +97,7 @@ final class ConnectionWatch {
     /** One slow timer for each connection costs less than one for each request. */
     private void check() {
         if (waiting && loop.nowNs() - deadlineNs >= 0) {
-            Lobby.drop(channel);
+            PendingConnections.drop(channel);
         } else {
             timer = loop.schedule(patience.first.toNanos() / 2, this::check);
         }

@@ -50,7 +50,7 @@ final class DeskEditor {
                 .toList());
     }
 
-    CompletableFuture<Desk> change(Call call, DeskChange change) {
+    CompletableFuture<Desk> change(HttpCall call, DeskChange change) {
         String by = call.trader().name();
         return front.change(by, change).thenApply(desk -> {
             LOG.info("Operator {} {}", by, ChangeSummary.of(change));
@@ -63,7 +63,7 @@ final class DeskEditor {
      *
      * @param basis the desk that it was worked out from
      */
-    CompletableFuture<Desk> amend(Call call, Desk basis, DeskChange change) {
+    CompletableFuture<Desk> amend(HttpCall call, Desk basis, DeskChange change) {
         return change(call, new DeskChange.Together(List.of(new DeskChange.IfStillAt(basis.version()), change)))
                 .exceptionally(failure -> {
                     throw failure.getCause() instanceof Refusal refusal && refusal.kind() == Refusal.Kind.CONFLICT
@@ -72,7 +72,7 @@ final class DeskEditor {
                 });
     }
 
-    CompletableFuture<Answer> history(Call call) {
+    CompletableFuture<HttpAnswer> history(HttpCall call) {
         Query query = call.query("before", "limit");
         List<Revision> history = desk().history();
         // Old revisions may have been dropped, so a number is not a place in the list.
@@ -82,7 +82,7 @@ final class DeskEditor {
                         .size();
         List<Revision> page = new ArrayList<>(history.subList(Math.max(0, end - query.limit(PAGE)), end));
         Collections.reverse(page);
-        return Answer.ok(page, (out, changes) -> out.list("changes", changes, ChangeSummary::revision))
+        return HttpAnswer.ok(page, (out, changes) -> out.list("changes", changes, ChangeSummary::revision))
                 .now();
     }
 }

@@ -1,6 +1,6 @@
 package io.crossvenue.api.http;
 
-import io.crossvenue.api.Lane;
+import io.crossvenue.api.ApiThread;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.router.front.Cursor;
@@ -30,10 +30,10 @@ final class FillExport {
     /** How far a leader's clock may be behind a venue's, or an earlier leader's. */
     private static final long CLOCK_SLACK_MICROS = TimeUnit.MINUTES.toMicros(10);
 
-    private static final Answer HEAD = new Answer(200, "text/csv; charset=utf-8", Buffer.buffer(0));
+    private static final HttpAnswer HEAD = new HttpAnswer(200, "text/csv; charset=utf-8", Buffer.buffer(0));
 
-    private final Lane lane;
-    private final Call call;
+    private final ApiThread lane;
+    private final HttpCall call;
     private final HttpServerResponse response;
     private final long fromMicros;
     private final long toMicros;
@@ -41,13 +41,13 @@ final class FillExport {
     /** An order that finishes during the desk's export is met twice. This has its version at the first meeting. */
     private final Map<String, Long> metOpen = new HashMap<>();
 
-    private final CompletableFuture<Answer> done = new CompletableFuture<>();
+    private final CompletableFuture<HttpAnswer> done = new CompletableFuture<>();
     private boolean readerGone;
 
     /** The desk's history has a final order again for each time that it was corrected. */
     private boolean ofHistory;
 
-    FillExport(Lane lane, Call call) {
+    FillExport(ApiThread lane, HttpCall call) {
         this.lane = lane;
         this.call = call;
         this.response = call.request().response();
@@ -60,14 +60,14 @@ final class FillExport {
         Refusal.require(fromMicros < toMicros, "from must be before to");
     }
 
-    CompletableFuture<Answer> ofTrader() {
+    CompletableFuture<HttpAnswer> ofTrader() {
         sources.add(cursor -> lane.front().orders(call.trader().name(), false, cursor, PAGE));
         fetch(Cursor.START, 1);
         return done;
     }
 
     /** Open orders come first: one that finishes meanwhile is then still ahead of us, among the finished. */
-    CompletableFuture<Answer> ofDesk() {
+    CompletableFuture<HttpAnswer> ofDesk() {
         ofHistory = true;
         sources.add(cursor -> lane.front().allOpenOrders(cursor, PAGE));
         sources.add(

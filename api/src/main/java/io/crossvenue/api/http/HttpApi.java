@@ -1,6 +1,6 @@
 package io.crossvenue.api.http;
 
-import io.crossvenue.api.Lane;
+import io.crossvenue.api.ApiThread;
 import io.crossvenue.api.metrics.Metrics;
 import io.crossvenue.platform.Address;
 import io.crossvenue.platform.Tls;
@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The HTTP server: a few Vert.x event loops on one port, each a {@link Lane}. Start and close it from no loop. */
+/** The HTTP server: a few Vert.x event loops on one port, each a {@link ApiThread}. Start and close it from no loop. */
 public final class HttpApi implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(HttpApi.class);
     /** For a client that reads nothing. {@link ConnectionWatch} has the limits on what it sends. */
@@ -43,7 +43,7 @@ public final class HttpApi implements AutoCloseable {
     private static final Duration DRAIN = Duration.ofSeconds(1);
 
     private final Vertx vertx;
-    private final List<Lane> lanes = new CopyOnWriteArrayList<>();
+    private final List<ApiThread> lanes = new CopyOnWriteArrayList<>();
     private final List<HttpServer> servers = new CopyOnWriteArrayList<>();
 
     /**
@@ -51,7 +51,7 @@ public final class HttpApi implements AutoCloseable {
      *
      * @param lanes makes a lane of an event loop, on that loop
      */
-    public record Parts(Function<EventLoop, Lane> lanes, LocalRouter local, Capacity capacity, Metrics metrics) {}
+    public record Parts(Function<EventLoop, ApiThread> lanes, LocalRouter local, Capacity capacity, Metrics metrics) {}
 
     /** Binds before it returns. Port 0 picks a free one, and suits only a single loop. */
     public HttpApi(Address address, @Nullable Tls tls, int loops, Parts parts) {
@@ -79,7 +79,7 @@ public final class HttpApi implements AutoCloseable {
         }
     }
 
-    public List<Lane> lanes() {
+    public List<ApiThread> lanes() {
         return List.copyOf(lanes);
     }
 
@@ -88,7 +88,7 @@ public final class HttpApi implements AutoCloseable {
     }
 
     private Future<HttpServer> listen(Context context, HttpServerOptions options, Parts parts) {
-        Lane lane = parts.lanes().apply(((ContextInternal) context).nettyEventLoop());
+        ApiThread lane = parts.lanes().apply(((ContextInternal) context).nettyEventLoop());
         lanes.add(lane);
         Origins origins = new Origins(parts.local().urls().values());
         Routes routes = new Routes(vertx, lane, parts.local(), parts.capacity(), parts.metrics());
@@ -134,7 +134,7 @@ public final class HttpApi implements AutoCloseable {
         return ((ConnectionBase) connection).channel();
     }
 
-    private static void admit(HttpConnection connection, Lane lane, Capacity capacity) {
+    private static void admit(HttpConnection connection, ApiThread lane, Capacity capacity) {
         connection.exceptionHandler(HttpApi::connectionFailed);
         ConnectionWatch.start(channel(connection), lane.loop(), capacity);
     }

@@ -1,8 +1,10 @@
 package io.crossvenue.api.http;
 
 import io.crossvenue.api.json.DeskJson;
-import io.crossvenue.api.json.Fields;
+import io.crossvenue.api.json.JsonFields;
 import io.crossvenue.api.json.Words;
+import io.crossvenue.config.ContractEdit;
+import io.crossvenue.config.DeskCsv;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.Desk;
@@ -10,8 +12,6 @@ import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.ListingTerms;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.money.FeeSchedule;
-import io.crossvenue.router.config.ContractEdit;
-import io.crossvenue.router.config.DeskCsv;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
@@ -30,24 +30,24 @@ final class ListingCalls {
     }
 
     /** If the body has listings, they are all that the contract has. */
-    CompletableFuture<Answer> putContract(Call call) {
-        Fields body = call.body("title", "listings");
+    CompletableFuture<HttpAnswer> putContract(HttpCall call) {
+        JsonFields body = call.body("title", "listings");
         return edit(call, DeskJson.contractEdit(call.path("contract"), body, body.has("listings")));
     }
 
     /** Listings on venues that the body does not name stay. */
-    CompletableFuture<Answer> patchContract(Call call) {
-        Fields body = call.body("title", "listings", "removeVenues");
+    CompletableFuture<HttpAnswer> patchContract(HttpCall call) {
+        JsonFields body = call.body("title", "listings", "removeVenues");
         return edit(call, DeskJson.contractEdit(call.path("contract"), body, false));
     }
 
-    private CompletableFuture<Answer> edit(Call call, ContractEdit edit) {
+    private CompletableFuture<HttpAnswer> edit(HttpCall call, ContractEdit edit) {
         Desk basis = editor.desk();
         Contract contract = edit.applyTo(basis.contract(edit.name()), venueNames(basis));
         return editor.checkListings(basis, List.of(contract))
                 .thenCompose(checked -> editor.amend(call, basis, new DeskChange.PutContracts(List.of(contract))))
                 .thenCompose(desk -> symbols.warnings(contract.name()))
-                .thenApply(warnings -> Answer.ok(contract, (out, saved) -> {
+                .thenApply(warnings -> HttpAnswer.ok(contract, (out, saved) -> {
                     DeskJson.contract(out, saved);
                     if (!warnings.isEmpty()) {
                         out.texts("warnings", warnings);
@@ -55,27 +55,27 @@ final class ListingCalls {
                 }));
     }
 
-    CompletableFuture<Answer> setListingTerms(Call call) {
-        Fields body = call.body("tick", "minSize", "fee");
+    CompletableFuture<HttpAnswer> setListingTerms(HttpCall call) {
+        JsonFields body = call.body("tick", "minSize", "fee");
         VenueTerms venue = named(call, editor.desk());
         return changeTerms(call, old -> DeskJson.changedTerms(body, old, venue.feeAt(clockMicros.getAsLong())));
     }
 
-    CompletableFuture<Answer> clearListingTerms(Call call) {
+    CompletableFuture<HttpAnswer> clearListingTerms(HttpCall call) {
         return changeTerms(call, old -> ListingTerms.NONE);
     }
 
-    private CompletableFuture<Answer> changeTerms(Call call, UnaryOperator<ListingTerms> change) {
+    private CompletableFuture<HttpAnswer> changeTerms(HttpCall call, UnaryOperator<ListingTerms> change) {
         Desk basis = editor.desk();
         String venue = named(call, basis).name();
         Contract old = DeskEditor.known("contract", call.path("contract"), basis::contract);
         Refusal.require(old.on(venue) != null, old.name() + " has no symbol on " + venue);
         Contract changed = old.withTerms(venue, change.apply(old.termsOn(venue)));
         return editor.amend(call, basis, new DeskChange.PutContracts(List.of(changed)))
-                .thenApply(desk -> Answer.ok(changed, DeskJson::contract));
+                .thenApply(desk -> HttpAnswer.ok(changed, DeskJson::contract));
     }
 
-    CompletableFuture<Answer> upload(Call call) {
+    CompletableFuture<HttpAnswer> upload(HttpCall call) {
         Desk basis = editor.desk();
         return new Upload<Contract>(editor, call, DeskChange.PutContracts::new)
                 .save(
@@ -88,9 +88,9 @@ final class ListingCalls {
         return desk.venues().stream().map(VenueTerms::name).toList();
     }
 
-    CompletableFuture<Answer> setVenueTerms(Call call) {
+    CompletableFuture<HttpAnswer> setVenueTerms(HttpCall call) {
         VenueTerms old = named(call, editor.desk());
-        Fields body = call.body("finality", "selfTrade", "tick", "messagesPerSec", "queriesPerSec");
+        JsonFields body = call.body("finality", "selfTrade", "tick", "messagesPerSec", "queriesPerSec");
         VenueTerms terms = old.with(
                         body.choice("finality", old.finality()),
                         body.has("tick") ? body.price("tick") : old.tick(),
@@ -101,8 +101,8 @@ final class ListingCalls {
                 .thenApply(desk -> venue(call, desk));
     }
 
-    CompletableFuture<Answer> setFee(Call call) {
-        Fields body = call.body("taker", "maker", "roundTo", "rounding", "from");
+    CompletableFuture<HttpAnswer> setFee(HttpCall call) {
+        JsonFields body = call.body("taker", "maker", "roundTo", "rounding", "from");
         long fromMicros = body.has("from") ? body.time("from") : 0;
         VenueTerms venue = named(call, editor.desk());
         FeeSchedule fee = DeskJson.changedFee(body, venue.feeAt(Math.max(fromMicros, clockMicros.getAsLong())));
@@ -110,17 +110,17 @@ final class ListingCalls {
                 .thenApply(desk -> venue(call, desk));
     }
 
-    CompletableFuture<Answer> withdrawFee(Call call) {
+    CompletableFuture<HttpAnswer> withdrawFee(HttpCall call) {
         long fromMicros = Words.micros("from", call.path("from"));
         return editor.change(call, new DeskChange.WithdrawFee(call.path("venue"), fromMicros))
                 .thenApply(desk -> venue(call, desk));
     }
 
-    private Answer venue(Call call, Desk desk) {
-        return Answer.ok(named(call, desk), DeskJson.venue(clockMicros.getAsLong()));
+    private HttpAnswer venue(HttpCall call, Desk desk) {
+        return HttpAnswer.ok(named(call, desk), DeskJson.venue(clockMicros.getAsLong()));
     }
 
-    private static VenueTerms named(Call call, Desk desk) {
+    private static VenueTerms named(HttpCall call, Desk desk) {
         return DeskEditor.known("venue", call.path("venue"), desk::venue);
     }
 }

@@ -1,6 +1,6 @@
 package io.crossvenue.api.http;
 
-import io.crossvenue.platform.real.Lobby;
+import io.crossvenue.platform.real.PendingConnections;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFactory;
@@ -11,9 +11,9 @@ import io.vertx.core.net.TcpConfig;
 import io.vertx.core.spi.transport.Transport;
 import org.jspecify.annotations.Nullable;
 
-/** Vert.x's own transport, with a {@link Lobby} on its port. Vert.x itself tells of a connection only after TLS. */
-record LobbyTransport(Transport own, Lobby lobby) implements Transport, io.vertx.core.transport.Transport {
-    static LobbyTransport of(Lobby lobby) {
+/** Vert.x's own transport, with a {@link PendingConnections} on its port. Vert.x itself tells of a connection only after TLS. */
+record LobbyTransport(Transport own, PendingConnections lobby) implements Transport, io.vertx.core.transport.Transport {
+    static LobbyTransport of(PendingConnections lobby) {
         io.vertx.core.transport.Transport preferred = io.vertx.core.transport.Transport.nativeTransport();
         return new LobbyTransport(
                 (preferred != null && preferred.available() ? preferred : NIO).implementation(), lobby);

@@ -1,8 +1,8 @@
 package io.crossvenue.api.http;
 
-import io.crossvenue.api.Lane;
+import io.crossvenue.api.ApiThread;
 import io.crossvenue.api.json.DeskJson;
-import io.crossvenue.api.json.Fields;
+import io.crossvenue.api.json.JsonFields;
 import io.crossvenue.api.json.MarketJson;
 import io.crossvenue.api.json.OrderJson;
 import io.crossvenue.core.desk.Contract;
@@ -23,40 +23,40 @@ final class MarketCalls {
 
     private final Front front;
 
-    MarketCalls(Lane lane) {
+    MarketCalls(ApiThread lane) {
         this.front = lane.front();
     }
 
-    CompletableFuture<Answer> book(Call call) {
+    CompletableFuture<HttpAnswer> book(HttpCall call) {
         Outcome outcome = call.query("outcome").outcome();
         String contract = named(call).name();
-        return front.book(contract, outcome).thenApply(book -> Answer.ok(book, MarketJson.book(contract, outcome)));
+        return front.book(contract, outcome).thenApply(book -> HttpAnswer.ok(book, MarketJson.book(contract, outcome)));
     }
 
-    CompletableFuture<Answer> quote(Call call) {
-        Fields body = call.body(OrderJson.ORDER_FIELDS);
+    CompletableFuture<HttpAnswer> quote(HttpCall call) {
+        JsonFields body = call.body(OrderJson.ORDER_FIELDS);
         String contract = body.text("contract");
         Terms terms = OrderJson.terms(body, body.choice("timeInForce", TimeInForce.IOC));
-        return front.quote(contract, terms).thenApply(quote -> Answer.ok(quote, MarketJson.quote(contract, terms)));
+        return front.quote(contract, terms).thenApply(quote -> HttpAnswer.ok(quote, MarketJson.quote(contract, terms)));
     }
 
-    CompletableFuture<Answer> contract(Call call) {
-        return Answer.ok(named(call), DeskJson::contract).now();
+    CompletableFuture<HttpAnswer> contract(HttpCall call) {
+        return HttpAnswer.ok(named(call), DeskJson::contract).now();
     }
 
-    CompletableFuture<Answer> venues(Call call) {
-        return Answer.ok(
+    CompletableFuture<HttpAnswer> venues(HttpCall call) {
+        return HttpAnswer.ok(
                         front.desk().venues(),
                         (out, venues) -> out.list("venues", venues, DeskJson.venue(front.clockMicros())))
                 .now();
     }
 
-    CompletableFuture<Answer> search(Call call) {
+    CompletableFuture<HttpAnswer> search(HttpCall call) {
         Query query = call.query("q", "limit");
         String wanted = query.text("q").strip().toLowerCase(Locale.ROOT);
         int limit = query.limit(MATCHES);
         Desk desk = front.desk();
-        return call.offLoop(() -> Answer.ok(
+        return call.offLoop(() -> HttpAnswer.ok(
                 matching(desk, wanted),
                 (out, found) -> out.number("total", found.size())
                         .list("contracts", found.subList(0, Math.min(limit, found.size())), DeskJson::contract)));
@@ -80,7 +80,7 @@ final class MarketCalls {
         return first;
     }
 
-    private Contract named(Call call) {
+    private Contract named(HttpCall call) {
         return DeskEditor.known("contract", call.path("contract"), front.desk()::contract);
     }
 }

@@ -41,6 +41,6 @@ record Operation(String id, Access access, Capacity.@Nullable Pool pool, int bod
     /** Runs on the loop. It may throw a {@link Refusal} or a {@link Problem}, or fail with one. */
     @FunctionalInterface
     interface Work {
-        CompletableFuture<Answer> answer(Call call);
+        CompletableFuture<HttpAnswer> answer(HttpCall call);
     }
 }

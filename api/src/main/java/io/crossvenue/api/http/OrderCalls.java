@@ -1,7 +1,7 @@
 package io.crossvenue.api.http;
 
 import io.crossvenue.api.json.Explanation;
-import io.crossvenue.api.json.Fields;
+import io.crossvenue.api.json.JsonFields;
 import io.crossvenue.api.json.OrderJson;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.order.Amendment;
@@ -27,29 +27,29 @@ final class OrderCalls {
         this.front = front;
     }
 
-    CompletableFuture<Answer> submit(Call call) {
-        Fields body = call.body(OrderJson.ORDER_FIELDS);
+    CompletableFuture<HttpAnswer> submit(HttpCall call) {
+        JsonFields body = call.body(OrderJson.ORDER_FIELDS);
         OrderKey key = new OrderKey(call.trader().name(), body.text("contract"), body.text("clientOrderId")).checked();
         Terms terms = OrderJson.terms(body, body.choice("timeInForce", TimeInForce.class));
         return front.submit(key, terms).thenApply(accepted -> answer(accepted.changed() ? 201 : 200, accepted.order()));
     }
 
-    CompletableFuture<Answer> get(Call call) {
+    CompletableFuture<HttpAnswer> get(HttpCall call) {
         return front.order(call.trader(), named(call)).thenApply(order -> answer(200, order));
     }
 
-    CompletableFuture<Answer> explain(Call call) {
-        return front.order(call.trader(), named(call)).thenApply(order -> Answer.ok(order, Explanation::write));
+    CompletableFuture<HttpAnswer> explain(HttpCall call) {
+        return front.order(call.trader(), named(call)).thenApply(order -> HttpAnswer.ok(order, Explanation::write));
     }
 
-    CompletableFuture<Answer> cancel(Call call) {
+    CompletableFuture<HttpAnswer> cancel(HttpCall call) {
         return front.cancel(call.trader(), named(call))
                 .thenApply(accepted ->
                         answer(accepted.changed() || !accepted.order().isFinal() ? 202 : 200, accepted.order()));
     }
 
-    CompletableFuture<Answer> amend(Call call) {
-        Fields body = call.body("amendId", "size", "limit");
+    CompletableFuture<HttpAnswer> amend(HttpCall call) {
+        JsonFields body = call.body("amendId", "size", "limit");
         Amendment amendment = new Amendment(
                         body.has("amendId")
                                 ? body.text("amendId")
@@ -62,23 +62,23 @@ final class OrderCalls {
                 .thenApply(accepted -> answer(accepted.changed() ? 202 : 200, accepted.order()));
     }
 
-    CompletableFuture<Answer> list(Call call) {
+    CompletableFuture<HttpAnswer> list(HttpCall call) {
         Query query = call.query("open", "cursor", "limit");
         return front.orders(call.trader().name(), query.flag("open"), query.cursor(), query.limit(PAGE))
                 .thenCompose(page -> answer(call, page));
     }
 
-    CompletableFuture<Answer> listAllOpen(Call call) {
+    CompletableFuture<HttpAnswer> listAllOpen(HttpCall call) {
         Query query = call.query("cursor", "limit");
         return front.allOpenOrders(query.cursor(), query.limit(PAGE)).thenCompose(page -> answer(call, page));
     }
 
-    CompletableFuture<Answer> resume(Call call) {
+    CompletableFuture<HttpAnswer> resume(HttpCall call) {
         return front.resume(call.trader().name(), call.path("orderId")).thenApply(order -> answer(200, order));
     }
 
-    CompletableFuture<Answer> settleChild(Call call) {
-        Fields body = call.body("note", "fills", "route");
+    CompletableFuture<HttpAnswer> settleChild(HttpCall call) {
+        JsonFields body = call.body("note", "fills", "route");
         String note = body.text("note").strip();
         Refusal.require(
                 !note.isEmpty() && note.length() <= NOTE_LENGTH_MAX,
@@ -95,20 +95,20 @@ final class OrderCalls {
                 .thenApply(order -> answer(200, order));
     }
 
-    private static Execution execution(Fields fill) {
+    private static Execution execution(JsonFields fill) {
         OrderKey.checkId("execId", fill.text("execId"));
         return new Execution(fill.text("execId"), fill.price("price"), fill.size("size"), fill.micros("fee"));
     }
 
-    private static OrderRef named(Call call) {
+    private static OrderRef named(HttpCall call) {
         return new OrderRef.ById(call.path("orderId"));
     }
 
-    private static Answer answer(int status, Order order) {
-        return Answer.json(status, order, OrderJson::order);
+    private static HttpAnswer answer(int status, Order order) {
+        return HttpAnswer.json(status, order, OrderJson::order);
     }
 
-    private static CompletableFuture<Answer> answer(Call call, Front.Page page) {
-        return call.offLoop(() -> Answer.ok(page, OrderJson::page));
+    private static CompletableFuture<HttpAnswer> answer(HttpCall call, Front.Page page) {
+        return call.offLoop(() -> HttpAnswer.ok(page, OrderJson::page));
     }
 }

@@ -1,7 +1,7 @@
 package io.crossvenue.api.http;
 
+import io.crossvenue.api.ApiThread;
 import io.crossvenue.api.CutOff;
-import io.crossvenue.api.Lane;
 import io.crossvenue.core.Refusal;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -15,32 +15,32 @@ final class OrderStreams {
 
     private static final long TICK_NS = TimeUnit.SECONDS.toNanos(1);
 
-    private final Lane lane;
-    private final Set<OrderStream> open = new LinkedHashSet<>();
+    private final ApiThread lane;
+    private final Set<OrderWebSocket> open = new LinkedHashSet<>();
 
-    OrderStreams(Lane lane) {
+    OrderStreams(ApiThread lane) {
         this.lane = lane;
-        lane.front().onDeskChange(() -> List.copyOf(open).forEach(OrderStream::checkKey));
-        CutOff.watch(lane, () -> List.copyOf(open).forEach(OrderStream::sendElsewhere));
+        lane.front().onDeskChange(() -> List.copyOf(open).forEach(OrderWebSocket::checkKey));
+        CutOff.watch(lane, () -> List.copyOf(open).forEach(OrderWebSocket::sendElsewhere));
         lane.loop().schedule(TICK_NS, this::tick);
     }
 
     /** Completes when the stream has ended. */
-    CompletableFuture<Answer> open(Call call) {
+    CompletableFuture<HttpAnswer> open(HttpCall call) {
         Query query = call.query("cursor", "live", "heartbeat");
         Refusal.require(
                 call.request().canUpgradeToWebSocket(),
                 "/v1/stream is a WebSocket, and this request is no upgrade to one");
         // Following starts before the upgrade, so that a bad cursor gets a 400, and so that a client which submits as
         // soon as it is connected cannot be ahead of its own stream.
-        OrderStream stream = new OrderStream(lane, call, query);
+        OrderWebSocket stream = new OrderWebSocket(lane, call, query);
         open.add(stream);
         call.request().toWebSocket().onComplete(stream::upgraded, stream::notUpgraded);
         return stream.ended().whenComplete((answer, failure) -> open.remove(stream));
     }
 
     private void tick() {
-        List.copyOf(open).forEach(OrderStream::secondPassed);
+        List.copyOf(open).forEach(OrderWebSocket::secondPassed);
         lane.loop().schedule(TICK_NS, this::tick);
     }
 }

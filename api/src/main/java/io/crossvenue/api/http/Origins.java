@@ -47,7 +47,7 @@ final class Origins {
         response.putHeader(HttpHeaders.ACCESS_CONTROL_ALLOW_METHODS, "GET, POST, PUT, PATCH, DELETE")
                 .putHeader(HttpHeaders.ACCESS_CONTROL_ALLOW_HEADERS, "authorization, content-type")
                 .putHeader(HttpHeaders.ACCESS_CONTROL_MAX_AGE, "600");
-        Answer.empty(204).send(response);
+        HttpAnswer.empty(204).send(response);
         return true;
     }
 }

@@ -44,8 +44,8 @@ final class Problem extends RuntimeException {
         };
     }
 
-    Answer answer() {
-        return new Answer(
+    HttpAnswer answer() {
+        return new HttpAnswer(
                 status,
                 "application/problem+json",
                 JsonOut.render(

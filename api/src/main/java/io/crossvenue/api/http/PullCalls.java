@@ -1,6 +1,6 @@
 package io.crossvenue.api.http;
 
-import io.crossvenue.api.Lane;
+import io.crossvenue.api.ApiThread;
 import io.crossvenue.api.json.JsonOut;
 import io.crossvenue.router.venues.PullReport;
 import java.io.IOException;
@@ -12,15 +12,15 @@ import org.slf4j.LoggerFactory;
 final class PullCalls {
     private static final Logger LOG = LoggerFactory.getLogger(PullCalls.class);
 
-    private final Lane lane;
+    private final ApiThread lane;
     private final LocalRouter local;
 
-    PullCalls(Lane lane, LocalRouter local) {
+    PullCalls(ApiThread lane, LocalRouter local) {
         this.lane = lane;
         this.local = local;
     }
 
-    CompletableFuture<Answer> start(Call call) {
+    CompletableFuture<HttpAnswer> start(HttpCall call) {
         if (lane.front().ready()) {
             throw new Problem(
                     409,
@@ -30,17 +30,17 @@ final class PullCalls {
                 "Operator {} pulls the desk's children, which displaces any leader's logons",
                 call.trader().name());
         return local.pull(call.trader().name())
-                .thenApplyAsync(report -> Answer.json(202, report, PullCalls::write), lane.loop());
+                .thenApplyAsync(report -> HttpAnswer.json(202, report, PullCalls::write), lane.loop());
     }
 
-    CompletableFuture<Answer> report(Call call) {
+    CompletableFuture<HttpAnswer> report(HttpCall call) {
         return local.pullReport()
                 .thenApplyAsync(
                         report -> {
                             if (report.sessions().isEmpty()) {
                                 throw new Problem(404, "no pull has been made on this router since it started");
                             }
-                            return Answer.ok(report, PullCalls::write);
+                            return HttpAnswer.ok(report, PullCalls::write);
                         },
                         lane.loop());
     }

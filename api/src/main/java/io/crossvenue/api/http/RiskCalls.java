@@ -1,7 +1,7 @@
 package io.crossvenue.api.http;
 
 import io.crossvenue.api.json.DeskJson;
-import io.crossvenue.api.json.Fields;
+import io.crossvenue.api.json.JsonFields;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Kill;
@@ -17,36 +17,36 @@ final class RiskCalls {
         this.editor = editor;
     }
 
-    CompletableFuture<Answer> limits(Call call) {
-        return Answer.ok(editor.desk().limits(), DeskJson::limits).now();
+    CompletableFuture<HttpAnswer> limits(HttpCall call) {
+        return HttpAnswer.ok(editor.desk().limits(), DeskJson::limits).now();
     }
 
-    CompletableFuture<Answer> setLimits(Call call) {
+    CompletableFuture<HttpAnswer> setLimits(HttpCall call) {
         return setLimits(call, "", editor.desk().limits())
-                .thenApply(desk -> Answer.ok(desk.limits(), DeskJson::limits));
+                .thenApply(desk -> HttpAnswer.ok(desk.limits(), DeskJson::limits));
     }
 
-    CompletableFuture<Answer> setTraderLimits(Call call) {
+    CompletableFuture<HttpAnswer> setTraderLimits(HttpCall call) {
         Trader trader = TraderCalls.named(call, editor.desk());
         return setLimits(call, trader.name(), trader.limits()).thenApply(desk -> TraderCalls.answer(call, desk));
     }
 
-    private CompletableFuture<Desk> setLimits(Call call, String trader, Limits old) {
+    private CompletableFuture<Desk> setLimits(HttpCall call, String trader, Limits old) {
         return editor.amend(
                 call,
                 editor.desk(),
                 new DeskChange.SetLimits(trader, DeskJson.changedLimits(call.body(DeskJson.LIMIT_FIELDS), old)));
     }
 
-    CompletableFuture<Answer> kills(Call call) {
-        return Answer.ok(editor.desk().kills(), DeskJson::kills).now();
+    CompletableFuture<HttpAnswer> kills(HttpCall call) {
+        return HttpAnswer.ok(editor.desk().kills(), DeskJson::kills).now();
     }
 
-    CompletableFuture<Answer> setKill(Call call) {
-        Fields body = call.body("scope", "name", "on");
+    CompletableFuture<HttpAnswer> setKill(HttpCall call) {
+        JsonFields body = call.body("scope", "name", "on");
         Kill.Scope scope = body.choice("scope", Kill.Scope.class);
         Kill kill = new Kill(scope, scope == Kill.Scope.DESK && !body.has("name") ? "" : body.text("name"));
         return editor.change(call, new DeskChange.SetKill(kill, body.flag("on")))
-                .thenApply(desk -> Answer.ok(desk.kills(), DeskJson::kills));
+                .thenApply(desk -> HttpAnswer.ok(desk.kills(), DeskJson::kills));
     }
 }

@@ -7,7 +7,7 @@ import static io.vertx.core.http.HttpMethod.PATCH;
 import static io.vertx.core.http.HttpMethod.POST;
 import static io.vertx.core.http.HttpMethod.PUT;
 
-import io.crossvenue.api.Lane;
+import io.crossvenue.api.ApiThread;
 import io.crossvenue.api.http.Operation.Access;
 import io.crossvenue.api.metrics.Metrics;
 import io.vertx.core.Handler;
@@ -23,12 +23,12 @@ final class Routes {
     private static final int UPLOAD_BYTES_MAX = 16 << 20;
 
     private final Router router;
-    private final Lane lane;
+    private final ApiThread lane;
     private final LocalRouter local;
     private final Capacity capacity;
     private final Metrics metrics;
 
-    Routes(Vertx vertx, Lane lane, LocalRouter local, Capacity capacity, Metrics metrics) {
+    Routes(Vertx vertx, ApiThread lane, LocalRouter local, Capacity capacity, Metrics metrics) {
         this.router = Router.router(vertx);
         this.lane = lane;
         this.local = local;
@@ -144,13 +144,13 @@ final class Routes {
     private void open(StaticFiles files) {
         StatusCalls status = new StatusCalls(lane, local, metrics);
         anyone("/v1/status", "getStatus", status::status);
-        anyone("/v1/health", "checkAlive", call -> Answer.text("alive\n").now());
+        anyone("/v1/health", "checkAlive", call -> HttpAnswer.text("alive\n").now());
         anyone("/v1/ready", "checkReady", status::ready);
         anyone("/metrics", "getMetrics", status::metrics);
         anyone("/v1/openapi.json", "getOpenApi", files::openApi);
         router.getWithRegex(StaticFiles.CONSOLE_PATHS)
                 .method(HEAD)
-                .handler(new Gate(
+                .handler(new RequestGate(
                         new Operation("console", Access.ANYONE, null, 0, files::console), lane, local, metrics));
     }
 
@@ -172,7 +172,7 @@ final class Routes {
     }
 
     private void add(HttpMethod method, String path, Operation operation) {
-        router.route(method, path).handler(new Gate(operation, lane, local, metrics));
+        router.route(method, path).handler(new RequestGate(operation, lane, local, metrics));
     }
 
     private void refuse(int status, String detail) {

@@ -1,6 +1,6 @@
 package io.crossvenue.api.http;
 
-import io.crossvenue.api.Lane;
+import io.crossvenue.api.ApiThread;
 import io.crossvenue.core.lead.ShardHealth;
 import io.crossvenue.platform.Loop;
 import java.util.ArrayList;
@@ -17,7 +17,7 @@ record ShardReports(List<ShardHealth> heard, Map<Integer, String> unreachable) {
 
     /** Call it on the lane's loop. The future never fails. */
     @SuppressWarnings("FutureReturnValueIgnored")
-    static CompletableFuture<ShardReports> ask(Lane lane, List<Integer> shards) {
+    static CompletableFuture<ShardReports> ask(ApiThread lane, List<Integer> shards) {
         List<CompletableFuture<ShardHealth>> asked =
                 shards.stream().map(lane.front()::health).toList();
         CompletableFuture<Boolean> enough = new CompletableFuture<>();

@@ -17,7 +17,7 @@ final class StaticFiles {
             "css", "text/css; charset=utf-8",
             "svg", "image/svg+xml",
             "png", "image/png",
-            "json", Answer.JSON);
+            "json", HttpAnswer.JSON);
 
     private final String policy;
 
@@ -25,11 +25,11 @@ final class StaticFiles {
         this.policy = contentSecurityPolicy;
     }
 
-    CompletableFuture<Answer> openApi(Call call) {
+    CompletableFuture<HttpAnswer> openApi(HttpCall call) {
         return call.offLoop(() -> read("/openapi.json"));
     }
 
-    CompletableFuture<Answer> console(Call call) {
+    CompletableFuture<HttpAnswer> console(HttpCall call) {
         String path = call.normalizedPath();
         call.request()
                 .response()
@@ -38,13 +38,13 @@ final class StaticFiles {
         return call.offLoop(() -> read("/console" + (path.equals("/") ? "/index.html" : path)));
     }
 
-    private static Answer read(String resource) throws IOException {
+    private static HttpAnswer read(String resource) throws IOException {
         String type = TYPES.get(resource.substring(resource.lastIndexOf('.') + 1));
         try (InputStream in = StaticFiles.class.getResourceAsStream(resource)) {
             if (in == null || type == null) {
                 throw new Problem(404, "the console has no such file");
             }
-            return new Answer(200, type, Buffer.buffer(in.readAllBytes()));
+            return new HttpAnswer(200, type, Buffer.buffer(in.readAllBytes()));
         }
     }
 }

@@ -1,6 +1,6 @@
 package io.crossvenue.api.http;
 
-import io.crossvenue.api.Lane;
+import io.crossvenue.api.ApiThread;
 import io.crossvenue.api.json.HealthJson;
 import io.crossvenue.api.metrics.Metrics;
 import io.crossvenue.core.desk.Desk;
@@ -14,20 +14,20 @@ import org.jspecify.annotations.Nullable;
 
 /** What load balancers and monitors may ask without a key. None of it tells of an order or a trader. */
 final class StatusCalls {
-    private final Lane lane;
+    private final ApiThread lane;
     private final LocalRouter local;
     private final Metrics metrics;
-    private @Nullable CompletableFuture<Answer> scrape;
+    private @Nullable CompletableFuture<HttpAnswer> scrape;
 
-    StatusCalls(Lane lane, LocalRouter local, Metrics metrics) {
+    StatusCalls(ApiThread lane, LocalRouter local, Metrics metrics) {
         this.lane = lane;
         this.local = local;
         this.metrics = metrics;
     }
 
-    CompletableFuture<Answer> status(Call call) {
+    CompletableFuture<HttpAnswer> status(HttpCall call) {
         return replicas()
-                .thenApply(replicas -> Answer.ok(
+                .thenApply(replicas -> HttpAnswer.ok(
                         replicas,
                         (out, shards) -> out.number("id", local.id())
                                 .flag("ready", whyNotReady(shards).isEmpty())
@@ -41,22 +41,22 @@ final class StatusCalls {
                                                 .text("http", router.getValue()))));
     }
 
-    CompletableFuture<Answer> ready(Call call) {
+    CompletableFuture<HttpAnswer> ready(HttpCall call) {
         return replicas().thenApply(replicas -> {
             String why = lane.front().ready() ? whyNotReady(replicas) : "a shard has no leader in reach";
-            return why.isEmpty() ? Answer.text("ready\n") : new Problem(503, why).answer();
+            return why.isEmpty() ? HttpAnswer.text("ready\n") : new Problem(503, why).answer();
         });
     }
 
     /** Scrapes that overlap share one answer, so that callers without a key cannot pile up work. */
-    CompletableFuture<Answer> metrics(Call call) {
+    CompletableFuture<HttpAnswer> metrics(HttpCall call) {
         if (scrape == null || scrape.isDone()) {
             scrape = replicas().thenCompose(replicas -> scrape(call, replicas));
         }
         return scrape;
     }
 
-    private CompletableFuture<Answer> scrape(Call call, List<Front.ReplicaView> replicas) {
+    private CompletableFuture<HttpAnswer> scrape(HttpCall call, List<Front.ReplicaView> replicas) {
         List<Integer> led = replicas.stream()
                 .filter(replica -> replica.status().role().equals("leader"))
                 .map(Front.ReplicaView::shard)
@@ -65,7 +65,8 @@ final class StatusCalls {
         Desk desk = lane.front().desk();
         return ShardReports.ask(lane, led)
                 .thenCompose(reports -> call.offLoop(() -> metrics.scrape(serving, replicas, reports.heard(), desk)))
-                .thenApply(text -> new Answer(200, "text/plain; version=0.0.4; charset=utf-8", Buffer.buffer(text)));
+                .thenApply(
+                        text -> new HttpAnswer(200, "text/plain; version=0.0.4; charset=utf-8", Buffer.buffer(text)));
     }
 
     private CompletableFuture<List<Front.ReplicaView>> replicas() {

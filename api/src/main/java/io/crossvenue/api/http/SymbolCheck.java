@@ -1,6 +1,6 @@
 package io.crossvenue.api.http;
 
-import io.crossvenue.api.Lane;
+import io.crossvenue.api.ApiThread;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.order.Outcome;
@@ -13,9 +13,9 @@ final class SymbolCheck {
     private static final long POLL_NS = 50 * Time.MILLIS;
     private static final int POLLS = 20;
 
-    private final Lane lane;
+    private final ApiThread lane;
 
-    SymbolCheck(Lane lane) {
+    SymbolCheck(ApiThread lane) {
         this.lane = lane;
     }
 

@@ -1,14 +1,14 @@
 package io.crossvenue.api.http;
 
 import io.crossvenue.api.json.DeskJson;
-import io.crossvenue.api.json.Fields;
+import io.crossvenue.api.json.JsonFields;
+import io.crossvenue.config.DeskCsv;
+import io.crossvenue.config.Keys;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.desk.Trader;
-import io.crossvenue.router.config.DeskCsv;
-import io.crossvenue.router.config.Keys;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -22,25 +22,25 @@ final class TraderCalls {
         this.editor = editor;
     }
 
-    static Trader named(Call call, Desk desk) {
+    static Trader named(HttpCall call, Desk desk) {
         return DeskEditor.known("trader", call.path("trader"), desk::trader);
     }
 
-    static Answer answer(Call call, Desk desk) {
-        return Answer.ok(named(call, desk), DeskJson::trader);
+    static HttpAnswer answer(HttpCall call, Desk desk) {
+        return HttpAnswer.ok(named(call, desk), DeskJson::trader);
     }
 
-    CompletableFuture<Answer> me(Call call) {
-        return Answer.ok(call.trader(), DeskJson.me(editor.desk())).now();
+    CompletableFuture<HttpAnswer> me(HttpCall call) {
+        return HttpAnswer.ok(call.trader(), DeskJson.me(editor.desk())).now();
     }
 
-    CompletableFuture<Answer> list(Call call) {
+    CompletableFuture<HttpAnswer> list(HttpCall call) {
         Collection<Trader> all = editor.desk().traders();
-        return call.offLoop(() -> Answer.ok(all, (out, traders) -> out.list("traders", traders, DeskJson::trader)));
+        return call.offLoop(() -> HttpAnswer.ok(all, (out, traders) -> out.list("traders", traders, DeskJson::trader)));
     }
 
-    CompletableFuture<Answer> put(Call call) {
-        Fields body = call.body("role");
+    CompletableFuture<HttpAnswer> put(HttpCall call) {
+        JsonFields body = call.body("role");
         Trader old = editor.desk().trader(call.path("trader"));
         boolean operator = body.has("role")
                 ? body.choice("role", DeskJson.Role.class) == DeskJson.Role.OPERATOR
@@ -50,22 +50,22 @@ final class TraderCalls {
                 .thenApply(desk -> answer(call, desk));
     }
 
-    CompletableFuture<Answer> upload(Call call) {
+    CompletableFuture<HttpAnswer> upload(HttpCall call) {
         Desk desk = editor.desk();
         return new Upload<Trader>(editor, call, DeskChange.PutTraders::new)
                 .save(csv -> DeskCsv.traders(csv, desk), TraderCalls::unchanged, CompletableFuture::completedFuture);
     }
 
     /** A caller that makes the key itself, and sends its hash, can repeat the call without making a second key. */
-    CompletableFuture<Answer> issueKey(Call call) {
+    CompletableFuture<HttpAnswer> issueKey(HttpCall call) {
         String trader = call.path("trader");
-        Fields body = call.bytes().length == 0 ? null : call.body("keyHash");
+        JsonFields body = call.bytes().length == 0 ? null : call.body("keyHash");
         String given = (body != null && body.has("keyHash")) ? Keys.checkedHash(body.text("keyHash")) : null;
         String key = given == null ? Keys.newKey() : "";
         String hash = given == null ? Keys.hash(key) : given;
         String keyId = DeskJson.keyId(hash);
         return editor.change(call, new DeskChange.AddKey(trader, hash))
-                .thenApply(desk -> Answer.json(
+                .thenApply(desk -> HttpAnswer.json(
                         201,
                         key,
                         (out, issued) ->
@@ -81,12 +81,12 @@ final class TraderCalls {
                 });
     }
 
-    CompletableFuture<Answer> revokeAllKeys(Call call) {
+    CompletableFuture<HttpAnswer> revokeAllKeys(HttpCall call) {
         return change(call, new DeskChange.RevokeKey(call.path("trader"), ""));
     }
 
     /** A key that was revoked before is still found, so that the call can be repeated after a 504. */
-    CompletableFuture<Answer> revokeKey(Call call) {
+    CompletableFuture<HttpAnswer> revokeKey(HttpCall call) {
         Trader trader = named(call, editor.desk());
         Stream<String> revoked = editor.desk().history().stream()
                 .map(revision -> revision.change() instanceof DeskChange.RevokeKey past
@@ -101,7 +101,7 @@ final class TraderCalls {
         return change(call, new DeskChange.RevokeKey(trader.name(), hash));
     }
 
-    private CompletableFuture<Answer> change(Call call, DeskChange change) {
+    private CompletableFuture<HttpAnswer> change(HttpCall call, DeskChange change) {
         return editor.change(call, change).thenApply(desk -> answer(call, desk));
     }
 

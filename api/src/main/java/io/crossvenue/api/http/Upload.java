@@ -18,13 +18,13 @@ import java.util.function.Function;
 final class Upload<T> {
 
     private final DeskEditor editor;
-    private final Call call;
+    private final HttpCall call;
     private final Function<List<T>, DeskChange> put;
     private final Desk before;
 
     private record Plan<T>(int rows, List<T> changed, List<DeskChange> steps) {}
 
-    Upload(DeskEditor editor, Call call, Function<List<T>, DeskChange> put) {
+    Upload(DeskEditor editor, HttpCall call, Function<List<T>, DeskChange> put) {
         this.editor = editor;
         this.call = call;
         this.put = put;
@@ -32,7 +32,7 @@ final class Upload<T> {
     }
 
     /** {@code check} may refuse the changed rows before any is saved. */
-    CompletableFuture<Answer> save(
+    CompletableFuture<HttpAnswer> save(
             Function<byte[], List<T>> reader,
             BiPredicate<Desk, T> alreadyHas,
             Function<List<T>, CompletableFuture<?>> check) {
@@ -71,7 +71,7 @@ final class Upload<T> {
         return steps;
     }
 
-    private CompletableFuture<Answer> carryOut(Plan<T> plan) {
+    private CompletableFuture<HttpAnswer> carryOut(Plan<T> plan) {
         CompletableFuture<Desk> saved = CompletableFuture.completedFuture(before);
         for (DeskChange step : plan.steps()) {
             saved = saved.thenCompose(desk -> editor.amend(call, desk, step).exceptionally(failure -> {
@@ -81,7 +81,7 @@ final class Upload<T> {
                         : new Problem(504, "part of the file is saved, so send it again: " + problem.getMessage());
             }));
         }
-        return saved.thenApply(last -> Answer.ok(
+        return saved.thenApply(last -> HttpAnswer.ok(
                 last,
                 (out, desk) -> out.number("rows", plan.rows())
                         .number("changed", plan.changed().size())

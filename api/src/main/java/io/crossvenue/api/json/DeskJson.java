@@ -1,5 +1,6 @@
 package io.crossvenue.api.json;
 
+import io.crossvenue.config.ContractEdit;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.AnnouncedFee;
 import io.crossvenue.core.desk.Contract;
@@ -14,7 +15,6 @@ import io.crossvenue.core.money.FeeRates;
 import io.crossvenue.core.money.FeeSchedule;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Terms;
-import io.crossvenue.router.config.ContractEdit;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -49,7 +49,7 @@ public final class DeskJson {
     }
 
     /** Those that the body leaves out stay as they were. */
-    public static Limits changedLimits(Fields body, Limits old) {
+    public static Limits changedLimits(JsonFields body, Limits old) {
         return new Limits(
                 body.has("orderSize") ? body.count("orderSize") : old.orderSize(),
                 body.has("orderValue") ? body.micros("orderValue") : old.orderValueMicros(),
@@ -60,11 +60,11 @@ public final class DeskJson {
     }
 
     /** With {@code onlyThese}, the body's listings are all that the contract has. */
-    public static ContractEdit contractEdit(String name, Fields body, boolean onlyThese) {
+    public static ContractEdit contractEdit(String name, JsonFields body, boolean onlyThese) {
         Map<String, String> symbols = new LinkedHashMap<>();
         Map<String, Outcome> outcomes = new LinkedHashMap<>();
-        List<Fields> listings = body.has("listings") ? body.objects("listings", LISTING_FIELDS) : List.of();
-        for (Fields listing : listings) {
+        List<JsonFields> listings = body.has("listings") ? body.objects("listings", LISTING_FIELDS) : List.of();
+        for (JsonFields listing : listings) {
             String venue = listing.text("venue");
             Refusal.require(symbols.put(venue, listing.text("symbol")) == null, name + " is listed twice on " + venue);
             if (listing.has("outcome")) {
@@ -81,7 +81,7 @@ public final class DeskJson {
     }
 
     /** What the body leaves out stays as it was. The taker's formula is one value, and so is the maker's. */
-    public static FeeSchedule changedFee(Fields body, FeeSchedule old) {
+    public static FeeSchedule changedFee(JsonFields body, FeeSchedule old) {
         return new FeeSchedule(
                 body.has("taker") ? feeRates(body, "taker") : old.taker(),
                 body.has("maker") ? feeRates(body, "maker") : old.maker(),
@@ -89,8 +89,8 @@ public final class DeskJson {
                 body.choice("rounding", old.rounding()));
     }
 
-    private static FeeRates feeRates(Fields body, String name) {
-        Fields rates = body.object(name, RATE_FIELDS);
+    private static FeeRates feeRates(JsonFields body, String name) {
+        JsonFields rates = body.object(name, RATE_FIELDS);
         return new FeeRates(
                 rates.has("quadratic") ? rates.micros("quadratic") : 0,
                 rates.has("notional") ? rates.micros("notional") : 0,
@@ -136,7 +136,7 @@ public final class DeskJson {
     }
 
     /** What the body leaves out stays as it was. A listing's first fee starts from its venue's. */
-    public static ListingTerms changedTerms(Fields body, ListingTerms old, FeeSchedule venuesFee) {
+    public static ListingTerms changedTerms(JsonFields body, ListingTerms old, FeeSchedule venuesFee) {
         int tick = body.has("tick") ? body.priceOrZero("tick") : old.tick();
         Refusal.require(tick <= Dollars.ONE / 2, "tick must be from 0.0001 to 0.5, or 0 for the venue's");
         return new ListingTerms(

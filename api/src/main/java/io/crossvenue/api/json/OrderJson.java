@@ -37,7 +37,7 @@ public final class OrderJson {
 
     private OrderJson() {}
 
-    public static Terms terms(Fields body, TimeInForce timeInForce) {
+    public static Terms terms(JsonFields body, TimeInForce timeInForce) {
         return new Terms(
                         body.choice("side", Side.class),
                         body.choice("outcome", Outcome.YES),
@@ -49,7 +49,7 @@ public final class OrderJson {
                 .checked();
     }
 
-    private static OrderOptions options(Fields body) {
+    private static OrderOptions options(JsonFields body) {
         OrderOptions options = OrderOptions.NONE.withPostOnly(body.has("postOnly") && body.flag("postOnly"));
         if (body.has("workForMs")) {
             options = options.withWorkForMillis((int) body.whole("workForMs", 0, OrderOptions.WORK_FOR_MILLIS_MAX));

@@ -1,6 +1,6 @@
 package io.crossvenue.api.fix;
 
-import io.crossvenue.api.Lane;
+import io.crossvenue.api.ApiThread;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.platform.Address;
 import io.crossvenue.platform.Host;
@@ -27,7 +27,7 @@ final class Bench {
         VirtualHost router = world.machine("router").start();
         Loop loop = router.newLoop("api");
         cluster = new LedgerFront(loop);
-        acceptor = FixAcceptor.start(router, List.of(new Lane(loop, cluster)), ADDRESS, null, 100);
+        acceptor = FixAcceptor.start(router, List.of(new ApiThread(loop, cluster)), ADDRESS, null, 100);
     }
 
     RawTrader connect(String name) {

@@ -1,5 +1,6 @@
 package io.crossvenue.api.fix;
 
+import io.crossvenue.config.Keys;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.Desk;
@@ -35,7 +36,6 @@ import io.crossvenue.core.plan.Quote;
 import io.crossvenue.core.session.FixSession;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.router.call.Call;
-import io.crossvenue.router.config.Keys;
 import io.crossvenue.router.front.Cursor;
 import io.crossvenue.router.front.Front;
 import java.util.ArrayDeque;

@@ -280,7 +280,7 @@ class OrderEntryTest {
     void pastTheLimitOnRequestsOrdersAreRefusedButCancelsAreTaken() {
         alice.send("D", "11=a|" + BUY_100);
         cluster.answers.shut();
-        for (int i = 0; i < Trading.REQUESTS_MAX; i++) {
+        for (int i = 0; i < TradingSession.REQUESTS_MAX; i++) {
             alice.queue("H", "11=q" + i + "|55=RAIN|54=1");
         }
         alice.take();

@@ -339,7 +339,7 @@ class SessionTest {
     @Test
     void aTradersSessionsAreLimitedAndALeaverMakesRoom() {
         RawTrader last = null;
-        for (int i = 0; i < Census.SESSIONS_PER_TRADER_MAX; i++) {
+        for (int i = 0; i < ConnectionCounts.SESSIONS_PER_TRADER_MAX; i++) {
             last = bench.logOn("alice");
         }
         assertThat(bench.logOn("alice").heard(58)).containsExactly("58=a trader may have 16 sessions on one router");

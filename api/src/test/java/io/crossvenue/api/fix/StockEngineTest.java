@@ -210,7 +210,7 @@ class StockEngineTest {
     void aLongReplayIsSlowedAndNeverRefused() {
         disconnect(false);
         long first = nextOut;
-        int orders = Trading.REQUESTS_MAX + 500;
+        int orders = TradingSession.REQUESTS_MAX + 500;
         nextOut += orders;
         logOnAgain();
         cluster.answers.shut();

@@ -6,8 +6,8 @@ import static io.crossvenue.api.http.TestServer.json;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.crossvenue.config.Keys;
 import io.crossvenue.core.desk.Desk;
-import io.crossvenue.router.config.Keys;
 import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.util.Locale;

@@ -5,6 +5,7 @@ import static io.crossvenue.api.http.TestServer.json;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.crossvenue.config.Keys;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
@@ -18,7 +19,6 @@ import io.crossvenue.core.money.FeeSchedule;
 import io.crossvenue.core.money.Rounding;
 import io.crossvenue.core.order.Listing;
 import io.crossvenue.core.order.Outcome;
-import io.crossvenue.router.config.Keys;
 import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.util.List;

@@ -1,5 +1,6 @@
 package io.crossvenue.api.http;
 
+import io.crossvenue.config.Keys;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.Desk;
@@ -28,7 +29,6 @@ import io.crossvenue.core.order.TimeInForce;
 import io.crossvenue.core.plan.MergedBook;
 import io.crossvenue.core.plan.Quote;
 import io.crossvenue.core.session.FixSession;
-import io.crossvenue.router.config.Keys;
 import io.crossvenue.router.front.Cursor;
 import io.crossvenue.router.front.Front;
 import java.util.ArrayList;

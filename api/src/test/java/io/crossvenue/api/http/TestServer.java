@@ -2,11 +2,11 @@ package io.crossvenue.api.http;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import io.crossvenue.api.Lane;
+import io.crossvenue.api.ApiThread;
 import io.crossvenue.api.metrics.Metrics;
+import io.crossvenue.config.Keys;
 import io.crossvenue.platform.Address;
 import io.crossvenue.platform.real.RealHost;
-import io.crossvenue.router.config.Keys;
 import io.crossvenue.router.front.Front;
 import io.crossvenue.router.venues.PullReport;
 import java.io.IOException;
@@ -48,7 +48,7 @@ final class TestServer implements LocalRouter, AutoCloseable {
                 new Address("127.0.0.1", 0),
                 null,
                 1,
-                new HttpApi.Parts(loop -> new Lane(host.adopt(loop), front), this, capacity, metrics));
+                new HttpApi.Parts(loop -> new ApiThread(host.adopt(loop), front), this, capacity, metrics));
     }
 
     static JsonNode json(HttpResponse<String> answer) throws IOException {

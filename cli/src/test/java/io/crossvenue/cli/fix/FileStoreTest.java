@@ -26,7 +26,7 @@ class FileStoreTest {
     @TempDir
     Path store;
 
-    private final List<Engine> engines = new ArrayList<>();
+    private final List<QuickFixClient> engines = new ArrayList<>();
     private final List<Map<String, Integer>> books = List.of(new HashMap<>(), new HashMap<>(), new HashMap<>());
 
     @Test
@@ -67,7 +67,7 @@ class FileStoreTest {
     }
 
     private void tradeAndGoAway(int trader) throws InterruptedException {
-        Engine engine = engines.get(trader);
+        QuickFixClient engine = engines.get(trader);
         cluster.setBook("alder", "C" + trader, "", "0.50 30");
         engine.send("35=D|50=desk|1=fund|11=fills|55=C" + trader + "|54=1|38=100|40=2|44=0.55|59=1");
         engine.send("35=D|11=rests|55=C1" + trader + "|54=1|38=5|40=2|44=0.05|59=1");
@@ -82,14 +82,14 @@ class FileStoreTest {
         for (String venue : List.of("alder", "birch", "cedar")) {
             cluster.setBook(venue, "C" + trader, "", "0.40 100");
         }
-        Engine.await(
+        QuickFixClient.await(
                 "a filled order",
                 () -> orders(trader).findValuesAsText("status").contains("filled"),
                 () -> "");
     }
 
     private void catchUp(int trader) throws InterruptedException {
-        Engine engine = engines.get(trader);
+        QuickFixClient engine = engines.get(trader);
         engine.expect("11=fills|150=F|39=2|14=100|97=Y|57=desk|1=fund");
         if (trader != RESETS) {
             engine.expect("11=cancel|41=rests|150=4");
@@ -102,7 +102,7 @@ class FileStoreTest {
     private void startEngines(int router) throws ConfigError {
         int port = cluster.info().routers().get(router).fixPort();
         for (int trader = 0; trader < SETTINGS.size(); trader++) {
-            engines.add(new Engine("T" + trader, cluster.key(trader), port, port, SETTINGS.get(trader), store));
+            engines.add(new QuickFixClient("T" + trader, cluster.key(trader), port, port, SETTINGS.get(trader), store));
         }
     }
 

@@ -18,7 +18,7 @@ class FixFailoverTest {
     @RegisterExtension
     static final TestCluster cluster = new TestCluster();
 
-    private final List<Engine> engines = new ArrayList<>();
+    private final List<QuickFixClient> engines = new ArrayList<>();
 
     @Test
     void anotherEngineTradesThroughTheDeathOfItsRouterAndBooksEveryFillOnce() throws Exception {
@@ -26,8 +26,8 @@ class FixFailoverTest {
         int spare = cluster.follower();
         try {
             for (int trader = 0; trader < SETTINGS.size(); trader++) {
-                engines.add(
-                        new Engine("T" + trader, cluster.key(trader), port(leader), port(spare), SETTINGS.get(trader)));
+                engines.add(new QuickFixClient(
+                        "T" + trader, cluster.key(trader), port(leader), port(spare), SETTINGS.get(trader)));
                 restAndFillAPart(trader);
             }
             cluster.kill(leader);
@@ -40,12 +40,12 @@ class FixFailoverTest {
                 recoverAndFinish(trader, spare);
             }
         } finally {
-            engines.forEach(Engine::close);
+            engines.forEach(QuickFixClient::close);
         }
     }
 
     private void restAndFillAPart(int trader) throws InterruptedException {
-        Engine engine = engines.get(trader);
+        QuickFixClient engine = engines.get(trader);
         cluster.setBook("alder", "C" + trader, "", "0.50 30");
         engine.send("35=D|11=a|" + terms(trader, 100));
         engine.expect("150=F|39=1|30=alder|32=30");
@@ -60,7 +60,7 @@ class FixFailoverTest {
     }
 
     private void recoverAndFinish(int trader, int router) throws InterruptedException {
-        Engine engine = engines.get(trader);
+        QuickFixClient engine = engines.get(trader);
         engine.await("the fills that it missed", () -> engine.filled() == 60);
         engine.send("35=D|97=Y|11=a|" + terms(trader, 100));
         engine.expect("11=a|150=I|14=60");
@@ -81,8 +81,8 @@ class FixFailoverTest {
         assertThat(orders).hasSize(21);
         assertThat(engine.fills).isEqualTo(stored);
         assertThat(engine.heard)
-                .filteredOn(message -> Engine.field(message, 35).equals("AE"))
-                .extracting(message -> Engine.field(message, 17))
+                .filteredOn(message -> QuickFixClient.field(message, 35).equals("AE"))
+                .extracting(message -> QuickFixClient.field(message, 17))
                 .containsExactlyInAnyOrderElementsOf(stored.keySet());
         assertThat(engine.complaints).isEmpty();
     }

@@ -19,7 +19,7 @@ final class Backoff {
     private static final int QUICK_TRIES = 100;
 
     private static final long WAIT_PER_SLOW_TRY_NS = 500 * Time.MILLIS;
-    /** Longer than a round of {@link Standing}, so that the venue that failed longest ago is asked first. */
+    /** Longer than a round of {@link RestingOrders}, so that the venue that failed longest ago is asked first. */
     private static final long TURN_NS = 300 * Time.MILLIS;
 
     /** Failures in a row on each venue, the venue that failed longest ago first. */

@@ -17,13 +17,18 @@ final class ChildEnds {
 
     private final Proposals proposals;
     private final Liquidity liquidity;
-    private final Agenda agenda;
-    private final Resting resting;
+    private final OrderScheduler agenda;
+    private final RestingPlacement resting;
     private final SteppingAside aside;
     private final Time time;
 
     ChildEnds(
-            Proposals proposals, Liquidity liquidity, Agenda agenda, Resting resting, SteppingAside aside, Time time) {
+            Proposals proposals,
+            Liquidity liquidity,
+            OrderScheduler agenda,
+            RestingPlacement resting,
+            SteppingAside aside,
+            Time time) {
         this.proposals = proposals;
         this.liquidity = liquidity;
         this.agenda = agenda;

@@ -4,7 +4,7 @@ import io.crossvenue.core.Refusal;
 import io.crossvenue.core.RoutingEvent;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.ledger.Command;
-import io.crossvenue.core.ledger.Entry;
+import io.crossvenue.core.ledger.CommandBatch;
 import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.ledger.Stray;
 import io.crossvenue.core.market.Market;
@@ -22,8 +22,8 @@ import io.crossvenue.core.plan.ListingState;
 import io.crossvenue.core.plan.MergedBook;
 import io.crossvenue.core.plan.Quote;
 import io.crossvenue.core.settle.Gateway;
-import io.crossvenue.core.settle.Pace;
-import io.crossvenue.core.settle.VenueReport;
+import io.crossvenue.core.settle.QueryPace;
+import io.crossvenue.core.venue.VenueReport;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -55,9 +55,9 @@ public final class Leader {
     private final Liquidity liquidity;
     private final Admission admission;
     private final Routing routing;
-    private final Standing standing;
-    private final Corrections corrections;
-    private final Pace pace = new Pace();
+    private final RestingOrders standing;
+    private final CorrectionHandler corrections;
+    private final QueryPace pace = new QueryPace();
     private final Map<String, Gateway> gateways = new LinkedHashMap<>();
     private final Set<Long> undecided = new LinkedHashSet<>();
     private boolean pressing;
@@ -92,7 +92,7 @@ public final class Leader {
         cancels = new CancelLog(committed, proposals, time, listener::whenCommitted);
         liquidity = new Liquidity(market, proposals, this::gateway, tactics, time);
         routing = new Routing(proposals, liquidity, tactics, time, listener::count, this::attend);
-        corrections = new Corrections(
+        corrections = new CorrectionHandler(
                 proposals,
                 routing.ends,
                 this::gateway,
@@ -100,7 +100,7 @@ public final class Leader {
                 listener,
                 (venue, report) -> new Reports().report(venue, report, 0));
         admission = new Admission(proposals.ledger(), liquidity, routing::waiting, time);
-        standing = new Standing(proposals, liquidity, routing, time, this::attend);
+        standing = new RestingOrders(proposals, liquidity, routing, time, this::attend);
         committed.orders().open().forEach(this::inherit);
         committed.followUps().strays().values().forEach(corrections::chase);
     }
@@ -187,7 +187,7 @@ public final class Leader {
     }
 
     /** Hands over the commands so far, if any. */
-    public @Nullable Entry nextEntry() {
+    public @Nullable CommandBatch nextEntry() {
         decide();
         pressing = false;
         return proposals.take();
@@ -291,7 +291,7 @@ public final class Leader {
         public @Nullable Child report(String venue, VenueReport.Found report, int queries) {
             long number = ahead().ids().number(OrderIds.parentOf(report.childId()));
             Order order = ahead().orders().byNumber(number);
-            if (order == null || Corrections.late(order, report.childId())) {
+            if (order == null || CorrectionHandler.late(order, report.childId())) {
                 corrections.report(venue, report, () -> {});
                 return null;
             }

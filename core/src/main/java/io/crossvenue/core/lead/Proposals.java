@@ -2,7 +2,7 @@ package io.crossvenue.core.lead;
 
 import io.crossvenue.core.Time;
 import io.crossvenue.core.ledger.Command;
-import io.crossvenue.core.ledger.Entry;
+import io.crossvenue.core.ledger.CommandBatch;
 import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.order.Order;
 import java.util.ArrayList;
@@ -60,11 +60,11 @@ final class Proposals {
     }
 
     @Nullable
-    Entry take() {
+    CommandBatch take() {
         if (batch.isEmpty()) {
             return null;
         }
-        Entry entry = new Entry(batchMicros, batch);
+        CommandBatch entry = new CommandBatch(batchMicros, batch);
         batch = new ArrayList<>();
         return entry;
     }

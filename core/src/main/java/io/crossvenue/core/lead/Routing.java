@@ -34,15 +34,15 @@ final class Routing {
     /** An order shows why it rests nowhere once that has lasted this long. */
     private static final long HOLD_AFTER_NS = 200 * Time.MILLIS;
 
-    final Survey survey;
-    final Recalls recalls;
+    final MarketSurvey survey;
+    final ChildRecalls recalls;
     final ChildEnds ends;
 
     private final Proposals proposals;
     private final Liquidity liquidity;
-    private final Agenda agenda;
-    private final Resting resting;
-    private final Aim aim;
+    private final OrderScheduler agenda;
+    private final RestingPlacement resting;
+    private final ChildPlanner aim;
     private final SteppingAside aside;
     private final Tactics tactics;
     private final Time time;
@@ -62,12 +62,12 @@ final class Routing {
         this.tactics = tactics;
         this.time = time;
         this.events = events;
-        agenda = new Agenda(proposals, liquidity, tactics, time, again);
-        resting = new Resting(liquidity, proposals, time);
-        aim = new Aim(liquidity, tactics);
+        agenda = new OrderScheduler(proposals, liquidity, tactics, time, again);
+        resting = new RestingPlacement(liquidity, proposals, time);
+        aim = new ChildPlanner(liquidity, tactics);
         aside = new SteppingAside(proposals, liquidity, aim, time, events, again);
-        survey = new Survey(proposals, liquidity, aside, tactics);
-        recalls = new Recalls(proposals, liquidity, agenda, resting, aside, time, events);
+        survey = new MarketSurvey(proposals, liquidity, aside, tactics);
+        recalls = new ChildRecalls(proposals, liquidity, agenda, resting, aside, time, events);
         ends = new ChildEnds(proposals, liquidity, agenda, resting, aside, time);
     }
 
@@ -161,7 +161,7 @@ final class Routing {
     }
 
     private void take(Order order, OrderWork work, long wanted, SteppingAside.Choice choice) {
-        for (Aim.Shot shot : aim.round(order, wanted, choice.offers())) {
+        for (ChildPlanner.Shot shot : aim.round(order, wanted, choice.offers())) {
             Book book = shot.leg().book();
             // A child that tries a failing venue makes the others that fail wait their turn.
             if (work.backoff.allows(book.venue(), time.nowNs()) || !OrderWork.patient(order.terms())) {
@@ -180,7 +180,7 @@ final class Routing {
 
     private void rest(Order order, OrderWork work) {
         Predicate<Book> usable = book -> agenda.usable(order, work, book);
-        Resting.Place place = resting.place(order, order.free(), usable);
+        RestingPlacement.Place place = resting.place(order, order.free(), usable);
         if (place != null) {
             resting.release(order, work);
             send(order, work, place.book(), place.price(), order.free(), true);
@@ -269,8 +269,8 @@ final class Routing {
         long lastEntry = gateway.lastEntryMicros(2 * commits.at(0.99));
         int tick = liquidity.rules(book).tick();
         try {
-            proposals.propose(
-                    new Command.Route(order.number(), new Intent(book.listing(), price, size, rests, lastEntry, tick)));
+            proposals.propose(new Command.Route(
+                    order.number(), new Intent(book.listing(), price, size, rests, lastEntry, tick, gateway.fence())));
         } catch (Refusal bug) {
             events.accept(RoutingEvent.INTENT_REFUSED);
             agenda.later(order, work, Gateway.STUCK_NS);

@@ -3,7 +3,6 @@ package io.crossvenue.core.lead;
 import io.crossvenue.core.RoutingEvent;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.desk.Limits;
-import io.crossvenue.core.desk.SelfTrade;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.market.OwnOrders.Own;
@@ -47,7 +46,7 @@ final class SteppingAside {
 
     private final Proposals proposals;
     private final Liquidity liquidity;
-    private final Aim aim;
+    private final ChildPlanner aim;
     private final Time time;
     private final Consumer<RoutingEvent> events;
     private final LongConsumer attend;
@@ -74,7 +73,7 @@ final class SteppingAside {
     SteppingAside(
             Proposals proposals,
             Liquidity liquidity,
-            Aim aim,
+            ChildPlanner aim,
             Time time,
             Consumer<RoutingEvent> events,
             LongConsumer attend) {
@@ -161,7 +160,7 @@ final class SteppingAside {
                 false);
         long waitNs = Math.min(
                 WAIT_MOST_NS,
-                WAIT_LEAST_NS + Aim.worthWaitingNs(leg.priced(terms).surplusMicros()));
+                WAIT_LEAST_NS + ChildPlanner.worthWaitingNs(leg.priced(terms).surplusMicros()));
         Wait wait = new Wait(way, leg.size(), children, time.nowNs() + waitNs);
         liquidity.own(book.contract()).add(way);
         liquidity.claim(way.id(), order, leg);
@@ -273,8 +272,7 @@ final class SteppingAside {
     }
 
     private boolean passesOwn(Book book) {
-        return liquidity.gateway(book).terms().selfTrade() == SelfTrade.CANCEL_RESTING
-                && !cancelNew.contains(book.venue());
+        return liquidity.gateway(book).cancelsResting() && !cancelNew.contains(book.venue());
     }
 
     private Iterable<Set<Own>> inTheWay(Offer offer, Terms terms) {

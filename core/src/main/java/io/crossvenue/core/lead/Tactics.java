@@ -4,12 +4,12 @@ import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.plan.Offer;
 import io.crossvenue.core.plan.Planner;
-import io.crossvenue.core.settle.Asking;
+import io.crossvenue.core.settle.QueryTiming;
 import java.util.List;
 import java.util.function.ToLongFunction;
 
 /** The choices that bear on speed and price. None of them bears on safety, which the ledger and gateways keep. */
-public interface Tactics extends Asking {
+public interface Tactics extends QueryTiming {
     Tactics STANDARD = new Tactics() {};
 
     /** Which parts of the offers to take in one round, with each offer counted dearer by its handicap. */

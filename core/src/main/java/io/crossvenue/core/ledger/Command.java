@@ -107,7 +107,7 @@ public sealed interface Command {
     /** A venue has contradicted an order that had ended. Only older logs have it; see {@link Correct}. */
     record Contradicted(String venue, String childId, String how) implements Command {}
 
-    /** Marks the commands that a ledger hands to its {@link History}. */
+    /** Marks the commands that a ledger hands to its {@link HistoryIntegrity}. */
     interface OfHistory {}
 
     /** A child is to be cancelled although its order goes on. The cancel leaves once this has committed. */

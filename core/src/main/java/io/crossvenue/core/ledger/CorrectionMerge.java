@@ -20,10 +20,10 @@ final class CorrectionMerge {
     /** The id of the bust that takes back what an operator booked beyond the venue's last word. */
     private static final String UNCONFIRMED = "unconfirmed";
 
-    private final Draft draft;
+    private final OrderDraft draft;
     private final Child child;
 
-    CorrectionMerge(Draft draft, Child child) {
+    CorrectionMerge(OrderDraft draft, Child child) {
         this.draft = draft;
         this.child = child;
     }

@@ -20,7 +20,7 @@ public final class HandSettlement {
     private HandSettlement() {}
 
     /** Changes the draft, or throws a {@link Refusal}. Returns what was done, for the alerts. */
-    static Note apply(Desk desk, Draft draft, Command.SettleByHand command) {
+    static Note apply(Desk desk, OrderDraft draft, Command.SettleByHand command) {
         Command.Settle settle = command.settle();
         Child child = draft.child(settle.childId());
         VenueTerms venue = Objects.requireNonNull(desk.venue(child.venue()));
@@ -54,7 +54,7 @@ public final class HandSettlement {
                 });
     }
 
-    private static void requirePossible(VenueTerms venue, Draft draft, Child child, Execution fill) {
+    private static void requirePossible(VenueTerms venue, OrderDraft draft, Child child, Execution fill) {
         String of = " of fill '" + fill.execId() + "' ";
         Refusal.require(
                 fill.size() >= 1 && fill.size() <= child.intent().size(),

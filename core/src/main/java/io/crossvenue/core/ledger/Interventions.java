@@ -25,7 +25,7 @@ final class Interventions {
     private Interventions() {}
 
     /** Returns whether the order was still going. */
-    static boolean stop(Draft draft, Stop why, String by) {
+    static boolean stop(OrderDraft draft, Stop why, String by) {
         if (draft.old.isFinal() || draft.stop != null) {
             return false;
         }
@@ -36,7 +36,7 @@ final class Interventions {
         return true;
     }
 
-    static void amend(Ledger ledger, Draft draft, Command.Amend amend) {
+    static void amend(Ledger ledger, OrderDraft draft, Command.Amend amend) {
         Order order = draft.old;
         Amendment amendment = amend.amendment();
         Terms wanted = amendment.applyTo(draft.amending == null ? order.terms() : draft.amending);
@@ -50,13 +50,13 @@ final class Interventions {
                 || wanted.size() > order.terms().size()) {
             RiskCheck.order(ledger, order.key(), wanted, amend.checked().holding(), order.number());
         }
-        draft.amendments = Draft.plus(draft.amendments, amendment);
+        draft.amendments = OrderDraft.plus(draft.amendments, amendment);
         draft.amending = wanted;
         draft.note(amend.by(), "amended to " + wanted.size() + " at " + Dollars.priceText(wanted.limit()));
     }
 
     /** Returns what was done, for the alerts. */
-    static Note settle(Draft draft, Command.Settle settle) {
+    static Note settle(OrderDraft draft, Command.Settle settle) {
         Child child = draft.child(settle.childId());
         conflictIf(child.settled(), child.id() + " is already settled");
         ReportMerge fills = new ReportMerge(
@@ -93,7 +93,7 @@ final class Interventions {
         return "settled " + childId + " by hand with " + filled + " filled: " + note;
     }
 
-    static void resume(Desk desk, Draft draft, String by) {
+    static void resume(Desk desk, OrderDraft draft, String by) {
         conflictIf(draft.old.isFinal() || !draft.old.atChildCap(), "the order is not held by its cap on children");
         conflictIf(draft.childrenMax >= Limits.CHILDREN_MAX, "no order may have more children; cancel it");
         int more = desk.limitsOf(draft.old.key().trader()).childrenCap();
@@ -102,18 +102,18 @@ final class Interventions {
     }
 
     /** Returns whether the order shows anything new. */
-    static boolean hold(Draft draft, @Nullable Hold why) {
+    static boolean hold(OrderDraft draft, @Nullable Hold why) {
         draft.hold = why;
         return !draft.old.isFinal() && why != draft.old.hold();
     }
 
-    static boolean spare(Draft draft, String note) {
+    static boolean spare(OrderDraft draft, String note) {
         draft.childrenMax = Math.min(draft.childrenMax + 1, Limits.CHILDREN_MAX);
         return annotate(draft, note);
     }
 
     /** Returns whether the order is still open. An order keeps only its first so many notes from the router. */
-    static boolean annotate(Draft draft, String note) {
+    static boolean annotate(OrderDraft draft, String note) {
         if (!note.isEmpty() && draft.notes.size() < ROUTER_NOTES_MAX) {
             draft.note("router", note);
         }

@@ -17,7 +17,7 @@ final class LateReport {
     final @Nullable Stray stray;
 
     /** Adds the corrections to the draft. {@code known} is the child as a stray, if it is one. */
-    LateReport(Draft draft, Command.Report report, @Nullable Stray known) {
+    LateReport(OrderDraft draft, Command.Report report, @Nullable Stray known) {
         Child child = draft.child(report.childId());
         CorrectionMerge merge = new CorrectionMerge(draft, child);
         long booked = merge.booked();

@@ -38,7 +38,7 @@ public final class Ledger {
     private final OrderIds ids;
     private final Listener listener;
     private final OrderTable orders;
-    private final History history;
+    private final HistoryIntegrity history;
     private final FixSessions sessions;
     private final Map<String, Note> halts = new LinkedHashMap<>();
     private List<Note> alerts;
@@ -85,7 +85,7 @@ public final class Ledger {
         this.listener = listener;
         sessions = new FixSessions(state.sessions());
         orders = new OrderTable(state.orders());
-        history = new History(this, Objects.requireNonNullElse(state.history(), HistoryState.NONE));
+        history = new HistoryIntegrity(this, Objects.requireNonNullElse(state.history(), HistoryState.NONE));
         state.halts().forEach(halt -> halts.put(halt.by(), halt));
         alerts = state.alerts();
         followUps = Objects.requireNonNullElse(state.followUps(), FollowUps.NONE);
@@ -151,7 +151,7 @@ public final class Ledger {
         return lastNumber + version + desk.version().hash();
     }
 
-    public History history() {
+    public HistoryIntegrity history() {
         return history;
     }
 
@@ -210,17 +210,17 @@ public final class Ledger {
         } else if (command instanceof Command.StopOrder stop) {
             return stop(draft(stop.order(), atMicros), stop.why(), stop.by());
         } else if (command instanceof Command.MarkUnanswered mark) {
-            Draft draft = draft(mark.order(), atMicros);
+            OrderDraft draft = draft(mark.order(), atMicros);
             draft.unanswered = mark.unanswered();
             return !draft.old.isFinal() && draft.unanswered != draft.old.unanswered() && save(draft);
         } else if (command instanceof Command.MarkHeld mark) {
-            Draft draft = draft(mark.order(), atMicros);
+            OrderDraft draft = draft(mark.order(), atMicros);
             return Interventions.hold(draft, mark.why()) && save(draft);
         } else if (command instanceof Command.Spare spare) {
-            Draft draft = draft(spare.order(), atMicros);
+            OrderDraft draft = draft(spare.order(), atMicros);
             return Interventions.spare(draft, spare.note()) && save(draft);
         } else if (command instanceof Command.Annotate annotate) {
-            Draft draft = draft(annotate.order(), atMicros);
+            OrderDraft draft = draft(annotate.order(), atMicros);
             return Interventions.annotate(draft, annotate.note()) && save(draft);
         } else if (command instanceof Command.Alert alert) {
             alert(new Note(atMicros, alert.by(), alert.text()));
@@ -228,7 +228,7 @@ public final class Ledger {
         } else if (command instanceof Command.Amend amend) {
             return amend(draft(amend.order(), atMicros), amend);
         } else if (command instanceof Command.Settle settle) {
-            Draft draft = draft(settle.order(), atMicros);
+            OrderDraft draft = draft(settle.order(), atMicros);
             alert(Interventions.settle(draft, settle));
             return save(draft);
         } else if (command instanceof Command.SettleByHand byHand) {
@@ -242,7 +242,7 @@ public final class Ledger {
             followUps = moves ? followUps.withCursor(read.venue(), read.cursor()) : followUps;
             return moves;
         } else if (command instanceof Command.Resume resume) {
-            Draft draft = draft(resume.order(), atMicros);
+            OrderDraft draft = draft(resume.order(), atMicros);
             Interventions.resume(desk, draft, resume.by());
             return save(draft);
         } else if (command instanceof Command.Revise revise) {
@@ -276,7 +276,7 @@ public final class Ledger {
 
     /** How the report goes against what is known of its child. Empty if it does not. */
     static String contradiction(Order order, Command.Report report) {
-        Draft draft = new Draft(order, 0, 0);
+        OrderDraft draft = new OrderDraft(order, 0, 0);
         ReportMerge merge = new ReportMerge(draft, draft.child(report.childId()), report);
         merge.apply();
         return merge.contradiction();
@@ -339,10 +339,10 @@ public final class Ledger {
         return true;
     }
 
-    private boolean route(Draft draft, Intent intent) {
+    private boolean route(OrderDraft draft, Intent intent) {
         RiskCheck.intent(this, draft.old, intent, draft.atMicros);
         String id = OrderIds.child(draft.old.id(), draft.children.size() + 1);
-        draft.children = Draft.plus(
+        draft.children = OrderDraft.plus(
                 draft.children, new Child(id, intent, ChildState.PENDING, 0, 0, draft.atMicros, 0, 0, 0, ""));
         Order order = draft.build();
         Invariant.check(order.reserved() <= order.terms().size(), "a parent could overfill");
@@ -351,7 +351,7 @@ public final class Ledger {
         return true;
     }
 
-    private boolean report(Draft draft, Command.Report report) {
+    private boolean report(OrderDraft draft, Command.Report report) {
         Child child = draft.child(report.childId());
         ReportMerge merge = new ReportMerge(draft, child, report);
         // Only older logs have reports about final orders, and there the alert alone holds the truth.
@@ -361,7 +361,7 @@ public final class Ledger {
                 : halt(child.venue(), child.id(), merge.contradiction(), draft.atMicros);
     }
 
-    private boolean settle(Draft draft, Command.SettleByHand command) {
+    private boolean settle(OrderDraft draft, Command.SettleByHand command) {
         alert(HandSettlement.apply(desk, draft, command));
         Order order = draft.build();
         put(order);
@@ -376,7 +376,8 @@ public final class Ledger {
             // A newer version may have been evicted since the archive was read, and its corrections would be lost.
             requireFresh(new Command.Checked(command.through(), Holding.NONE));
         }
-        Draft draft = archived == null ? draft(report.order(), atMicros) : new Draft(archived, atMicros, version + 1);
+        OrderDraft draft =
+                archived == null ? draft(report.order(), atMicros) : new OrderDraft(archived, atMicros, version + 1);
         Child child = draft.child(report.childId());
         LateReport late = new LateReport(draft, report, followUps.strays().get(child.id()));
         if (!late.contradiction.isEmpty()) {
@@ -409,11 +410,11 @@ public final class Ledger {
         return true;
     }
 
-    private boolean stop(Draft draft, Stop why, String by) {
+    private boolean stop(OrderDraft draft, Stop why, String by) {
         return Interventions.stop(draft, why, by) && save(draft);
     }
 
-    private boolean amend(Draft draft, Command.Amend amend) {
+    private boolean amend(OrderDraft draft, Command.Amend amend) {
         if (draft.amendments.contains(amend.amendment())) {
             return false;
         }
@@ -470,15 +471,15 @@ public final class Ledger {
         }
     }
 
-    private Draft draft(long number, long atMicros) {
+    private OrderDraft draft(long number, long atMicros) {
         Order order = orders.byNumber(number);
         if (order == null) {
             throw new Refusal(Kind.NOT_FOUND, "unknown order");
         }
-        return new Draft(order, atMicros, version + 1);
+        return new OrderDraft(order, atMicros, version + 1);
     }
 
-    private boolean save(Draft draft) {
+    private boolean save(OrderDraft draft) {
         put(draft.build());
         TradeAlerts.of(draft, desk, alerts).forEach(this::alert);
         return true;
@@ -492,7 +493,7 @@ public final class Ledger {
     }
 
     void alert(Note alert) {
-        alerts = Draft.plus(alerts.subList(alerts.size() < ALERTS_MAX ? 0 : 1, alerts.size()), alert);
+        alerts = OrderDraft.plus(alerts.subList(alerts.size() < ALERTS_MAX ? 0 : 1, alerts.size()), alert);
         listener.alerted(alert);
     }
 }

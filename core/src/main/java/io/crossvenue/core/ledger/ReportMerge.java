@@ -11,13 +11,13 @@ import io.crossvenue.core.order.Fill;
  * any repetition of them give one result. What cannot be true together is kept anyway, and named as a contradiction.
  */
 final class ReportMerge {
-    private final Draft draft;
+    private final OrderDraft draft;
     private final Child child;
     private final Command.Report report;
     private long itemised;
     private String contradiction = "";
 
-    ReportMerge(Draft draft, Child child, Command.Report report) {
+    ReportMerge(OrderDraft draft, Child child, Command.Report report) {
         this.draft = draft;
         this.child = child;
         this.report = report;

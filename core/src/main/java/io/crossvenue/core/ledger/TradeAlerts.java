@@ -16,7 +16,7 @@ final class TradeAlerts {
 
     private TradeAlerts() {}
 
-    static List<Note> of(Draft draft, Desk desk, List<Note> earlier) {
+    static List<Note> of(OrderDraft draft, Desk desk, List<Note> earlier) {
         Order old = draft.old;
         if (draft.fills.size() == old.fills().size()
                 && draft.corrections.size() == old.corrections().size()) {
@@ -46,7 +46,7 @@ final class TradeAlerts {
                 && alert.text().contains(FeeCheck.OVERCHARGED);
     }
 
-    private static Note alert(Draft draft, Fill trade, String text) {
+    private static Note alert(OrderDraft draft, Fill trade, String text) {
         return new Note(draft.atMicros, trade.venue(), trade.childId() + ": " + text);
     }
 }

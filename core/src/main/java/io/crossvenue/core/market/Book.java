@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** One contract on one venue, in prices of YES whichever outcome the venue lists. */
 public final class Book {
     private final String contract;
-    private final Feed feed;
+    private final VenueBooks feed;
     private final Listing listing;
     private final Outcome listed;
     private final Ladder bids = new Ladder(true);
@@ -40,7 +40,7 @@ public final class Book {
         void stateChanged();
     }
 
-    Book(String contract, Feed feed, Listing listing) {
+    Book(String contract, VenueBooks feed, Listing listing) {
         this.contract = contract;
         this.feed = feed;
         this.listing = listing;
@@ -51,7 +51,7 @@ public final class Book {
         return contract;
     }
 
-    public Feed feed() {
+    public VenueBooks feed() {
         return feed;
     }
 

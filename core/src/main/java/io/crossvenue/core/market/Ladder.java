@@ -47,7 +47,7 @@ public final class Ladder {
         depth = 0;
     }
 
-    /** {@link Feed} has bounded the price and the size. */
+    /** {@link VenueBooks} has bounded the price and the size. */
     void set(int price, long size) {
         long empty = ((long) sign * price) << SIZE_BITS;
         int rank = 0;

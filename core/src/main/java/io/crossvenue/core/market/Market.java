@@ -15,7 +15,7 @@ import java.util.Map;
 public final class Market {
     private final int shard;
     private final int shards;
-    private final Map<String, Feed> feeds = new LinkedHashMap<>();
+    private final Map<String, VenueBooks> feeds = new LinkedHashMap<>();
     private final Map<String, List<Book>> byContract = new HashMap<>();
     private Desk followed = Desk.EMPTY;
 
@@ -24,8 +24,8 @@ public final class Market {
         this.shards = shards;
     }
 
-    public Feed feed(String venue) {
-        return feeds.computeIfAbsent(venue, Feed::new);
+    public VenueBooks feed(String venue) {
+        return feeds.computeIfAbsent(venue, VenueBooks::new);
     }
 
     /** One for each venue that the desk says lists it. */

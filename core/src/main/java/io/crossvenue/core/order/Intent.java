@@ -1,14 +1,22 @@
 package io.crossvenue.core.order;
 
+import java.util.Objects;
+
 /**
  * A child as the planner proposes it.
  *
  * @param price of the parent's outcome, as is every price in an order
  * @param lastEntryMicros when a {@code deadline} venue stops taking it, on that venue's clock; else 0
  * @param tick the listing's, as the leader knew it; 0 for the one that the desk has
+ * @param fence from the venue's adapter, which gets it back with every call about the child
  */
-public record Intent(Listing listing, int price, long size, boolean resting, long lastEntryMicros, int tick) {
+public record Intent(
+        Listing listing, int price, long size, boolean resting, long lastEntryMicros, int tick, String fence) {
+    public Intent {
+        fence = Objects.requireNonNullElse(fence, ""); // Format version 1 has none.
+    }
+
     public Intent(Listing listing, int price, long size, boolean resting, long lastEntryMicros) {
-        this(listing, price, size, resting, lastEntryMicros, 0);
+        this(listing, price, size, resting, lastEntryMicros, 0, "");
     }
 }

@@ -1,6 +1,8 @@
 package io.crossvenue.core.settle;
 
 import io.crossvenue.core.Time;
+import io.crossvenue.core.venue.CorrectionPage;
+import io.crossvenue.core.venue.VenueConnection;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +18,7 @@ public final class CorrectionPoller {
     private static final long SOON_NS = 50 * Time.MILLIS;
 
     private final Time time;
-    private final Chaser chaser;
+    private final StatusPoller chaser;
     private @Nullable Reader reader;
     private Time.Alarm alarm = Time.Alarm.NONE;
     private String requestId = "";
@@ -30,7 +32,7 @@ public final class CorrectionPoller {
         void read(CorrectionPage page, Runnable done);
     }
 
-    CorrectionPoller(Time time, Chaser chaser) {
+    CorrectionPoller(Time time, StatusPoller chaser) {
         this.time = time;
         this.chaser = chaser;
     }
@@ -47,7 +49,7 @@ public final class CorrectionPoller {
     }
 
     private void poll(long sinceNs) {
-        VenueLine line = chaser.line();
+        VenueConnection line = chaser.line();
         if (line == null) {
             pollAfter(UNANSWERED_NS);
         } else if (chaser.outbox.takeSpareQuery()) {
@@ -61,14 +63,16 @@ public final class CorrectionPoller {
         }
     }
 
-    private void send(VenueLine line) {
+    private void send(VenueConnection line) {
         long cursor = Objects.requireNonNull(reader).cursor();
         // The same question keeps its id, so that an answer which comes late is still of use.
         if (requestId.isEmpty() || askedAfter != cursor) {
             requestId = "C" + chaser.newQueryId();
             askedAfter = cursor;
         }
-        line.corrections(requestId, cursor);
+        if (line.guarantees().reportsBusts()) {
+            line.corrections(requestId, cursor);
+        }
         pollAfter(UNANSWERED_NS);
     }
 

@@ -1,6 +1,7 @@
 package io.crossvenue.core.settle;
 
 import io.crossvenue.core.order.Execution;
+import io.crossvenue.core.venue.VenueReport;
 
 /**
  * Where the next query about a child takes up its fills. A venue gives only so many in one answer, so a child with more

@@ -4,31 +4,38 @@ import io.crossvenue.core.Invariant;
 import io.crossvenue.core.RoutingEvent;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.desk.Finality;
+import io.crossvenue.core.desk.SelfTrade;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Order;
-import io.crossvenue.core.settle.VenueReport.About;
-import io.crossvenue.core.settle.VenueReport.Trouble;
+import io.crossvenue.core.venue.CorrectionPage;
+import io.crossvenue.core.venue.ListedChild;
+import io.crossvenue.core.venue.StatusPage;
+import io.crossvenue.core.venue.VenueConnection;
+import io.crossvenue.core.venue.VenueReport;
+import io.crossvenue.core.venue.VenueReport.About;
+import io.crossvenue.core.venue.VenueReport.Trouble;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One leader's dealings with one venue. It sends each child at most once (safety rule 2), and judges what
- * the replies prove (rules 3 and 4). A {@link Chaser} does the asking. It lives for one term.
+ * the replies prove (rules 3 and 4). A {@link StatusPoller} does the asking. It lives for one term.
  */
 public final class Gateway {
     /** An order shows as paused once a child has waited this long for an answer. */
     public static final long STUCK_NS = 1_000 * Time.MILLIS;
 
     private final Time time;
-    private final Asking asking;
+    private final QueryTiming asking;
     private final Listener listener;
     private final int shards;
-    private final Chaser chaser;
+    private final StatusPoller chaser;
     private final VenueTiming timing;
     private final MassStatus massStatus;
-    private final StrayChaser strays;
+    private final StrayPoller strays;
     private final LiveCheck liveCheck;
     private final CorrectionPoller corrections;
     private VenueTerms venue;
@@ -50,15 +57,16 @@ public final class Gateway {
         void count(RoutingEvent event);
     }
 
-    public Gateway(VenueTerms venue, int shards, long term, Time time, Asking asking, Pace pace, Listener listener) {
+    public Gateway(
+            VenueTerms venue, int shards, long term, Time time, QueryTiming asking, QueryPace pace, Listener listener) {
         this.venue = venue;
         this.shards = shards;
         this.time = time;
         this.asking = asking;
         this.listener = listener;
-        chaser = new Chaser(venue, shards, term, time, asking, pace, listener);
+        chaser = new StatusPoller(venue, shards, term, time, asking, pace, listener);
         timing = chaser.timing;
-        strays = new StrayChaser(time, chaser);
+        strays = new StrayPoller(time, chaser);
         liveCheck = new LiveCheck(time, chaser);
         corrections = new CorrectionPoller(time, chaser);
         massStatus = new MassStatus(time, chaser);
@@ -76,7 +84,7 @@ public final class Gateway {
         return massStatus;
     }
 
-    public StrayChaser strays() {
+    public StrayPoller strays() {
         return strays;
     }
 
@@ -108,17 +116,17 @@ public final class Gateway {
 
     /** How long a child has waited for an answer; negative if it is not waiting. */
     public long waitedNs(String childId) {
-        Watch watch = chaser.watch(childId);
+        ChildWatch watch = chaser.watch(childId);
         return watch == null ? -1 : watch.waitedNs(time.nowNs());
     }
 
     public int asked(String childId) {
-        Watch watch = chaser.watch(childId);
+        ChildWatch watch = chaser.watch(childId);
         return watch == null ? 0 : watch.asked;
     }
 
     public boolean cancelling(String childId) {
-        Watch watch = chaser.watch(childId);
+        ChildWatch watch = chaser.watch(childId);
         return watch != null && watch.cancelWanted;
     }
 
@@ -127,6 +135,17 @@ public final class Gateway {
         return venue.finality() == Finality.DEADLINE
                 ? timing.venueMicros(time.nowNs()) + (commitNs + asking.entryWindowNs(timing)) / 1_000
                 : 0;
+    }
+
+    /** For a child proposed now. */
+    public String fence() {
+        return Objects.requireNonNull(chaser.line()).fence();
+    }
+
+    /** Whether the venue cancels the desk's resting order when a new one reaches it. */
+    public boolean cancelsResting() {
+        return venue.selfTrade() == SelfTrade.CANCEL_RESTING
+                && chaser.guarantees().selfTrades().contains(SelfTrade.CANCEL_RESTING);
     }
 
     public void revise(VenueTerms terms) {
@@ -139,15 +158,15 @@ public final class Gateway {
     /** This leader has proposed the child, and binds it to the connection that is logged on now. */
     public void proposed(Order order, Child child) {
         Invariant.check(chaser.line() != null, "a child was planned for a venue that is not logged on");
-        Watch watch = new Watch(order, child, time.nowNs());
+        ChildWatch watch = new ChildWatch(order, child, time.nowNs());
         watch.boundTo = chaser.line();
         chaser.proposed(watch);
     }
 
     /** The child is on a majority's disks. This is the only place where one is written. */
     public void committed(String childId) {
-        Watch watch = chaser.watch(childId);
-        VenueLine bound = watch == null ? null : watch.boundTo;
+        ChildWatch watch = chaser.watch(childId);
+        VenueConnection bound = watch == null ? null : watch.boundTo;
         if (watch == null || bound == null) {
             return;
         }
@@ -168,7 +187,7 @@ public final class Gateway {
 
     /** Sends one cancel for a child that the ledger does not have. A later list shows whether it worked. */
     public void cancelListed(ListedChild child) {
-        VenueLine line = chaser.line();
+        VenueConnection line = chaser.line();
         if (line != null) {
             chaser.outbox.cancelStray(
                     child.childId(), () -> line.cancel(child.childId(), child.symbol(), child.side()));
@@ -185,12 +204,12 @@ public final class Gateway {
         if (child.state() == ChildState.PENDING) {
             listener.count(RoutingEvent.INTENT_INHERITED);
         }
-        chaser.inherited(new Watch(order, child, time.nowNs()));
+        chaser.inherited(new ChildWatch(order, child, time.nowNs()));
     }
 
     /** Logs the cancel, asks the venue for it once that has committed, and goes on asking until the child has ended. */
     public void cancel(String childId) {
-        Watch watch = chaser.watch(childId);
+        ChildWatch watch = chaser.watch(childId);
         if (watch != null && !watch.cancelWanted && !watch.ended) {
             watch.cancelWanted = true;
             // A child that has not been written never will be.
@@ -211,7 +230,7 @@ public final class Gateway {
     }
 
     /** The venue has answered a logon. */
-    public void connected(VenueLine connection, long venueMicros) {
+    public void connected(VenueConnection connection, long venueMicros) {
         clock(venueMicros);
         chaser.connected(connection);
         strays.connected();
@@ -243,7 +262,7 @@ public final class Gateway {
 
     public void received(VenueReport report) {
         clock(report.atMicros());
-        Watch watch = chaser.watch(report.childId());
+        ChildWatch watch = chaser.watch(report.childId());
         if (isReply(report, watch)) {
             chaser.contact.heard();
         }
@@ -262,19 +281,19 @@ public final class Gateway {
     }
 
     /** A venue that has stopped reading goes on reporting resting children's fills, which shows nothing. */
-    private static boolean isReply(VenueReport report, @Nullable Watch watch) {
+    private static boolean isReply(VenueReport report, @Nullable ChildWatch watch) {
         return !(report instanceof VenueReport.Found found)
                 || found.queryId() != 0
                 || (watch != null && (!watch.acknowledged || found.state() == ChildState.CANCELLED));
     }
 
-    private void found(@Nullable Watch watch, VenueReport.Found report) {
+    private void found(@Nullable ChildWatch watch, VenueReport.Found report) {
         boolean answer = report.queryId() != 0;
         if (answer) {
             answered(watch, report.queryId(), report.atMicros(), report.asOfMicros());
         } else {
             trouble(report.trouble(), false);
-            if (watch != null && !watch.acknowledged && watch.writtenNs != Watch.NEVER) {
+            if (watch != null && !watch.acknowledged && watch.writtenNs != ChildWatch.NEVER) {
                 timing.roundTrip(time.nowNs() - watch.writtenNs);
             }
         }
@@ -291,10 +310,10 @@ public final class Gateway {
         }
     }
 
-    private void notFound(Watch watch, VenueReport.NotFound answer) {
+    private void notFound(ChildWatch watch, VenueReport.NotFound answer) {
         answered(watch, answer.queryId(), answer.atMicros(), answer.asOfMicros());
         boolean ours = answer.queryId() >= watch.firstQueryId && answer.queryId() <= watch.lastQueryId;
-        boolean cannotArrive = watch.ticket.cannotArrive(answer.asOfMicros(), venue.finality());
+        boolean cannotArrive = watch.ticket.cannotArrive(answer.asOfMicros(), venue.finality(), chaser.guarantees());
         if (ours && cannotArrive && !watch.acknowledged) {
             listener.count(RoutingEvent.NOT_FOUND_FINAL);
             conclude(watch, ChildState.LOST, answer.asOfMicros(), "not found");
@@ -303,7 +322,7 @@ public final class Gateway {
         }
     }
 
-    private void unclear(@Nullable Watch watch, VenueReport.Unclear reply) {
+    private void unclear(@Nullable ChildWatch watch, VenueReport.Unclear reply) {
         trouble(reply.trouble(), reply.about() == About.QUERY);
         if (reply.about() != About.QUERY) {
             listener.count(reply.about() == About.CANCEL ? RoutingEvent.CANCEL_REFUSED : RoutingEvent.OUTCOME_VAGUE);
@@ -313,7 +332,7 @@ public final class Gateway {
         }
     }
 
-    private void answered(@Nullable Watch watch, long queryId, long atMicros, long asOfMicros) {
+    private void answered(@Nullable ChildWatch watch, long queryId, long atMicros, long asOfMicros) {
         timing.answered(atMicros, asOfMicros);
         if (watch != null && queryId == watch.lastQueryId) {
             timing.roundTrip(time.nowNs() - watch.lastQueryNs);
@@ -329,7 +348,7 @@ public final class Gateway {
         }
     }
 
-    private void conclude(Watch watch, ChildState state, long asOfMicros, String reason) {
+    private void conclude(ChildWatch watch, ChildState state, long asOfMicros, String reason) {
         String childId = watch.ticket.childId();
         forget(childId);
         listener.report(

@@ -3,6 +3,8 @@ package io.crossvenue.core.settle;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildState;
+import io.crossvenue.core.venue.VenueOrder;
+import io.crossvenue.core.venue.VenueReport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -16,30 +18,30 @@ public final class LiveCheck {
     private static final long PATIENCE_NS = 3_000 * Time.MILLIS;
 
     private final Time time;
-    private final Chaser chaser;
+    private final StatusPoller chaser;
     private final List<Check> checks = new ArrayList<>();
 
     private static final class Check {
-        final Ticket ticket;
+        final VenueOrder ticket;
         final Child child;
         final Consumer<Boolean> then;
         int queries;
         Time.Alarm alarm = Time.Alarm.NONE;
 
-        Check(Ticket ticket, Child child, Consumer<Boolean> then) {
+        Check(VenueOrder ticket, Child child, Consumer<Boolean> then) {
             this.ticket = ticket;
             this.child = child;
             this.then = then;
         }
     }
 
-    LiveCheck(Time time, Chaser chaser) {
+    LiveCheck(Time time, StatusPoller chaser) {
         this.time = time;
         this.chaser = chaser;
     }
 
     /** Tells whether the venue reports the child as live. One that is out of reach or stays silent does not. */
-    public void ask(Ticket ticket, Child child, Consumer<Boolean> then) {
+    public void ask(VenueOrder ticket, Child child, Consumer<Boolean> then) {
         Check check = new Check(ticket, child, then);
         checks.add(check);
         round(check, time.nowNs() + PATIENCE_NS);
@@ -67,7 +69,7 @@ public final class LiveCheck {
             end(check, false);
             return;
         }
-        Watch watch = chaser.watch(check.child.id());
+        ChildWatch watch = chaser.watch(check.child.id());
         boolean written = watch == null || watch.boundTo == null;
         if (written) {
             chaser.askAside(check.ticket, queryId -> {

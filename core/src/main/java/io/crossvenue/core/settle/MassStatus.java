@@ -1,6 +1,9 @@
 package io.crossvenue.core.settle;
 
 import io.crossvenue.core.Time;
+import io.crossvenue.core.venue.ListedChild;
+import io.crossvenue.core.venue.StatusPage;
+import io.crossvenue.core.venue.VenueConnection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,7 +16,7 @@ public final class MassStatus {
     private static final int DOUBLINGS_MAX = 4;
 
     private final Time time;
-    private final Chaser chaser;
+    private final StatusPoller chaser;
     private @Nullable Reader reader;
 
     /** Of the page that is awaited; empty if none is. */
@@ -52,7 +55,7 @@ public final class MassStatus {
         void ended(long asOfMicros, boolean current);
     }
 
-    MassStatus(Time time, Chaser chaser) {
+    MassStatus(Time time, StatusPoller chaser) {
         this.time = time;
         this.chaser = chaser;
     }
@@ -91,8 +94,8 @@ public final class MassStatus {
 
     private void begin() {
         stopAsking();
-        VenueLine line = chaser.line();
-        if (reader != null && line != null && !line.givesLists()) {
+        VenueConnection line = chaser.line();
+        if (reader != null && line != null && !line.guarantees().listsOrders()) {
             reader.unavailable(chaser.timing.venueMicros(time.nowNs()));
         } else if (reader != null && line != null) {
             sinceMicros = reader.sinceMicros(chaser.timing.venueMicros(time.nowNs()));
@@ -107,7 +110,7 @@ public final class MassStatus {
     }
 
     private void ask(Reader reading, long cursor, int asked) {
-        VenueLine line = chaser.line();
+        VenueConnection line = chaser.line();
         if (line != null) {
             chaser.outbox.page(reading.urgent(), () -> {
                 long delayNs = ASK_AGAIN_NS + 2 * chaser.timing.roundTripNs(0.9);

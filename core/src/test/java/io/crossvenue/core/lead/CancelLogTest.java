@@ -14,7 +14,7 @@ import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Status;
 import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.TimeInForce;
-import io.crossvenue.core.settle.VenueReport;
+import io.crossvenue.core.venue.VenueReport;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -24,7 +24,7 @@ import io.crossvenue.core.order.Status;
 import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TimeInForce;
-import io.crossvenue.core.settle.Ticket;
+import io.crossvenue.core.venue.VenueOrder;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -139,7 +139,7 @@ class ControlsTest {
         shard.a.reports(CANCELLED, 0);
 
         assertThat(shard.a.orders).hasSize(1);
-        assertThat(shard.b.orders).extracting(Ticket::size).containsExactly(100L);
+        assertThat(shard.b.orders).extracting(VenueOrder::size).containsExactly(100L);
     }
 
     @Test

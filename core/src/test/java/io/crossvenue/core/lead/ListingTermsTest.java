@@ -1,8 +1,8 @@
 package io.crossvenue.core.lead;
 
-import static io.crossvenue.core.lead.Stories.on;
-import static io.crossvenue.core.lead.Stories.tell;
-import static io.crossvenue.core.lead.Stories.terms;
+import static io.crossvenue.core.lead.TestOrders.on;
+import static io.crossvenue.core.lead.TestOrders.tell;
+import static io.crossvenue.core.lead.TestOrders.terms;
 import static io.crossvenue.core.order.ChildState.CANCELLED;
 import static io.crossvenue.core.order.ChildState.REJECTED;
 import static io.crossvenue.core.order.Side.BUY;
@@ -16,7 +16,7 @@ import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.desk.ListingTerms;
 import io.crossvenue.core.order.Hold;
 import io.crossvenue.core.order.Note;
-import io.crossvenue.core.settle.Ticket;
+import io.crossvenue.core.venue.VenueOrder;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -41,7 +41,7 @@ class ListingTermsTest {
 
         shard.submit(terms(BUY, 100, 9_900, IOC));
 
-        assertThat(shard.a.orders).extracting(Ticket::price).containsExactly(9_650);
+        assertThat(shard.a.orders).extracting(VenueOrder::price).containsExactly(9_650);
     }
 
     @Test
@@ -50,7 +50,7 @@ class ListingTermsTest {
 
         shard.submit(terms(BUY, 100, 9_900, IOC));
 
-        assertThat(shard.a.orders).extracting(Ticket::price).containsExactly(9_650);
+        assertThat(shard.a.orders).extracting(VenueOrder::price).containsExactly(9_650);
     }
 
     @Test
@@ -89,7 +89,7 @@ class ListingTermsTest {
 
         tell(shard.a, shard.a.child(), REJECTED, "invalid");
 
-        assertThat(shard.a.orders).extracting(Ticket::price).containsExactly(5_050, 5_000);
+        assertThat(shard.a.orders).extracting(VenueOrder::price).containsExactly(5_050, 5_000);
     }
 
     @Test
@@ -100,7 +100,7 @@ class ListingTermsTest {
         shard.b.drop();
         shard.a.reports(CANCELLED, 0);
 
-        assertThat(shard.a.orders).extracting(Ticket::price).containsExactly(5_200, 5_000);
+        assertThat(shard.a.orders).extracting(VenueOrder::price).containsExactly(5_200, 5_000);
     }
 
     @Test

@@ -10,8 +10,8 @@ import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Status;
 import io.crossvenue.core.order.TimeInForce;
-import io.crossvenue.core.settle.VenueReport;
-import io.crossvenue.core.settle.VenueReport.Trouble;
+import io.crossvenue.core.venue.VenueReport;
+import io.crossvenue.core.venue.VenueReport.Trouble;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -1,8 +1,8 @@
 package io.crossvenue.core.lead;
 
-import static io.crossvenue.core.lead.Stories.on;
-import static io.crossvenue.core.lead.Stories.tell;
-import static io.crossvenue.core.lead.Stories.terms;
+import static io.crossvenue.core.lead.TestOrders.on;
+import static io.crossvenue.core.lead.TestOrders.tell;
+import static io.crossvenue.core.lead.TestOrders.terms;
 import static io.crossvenue.core.order.ChildState.CANCELLED;
 import static io.crossvenue.core.order.ChildState.FILLED;
 import static io.crossvenue.core.order.ChildState.WORKING;
@@ -24,7 +24,7 @@ import io.crossvenue.core.order.PassedOver;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.plan.Quote;
-import io.crossvenue.core.settle.Ticket;
+import io.crossvenue.core.venue.VenueOrder;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -48,7 +48,7 @@ class OwnOrdersTest {
     @Test
     void aColleaguesOneLotStepsAsideAndRestsAgain() {
         long colleague = colleagueInFront();
-        Ticket resting = shard.a.child();
+        VenueOrder resting = shard.a.child();
         int childrenMax = shard.order(colleague).childrenMax();
 
         Quote quote = shard.leader.quote("C", terms(BUY, 5_000, 7_500, IOC));
@@ -65,7 +65,7 @@ class OwnOrdersTest {
         assertThat(shard.order(buy).averageNetMicros()).isEqualTo(550_000);
         assertThat(shard.order(buy).filled()).isEqualTo(5_000);
         assertThat(shard.a.orders)
-                .extracting(Ticket::side, Ticket::price, Ticket::size)
+                .extracting(VenueOrder::side, VenueOrder::price, VenueOrder::size)
                 .containsExactly(tuple(SELL, 5_400, 1L), tuple(BUY, 5_500, 4_990L), tuple(SELL, 5_400, 1L));
         assertThat(shard.order(colleague).childrenMax()).isEqualTo(childrenMax + 1);
         assertThat(quote.legs()).extracting(Quote.Leg::price).containsOnly(5_500);
@@ -80,10 +80,10 @@ class OwnOrdersTest {
                 new VenueTerms("A", Finality.ORDERED, 100, 3_000, 0, Fees.FREE).with(SelfTrade.CANCEL_RESTING),
                 Outcome.YES);
         long colleague = colleagueInFront();
-        Ticket resting = shard.a.child();
+        VenueOrder resting = shard.a.child();
 
         shard.submit(on("A", terms(BUY, 5_000, 7_500, IOC)));
-        Ticket taker = shard.a.child();
+        VenueOrder taker = shard.a.child();
         tell(shard.a, resting, CANCELLED, "self-trade");
         assertThat(shard.a.orders).containsExactly(resting, taker);
         shard.a.reports(FILLED, 5_000, new Execution("a", 5_500, 5_000, 0));
@@ -146,7 +146,7 @@ class OwnOrdersTest {
         shard.b.shows(first != BUY, shard.b.child().price(), 100);
         shard.waitMillis(1_500);
 
-        assertThat(shard.b.orders).extracting(Ticket::price).containsExactly(first == BUY ? 6_100 : 3_900);
+        assertThat(shard.b.orders).extracting(VenueOrder::price).containsExactly(first == BUY ? 6_100 : 3_900);
         assertThat(List.of(shard.a.cancels, shard.b.cancels)).allMatch(List::isEmpty);
     }
 
@@ -158,7 +158,7 @@ class OwnOrdersTest {
         shard.b.reports(CANCELLED, 0);
 
         assertThat(shard.b.orders)
-                .extracting(Ticket::price, Ticket::immediate)
+                .extracting(VenueOrder::price, VenueOrder::immediate)
                 .containsExactly(tuple(6_100, false), tuple(5_000, true));
     }
 
@@ -173,13 +173,13 @@ class OwnOrdersTest {
         shard.waitMillis(300);
         shard.b.reports(CANCELLED, 0);
 
-        assertThat(shard.b.orders).extracting(Ticket::price).containsExactly(6_100, 4_000);
+        assertThat(shard.b.orders).extracting(VenueOrder::price).containsExactly(6_100, 4_000);
     }
 
     @Test
     void aPriceStaysReservedWhileItsOrderIsAside() {
         colleagueInFront();
-        Ticket resting = shard.a.child();
+        VenueOrder resting = shard.a.child();
         shard.submit(on("A", terms(BUY, 5_000, 7_500, IOC)));
         tell(shard.a, resting, CANCELLED, "");
         shard.b.asks(5_500, 0);

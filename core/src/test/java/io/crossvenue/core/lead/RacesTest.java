@@ -19,8 +19,8 @@ import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Status;
 import io.crossvenue.core.order.Terms;
-import io.crossvenue.core.settle.Ticket;
-import io.crossvenue.core.settle.VenueReport.About;
+import io.crossvenue.core.venue.VenueOrder;
+import io.crossvenue.core.venue.VenueReport.About;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -111,7 +111,7 @@ class RacesTest {
         shard.a.asks(5_000, 100);
         shard.logStalled = true;
         long order = shard.submit(
-                Stories.terms(Side.BUY, 100, 5_200, IOC).with(OrderOptions.NONE.withWorkForMillis(60_000)));
+                TestOrders.terms(Side.BUY, 100, 5_200, IOC).with(OrderOptions.NONE.withWorkForMillis(60_000)));
         shard.a.asks(5_000, 0);
         shard.b.asks(5_100, 1_000);
 
@@ -155,7 +155,7 @@ class RacesTest {
         assertThat(shard.b.orders).isEmpty();
         shard.a.reports(CANCELLED, 80);
 
-        assertThat(shard.b.orders).extracting(Ticket::size).containsExactly(20L);
+        assertThat(shard.b.orders).extracting(VenueOrder::size).containsExactly(20L);
     }
 
     @Test
@@ -163,7 +163,7 @@ class RacesTest {
         long order = buyOnA(Finality.DEADLINE);
 
         shard.a.reports(CANCELLED, 40);
-        assertThat(shard.b.orders).extracting(Ticket::size).containsExactly(60L);
+        assertThat(shard.b.orders).extracting(VenueOrder::size).containsExactly(60L);
         shard.b.reports(FILLED, 60, fill("b", 60));
         assertThat(shard.order(order).isFinal()).isFalse();
         shard.a.reports(WORKING, 40, fill("a", 40));

@@ -22,7 +22,7 @@ import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Status;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TimeInForce;
-import io.crossvenue.core.settle.Ticket;
+import io.crossvenue.core.venue.VenueOrder;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -39,7 +39,7 @@ class RoutingTest {
         shard.a.reports(FILLED, 60, fill("a", 60));
         shard.b.reports(FILLED, 40, new Execution("b", 5_100, 40, 0));
 
-        assertThat(shard.a.orders).extracting(Ticket::size).containsExactly(60L);
+        assertThat(shard.a.orders).extracting(VenueOrder::size).containsExactly(60L);
         assertThat(shard.order(order).status()).isEqualTo(Status.FILLED);
         assertThat(shard.order(order).arrival().bestVenue()).isEqualTo("A");
         assertThat(shard.order(order).savingMicros()).isEqualTo(400_000);
@@ -209,7 +209,7 @@ class RoutingTest {
         twoVenues.b.asks(5_200, 1_000);
         twoVenues.b.reports(ChildState.CANCELLED, 0);
 
-        assertThat(twoVenues.a.orders).extracting(Ticket::size).containsExactly(40L);
-        assertThat(twoVenues.b.orders).extracting(Ticket::size).containsExactly(60L, 60L);
+        assertThat(twoVenues.a.orders).extracting(VenueOrder::size).containsExactly(40L);
+        assertThat(twoVenues.b.orders).extracting(VenueOrder::size).containsExactly(60L, 60L);
     }
 }

@@ -4,11 +4,12 @@ import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.Restatement;
 import io.crossvenue.core.order.Side;
-import io.crossvenue.core.settle.Ticket;
-import io.crossvenue.core.settle.VenueLine;
-import io.crossvenue.core.settle.VenueReport;
-import io.crossvenue.core.settle.VenueReport.About;
-import io.crossvenue.core.settle.VenueReport.Trouble;
+import io.crossvenue.core.venue.Guarantees;
+import io.crossvenue.core.venue.VenueConnection;
+import io.crossvenue.core.venue.VenueOrder;
+import io.crossvenue.core.venue.VenueReport;
+import io.crossvenue.core.venue.VenueReport.About;
+import io.crossvenue.core.venue.VenueReport.Trouble;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -16,8 +17,10 @@ import java.util.Map;
 /** A venue that notes what it is sent, and says only what a test tells it to. */
 final class ScriptedVenue {
     final String name;
-    final List<Ticket> orders = new ArrayList<>();
-    final List<Ticket> cancels = new ArrayList<>();
+    Guarantees guarantees = Guarantees.ALL;
+    String fence = "";
+    final List<VenueOrder> orders = new ArrayList<>();
+    final List<VenueOrder> cancels = new ArrayList<>();
     final List<Long> queries = new ArrayList<>();
     final List<String> listedCancels = new ArrayList<>();
     final List<String> pageRequests = new ArrayList<>();
@@ -41,14 +44,24 @@ final class ScriptedVenue {
         shard.leader
                 .gateway(name)
                 .connected(
-                        new VenueLine() {
+                        new VenueConnection() {
                             @Override
-                            public void place(Ticket child) {
+                            public Guarantees guarantees() {
+                                return guarantees;
+                            }
+
+                            @Override
+                            public String fence() {
+                                return fence;
+                            }
+
+                            @Override
+                            public void place(VenueOrder child) {
                                 orders.add(child);
                             }
 
                             @Override
-                            public void cancel(Ticket child) {
+                            public void cancel(VenueOrder child) {
                                 cancels.add(child);
                             }
 
@@ -68,7 +81,7 @@ final class ScriptedVenue {
                             }
 
                             @Override
-                            public void query(Ticket child, long queryId, long afterSize) {
+                            public void query(VenueOrder child, long queryId, long afterSize) {
                                 queries.add(queryId);
                             }
                         },
@@ -91,7 +104,7 @@ final class ScriptedVenue {
         shard.market.feed(name).caughtUp(now());
     }
 
-    Ticket child() {
+    VenueOrder child() {
         return orders.get(orders.size() - 1);
     }
 

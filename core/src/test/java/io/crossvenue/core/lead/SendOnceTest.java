@@ -10,8 +10,8 @@ import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Note;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Status;
-import io.crossvenue.core.settle.Ticket;
-import io.crossvenue.core.settle.VenueReport;
+import io.crossvenue.core.venue.VenueOrder;
+import io.crossvenue.core.venue.VenueReport;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -66,7 +66,7 @@ class SendOnceTest {
                 .extracting(Child::state)
                 .containsExactly(ChildState.ABANDONED, ChildState.PENDING);
         assertThat(shard.a.orders)
-                .extracting(Ticket::childId)
+                .extracting(VenueOrder::childId)
                 .containsExactly(shard.order(order).id() + "-2");
     }
 
@@ -147,7 +147,7 @@ class SendOnceTest {
         TestShard shard = new TestShard(Finality.DEADLINE);
         shard.a.asks(5_000, 100);
         long order = shard.buy(IOC);
-        Ticket child = shard.a.child();
+        VenueOrder child = shard.a.child();
         shard.waitMillis(2_000);
         long query = shard.a.lastQuery();
 

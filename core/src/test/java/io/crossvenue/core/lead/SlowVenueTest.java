@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.TimeInForce;
-import io.crossvenue.core.settle.VenueReport;
-import io.crossvenue.core.settle.VenueReport.Trouble;
+import io.crossvenue.core.venue.VenueReport;
+import io.crossvenue.core.venue.VenueReport.Trouble;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -11,7 +11,7 @@ import io.crossvenue.core.desk.Revision;
 import io.crossvenue.core.desk.Trader;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.ledger.Command;
-import io.crossvenue.core.ledger.Entry;
+import io.crossvenue.core.ledger.CommandBatch;
 import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.market.Market;
@@ -28,7 +28,7 @@ import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TimeInForce;
-import io.crossvenue.core.settle.VenueReport;
+import io.crossvenue.core.venue.VenueReport;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -53,7 +53,7 @@ final class TestShard implements Leader.Listener, Ledger.Listener {
     /** While set, entries wait in the log uncommitted. */
     boolean logStalled;
 
-    private final Deque<Entry> uncommitted = new ArrayDeque<>();
+    private final Deque<CommandBatch> uncommitted = new ArrayDeque<>();
     private final List<Order> accepted = new ArrayList<>();
     private final List<Runnable> awaitingCommit = new ArrayList<>();
     private final Map<Long, Order> archive = new HashMap<>();
@@ -175,7 +175,7 @@ final class TestShard implements Leader.Listener, Ledger.Listener {
             if (logStalled || uncommitted.isEmpty()) {
                 return;
             }
-            Entry entry = uncommitted.remove();
+            CommandBatch entry = uncommitted.remove();
             entry.commands().forEach(command -> ledger.apply(command, entry.atMicros()));
             accepted.forEach(leader::committed);
             accepted.clear();

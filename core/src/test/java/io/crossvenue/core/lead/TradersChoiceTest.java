@@ -1,7 +1,7 @@
 package io.crossvenue.core.lead;
 
-import static io.crossvenue.core.lead.Stories.on;
-import static io.crossvenue.core.lead.Stories.terms;
+import static io.crossvenue.core.lead.TestOrders.on;
+import static io.crossvenue.core.lead.TestOrders.terms;
 import static io.crossvenue.core.order.ChildState.CANCELLED;
 import static io.crossvenue.core.order.ChildState.FILLED;
 import static io.crossvenue.core.order.ChildState.WORKING;
@@ -24,7 +24,7 @@ import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Status;
 import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.Terms;
-import io.crossvenue.core.settle.Ticket;
+import io.crossvenue.core.venue.VenueOrder;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -143,7 +143,7 @@ class TradersChoiceTest {
         shard.a.reports(CANCELLED, 0);
 
         assertThat(shard.a.orders)
-                .extracting(Ticket::price, Ticket::postOnly)
+                .extracting(VenueOrder::price, VenueOrder::postOnly)
                 .containsExactly(tuple(4_900, true), tuple(5_200, true));
     }
 
@@ -158,7 +158,7 @@ class TradersChoiceTest {
         assertThat(dear.a.orders).isEmpty();
         dear.submit(terms(side, 100, side == BUY ? 10_000 : 0, IOC));
 
-        assertThat(dear.a.orders).extracting(Ticket::price).containsExactly(lastTick);
+        assertThat(dear.a.orders).extracting(VenueOrder::price).containsExactly(lastTick);
     }
 
     @Test

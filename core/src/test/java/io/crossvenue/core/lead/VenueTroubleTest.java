@@ -1,6 +1,6 @@
 package io.crossvenue.core.lead;
 
-import static io.crossvenue.core.lead.Stories.terms;
+import static io.crossvenue.core.lead.TestOrders.terms;
 import static io.crossvenue.core.order.ChildState.CANCELLED;
 import static io.crossvenue.core.order.ChildState.FILLED;
 import static io.crossvenue.core.order.ChildState.REJECTED;

@@ -47,9 +47,9 @@ public final class Audit {
                 bytes += Files.size(venue);
             }
             int piles = (int) (bytes / bytesPerPile) + 1;
-            try (Piles byKey = new Piles(piles, folder, line -> line.key);
-                    Piles byOrder = new Piles(piles, folder, Line::orderId);
-                    Piles byContract = new Piles(piles, folder, line -> line.contract)) {
+            try (LinePartitions byKey = new LinePartitions(piles, folder, line -> line.key);
+                    LinePartitions byOrder = new LinePartitions(piles, folder, Line::orderId);
+                    LinePartitions byContract = new LinePartitions(piles, folder, line -> line.contract)) {
                 return judge(client, venues, options, found, byKey, byOrder, byContract);
             }
         } catch (IOException e) {
@@ -62,9 +62,9 @@ public final class Audit {
             List<Path> venues,
             Options options,
             Violations violations,
-            Piles byKey,
-            Piles byOrder,
-            Piles byContract)
+            LinePartitions byKey,
+            LinePartitions byOrder,
+            LinePartitions byContract)
             throws IOException {
         RunFacts run = new RunFacts();
         Records records = new Records(byKey, byOrder, run, violations);

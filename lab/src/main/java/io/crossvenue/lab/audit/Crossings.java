@@ -14,7 +14,7 @@ final class Crossings {
     private Crossings() {}
 
     /** Files the times at which each of the order's children joined and left a book. */
-    static void file(Parent parent, long clockSlackMicros, Piles byContract) {
+    static void file(Parent parent, long clockSlackMicros, LinePartitions byContract) {
         if (parent.settledByHand()) {
             return; // The router was told that a child had ended, and may have rested against it before its cancel
             // landed.

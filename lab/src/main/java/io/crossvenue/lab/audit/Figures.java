@@ -14,10 +14,10 @@ final class Figures {
     private static final int HELD_LISTED = 1000;
 
     private final RunFacts run;
-    private final Group all = new Group();
-    private final Map<String, Group> byInterface = new TreeMap<>();
-    private final Group bursts = new Group();
-    private final Group otherContracts = new Group();
+    private final OrderGroup all = new OrderGroup();
+    private final Map<String, OrderGroup> byInterface = new TreeMap<>();
+    private final OrderGroup bursts = new OrderGroup();
+    private final OrderGroup otherContracts = new OrderGroup();
     private final Map<Long, Samples> windows = new TreeMap<>();
     private final Samples toAck = new Samples();
     private final Samples toCancel = new Samples();
@@ -103,12 +103,12 @@ final class Figures {
                 toCancel.times(),
                 whole.fillShare(),
                 whole.orderFillShare(),
-                Group.ratio((double) restingFilled, restingOrdered),
+                OrderGroup.ratio((double) restingFilled, restingOrdered),
                 whole.surplusCents(),
-                Group.ratio((double) costs.children, timedAcknowledged),
-                Group.ratio((double) costs.queries, costs.children),
+                OrderGroup.ratio((double) costs.children, timedAcknowledged),
+                OrderGroup.ratio((double) costs.queries, costs.children),
                 costs.rateLimited,
-                Group.ratio((double) costs.rateLimited, costs.messages),
+                OrderGroup.ratio((double) costs.rateLimited, costs.messages),
                 whole.missShare(),
                 ackGaps.longestMs(),
                 routeGaps.longestMs(),
@@ -137,7 +137,7 @@ final class Figures {
         count("timed", 1);
         all.add(submit, children, doneAt);
         if (!submit.via.isEmpty()) {
-            byInterface.computeIfAbsent(submit.via, first -> new Group()).add(submit, children, doneAt);
+            byInterface.computeIfAbsent(submit.via, first -> new OrderGroup()).add(submit, children, doneAt);
         }
         if (submit.burst) {
             bursts.add(submit, children, doneAt);

@@ -14,13 +14,13 @@ final class Promises {
     private final RunFacts run;
     private final Audit.Options options;
     private final Violations violations;
-    private final Corrections corrections;
+    private final CorrectionChecks corrections;
 
     Promises(RunFacts run, Audit.Options options, Violations violations) {
         this.run = run;
         this.options = options;
         this.violations = violations;
-        corrections = new Corrections(run, options, violations);
+        corrections = new CorrectionChecks(run, options, violations);
     }
 
     /** Whether it waits for an operator, in a run where that is allowed. */

@@ -26,12 +26,12 @@ final class Records {
             List.of("working", "paused", "cancelling", "filled", "cancelled", "expired");
     private static final List<String> ENDINGS = List.of("filled", "cancelled", "rejected", "lost");
 
-    private final Piles byKey;
-    private final Piles byOrder;
+    private final LinePartitions byKey;
+    private final LinePartitions byOrder;
     private final RunFacts run;
     private final Violations violations;
 
-    Records(Piles byKey, Piles byOrder, RunFacts run, Violations violations) {
+    Records(LinePartitions byKey, LinePartitions byOrder, RunFacts run, Violations violations) {
         this.byKey = byKey;
         this.byOrder = byOrder;
         this.run = run;
@@ -86,7 +86,7 @@ final class Records {
         });
     }
 
-    private void read(Path file, Consumer<Fields> handler) throws IOException {
+    private void read(Path file, Consumer<LineFields> handler) throws IOException {
         try (BufferedReader in = new BufferedReader(
                 new InputStreamReader(Files.newInputStream(file), StandardCharsets.UTF_8), 1 << 16)) {
             long number = 0;
@@ -94,7 +94,7 @@ final class Records {
                 number++;
                 try {
                     if (!text.isBlank()) {
-                        handler.accept(new Fields(JSON.readTree(text)));
+                        handler.accept(new LineFields(JSON.readTree(text)));
                     }
                 } catch (JsonProcessingException e) {
                     violations.add("bad-record", file.getFileName() + ":" + number + ": not JSON");
@@ -105,7 +105,7 @@ final class Records {
         }
     }
 
-    private Line submit(Fields fields) {
+    private Line submit(LineFields fields) {
         Line submit = keyed(Kind.SUBMIT, fields);
         submit.contract = fields.text("contract");
         submit.buy = fields.oneOf("side", SIDES).equals("buy");
@@ -122,7 +122,7 @@ final class Records {
         return submit;
     }
 
-    private Line report(Fields fields) {
+    private Line report(LineFields fields) {
         Line report = line(Kind.REPORT, fields);
         report.id = fields.text("orderId");
         report.status = fields.oneOf("status", STATUSES);
@@ -137,7 +137,7 @@ final class Records {
         return report;
     }
 
-    private Line child(String venue, Fields fields) {
+    private Line child(String venue, LineFields fields) {
         Line child = ofChild(Kind.CHILD, venue, fields);
         child.contract = fields.text("contract");
         child.buy = fields.oneOf("side", SIDES).equals("buy");
@@ -147,7 +147,7 @@ final class Records {
         return child;
     }
 
-    private void fill(String venue, Fields fields) {
+    private void fill(String venue, LineFields fields) {
         Line fill = ofChild(Kind.FILL, venue, fields);
         fill.price = fields.money("price");
         fill.size = fields.whole("size", 1);
@@ -158,13 +158,13 @@ final class Records {
         byKey.add(execution);
     }
 
-    private Line keyed(Kind kind, Fields fields) {
+    private Line keyed(Kind kind, LineFields fields) {
         Line line = line(kind, fields);
         line.key = fields.text("key");
         return line;
     }
 
-    private Line ofChild(Kind kind, String venue, Fields fields) {
+    private Line ofChild(Kind kind, String venue, LineFields fields) {
         Line line = line(kind, fields);
         line.venue = venue;
         line.id = fields.text("id");
@@ -173,7 +173,7 @@ final class Records {
         return line;
     }
 
-    private Line line(Kind kind, Fields fields) {
+    private Line line(Kind kind, LineFields fields) {
         Line line = new Line();
         line.kind = kind;
         line.t = fields.whole("t", 0);

@@ -21,7 +21,7 @@ final class RunFacts {
     private long end;
     private long tradersLeft = Long.MAX_VALUE;
 
-    void declare(Fields fields) {
+    void declare(LineFields fields) {
         declared = true;
         timedFrom = fields.whole("timedFrom", 0);
         timedUntil = fields.whole("timedUntil", timedFrom);

@@ -7,12 +7,12 @@ import java.util.List;
 
 /** Joins each submit with its answers, and passes the acknowledged ones on to meet their orders' lines. */
 final class Submits {
-    private final Piles byOrder;
+    private final LinePartitions byOrder;
     private final Figures figures;
     private final Orphans orphans;
     private final Violations violations;
 
-    Submits(Piles byOrder, Figures figures, Orphans orphans, Violations violations) {
+    Submits(LinePartitions byOrder, Figures figures, Orphans orphans, Violations violations) {
         this.byOrder = byOrder;
         this.figures = figures;
         this.orphans = orphans;

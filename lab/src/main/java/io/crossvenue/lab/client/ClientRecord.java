@@ -79,12 +79,12 @@ public final class ClientRecord {
         begin(t, "denied").text("orderId", orderId).text("reason", reason).end();
     }
 
-    void report(long t, Heard order, long askedMicros) {
+    void report(long t, OrderUpdate order, long askedMicros) {
         begin(t, "report")
                 .text("orderId", order.orderId())
                 .word("status", order.status())
                 .value("filled", order.filled());
-        Heard.Corrected corrected = order.corrected();
+        OrderUpdate.Corrected corrected = order.corrected();
         if (corrected.corrections() > 0) {
             value("corrections", corrected.corrections()).value("sizeChange", corrected.sizeChange());
         }

@@ -11,10 +11,10 @@ public interface Dialer {
     String interfaceOf(int trader);
 
     /** Submits to any router, apart from the trader's own line. */
-    void submitAside(int router, PlannedOrder order, Answer answer);
+    void submitAside(int router, PlannedOrder order, ReplyListener answer);
 
     /** Looks an order up on any router, apart from the trader's own line. */
-    void readAside(int router, PlannedOrder order, String orderId, Answer answer);
+    void readAside(int router, PlannedOrder order, String orderId, ReplyListener answer);
 
     /** Asks whether a router can take orders. A paused one may never answer. */
     void probe(int router, Consumer<Probed> answer);

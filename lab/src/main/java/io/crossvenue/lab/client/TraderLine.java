@@ -7,13 +7,13 @@ import java.util.List;
  * One trader's connection to one router. It never reconnects or repeats anything: when it fails it says {@code down},
  * and the trader opens another. All calls and callbacks are on one loop, and no callback comes during a call.
  *
- * <p>A request may be made before the line is up, and never waits for an earlier one's answer. Its {@link Answer} may be
+ * <p>A request may be made before the line is up, and never waits for an earlier one's answer. Its {@link ReplyListener} may be
  * left uncalled if the line goes down or is closed, or if the outcome is given to {@link Listener#streamed} instead.
  */
 public interface TraderLine {
-    void submit(PlannedOrder order, Answer answer);
+    void submit(PlannedOrder order, ReplyListener answer);
 
-    void cancel(PlannedOrder order, String orderId, Answer answer);
+    void cancel(PlannedOrder order, String orderId, ReplyListener answer);
 
     /** The listener hears nothing more. */
     void close();
@@ -24,10 +24,10 @@ public interface TraderLine {
         void up();
 
         /** The first word of an order acknowledges it. */
-        void streamed(Heard order);
+        void streamed(OrderUpdate order);
 
         /** An order's state from a look-up that began at {@code askedMicros}, which the stream may have overtaken. */
-        void read(Heard order, long askedMicros);
+        void read(OrderUpdate order, long askedMicros);
 
         /** Where a later line should resume, for interfaces that have cursors. */
         void reached(String cursor);

@@ -3,16 +3,11 @@ package io.crossvenue.lab.cluster;
 import io.crossvenue.lab.audit.Audit;
 import io.crossvenue.lab.audit.Report;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
-import java.nio.file.LinkOption;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.UserPrincipal;
 import java.util.List;
 
 /** Where a local cluster keeps everything. It is locked while open. */
@@ -57,27 +52,6 @@ public final class ClusterFolder implements AutoCloseable {
         Files.deleteIfExists(info());
         for (String name : List.of(CONFIG, DATA, LOGS, SCRATCH, Audit.VENUE_RECORDS)) {
             Files.createDirectories(root.resolve(name));
-        }
-    }
-
-    /** Deletes the owner's cluster folders with that prefix whose processes have died. This one must have none open. */
-    static void deleteAbandoned(Path parent, String prefix, UserPrincipal owner) throws IOException {
-        try (DirectoryStream<Path> folders = Files.newDirectoryStream(parent, prefix + "*")) {
-            for (Path folder : folders) {
-                try {
-                    // The scratch folder is made under the lock, so one that is just being opened is left alone.
-                    if (Files.getOwner(folder, LinkOption.NOFOLLOW_LINKS).equals(owner)
-                            && Files.exists(folder.resolve(SCRATCH))) {
-                        try (FileChannel lock = FileChannel.open(folder.resolve(LOCK), StandardOpenOption.WRITE)) {
-                            if (lock.tryLock() != null) {
-                                Folders.delete(folder);
-                            }
-                        }
-                    }
-                } catch (NoSuchFileException | UncheckedIOException gone) {
-                    // Another process is deleting it.
-                }
-            }
         }
     }
 

@@ -1,6 +1,6 @@
 package io.crossvenue.lab.cluster;
 
-import io.crossvenue.lab.scenario.Event;
+import io.crossvenue.lab.scenario.ScenarioEvent;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -41,20 +41,21 @@ final class ClusterStage extends VenueStage {
         guarded(() -> {
             usage.begin();
             if (cluster.scenario().events().stream()
-                    .anyMatch(event -> event instanceof Event.AtRouters fault && fault.disk() == Event.Disk.OLD)) {
+                    .anyMatch(event ->
+                            event instanceof ScenarioEvent.AtRouters fault && fault.disk() == ScenarioEvent.Disk.OLD)) {
                 allRouters().forEach(router -> Folders.copy(cluster.folder().dataDir(router), oldDisk(router)));
             }
         });
     }
 
     @Override
-    public Runnable strike(Event.AtRouters fault) {
+    public Runnable strike(ScenarioEvent.AtRouters fault) {
         List<InForce> struck = new ArrayList<>();
         guarded(() -> {
             fault.routers(cluster.scenario().cluster().routers(), this::holderOf)
                     .forEach(router -> struck.add(new InForce(router, fault)));
             inForce.addAll(struck);
-            if (fault.fault() == Event.Fault.KILL) {
+            if (fault.fault() == ScenarioEvent.Fault.KILL) {
                 struck.forEach(one -> cluster.router(one.router).sendKill());
             }
             struck.forEach(one -> apply(one.router, fault.fault()));
@@ -88,10 +89,10 @@ final class ClusterStage extends VenueStage {
     }
 
     /** Makes the router match the faults of this kind that are in force on it. */
-    private void apply(int router, Event.Fault kind) {
-        List<Event.AtRouters> faults = faultsOn(router, kind);
+    private void apply(int router, ScenarioEvent.Fault kind) {
+        List<ScenarioEvent.AtRouters> faults = faultsOn(router, kind);
         boolean on = !faults.isEmpty();
-        Member member = cluster.router(router);
+        ClusterProcess member = cluster.router(router);
         String happened = switch (kind) {
             case KILL -> {
                 if (on) {
@@ -120,18 +121,18 @@ final class ClusterStage extends VenueStage {
             }
         };
         say.accept("router " + router + " " + happened);
-        if (kind == Event.Fault.KILL && !on) {
+        if (kind == ScenarioEvent.Fault.KILL && !on) {
             inForce.stream()
                     .filter(other -> other.router == router)
                     .forEach(other -> apply(router, other.fault.fault()));
         }
     }
 
-    private void swapDisk(int router, Event.Disk disk) {
-        if (disk == Event.Disk.EMPTY) {
+    private void swapDisk(int router, ScenarioEvent.Disk disk) {
+        if (disk == ScenarioEvent.Disk.EMPTY) {
             Folders.empty(cluster.folder().dataDir(router));
             say.accept("router " + router + " has an empty disk");
-        } else if (disk == Event.Disk.OLD) {
+        } else if (disk == ScenarioEvent.Disk.OLD) {
             Folders.copy(oldDisk(router), cluster.folder().dataDir(router));
             say.accept("router " + router + " has its disk from the end of the warm-up");
         }
@@ -161,7 +162,7 @@ final class ClusterStage extends VenueStage {
                         CompletableFuture.delayedExecutor(HOOK_RETRY_MS, TimeUnit.MILLISECONDS));
     }
 
-    private List<Event.AtRouters> faultsOn(int router, Event.Fault kind) {
+    private List<ScenarioEvent.AtRouters> faultsOn(int router, ScenarioEvent.Fault kind) {
         return inForce.stream()
                 .filter(one -> one.router == router && one.fault.fault() == kind)
                 .map(InForce::fault)
@@ -187,5 +188,5 @@ final class ClusterStage extends VenueStage {
         }
     }
 
-    private record InForce(int router, Event.AtRouters fault) {}
+    private record InForce(int router, ScenarioEvent.AtRouters fault) {}
 }

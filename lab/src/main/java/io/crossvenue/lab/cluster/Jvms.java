@@ -1,7 +1,6 @@
 package io.crossvenue.lab.cluster;
 
 import io.crossvenue.lab.Packaged;
-import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -31,10 +30,7 @@ public record Jvms(String mainClass, List<String> routerOptions, List<String> ot
     }
 
     List<String> router(int id, int routers, Path scratch, Path config) {
-        List<String> arguments = new ArrayList<>(List.of("--config", config.toString(), "--id", Integer.toString(id)));
-        if (routerOptions.containsAll(FRUGAL)) {
-            arguments.add("--warm-up=0");
-        }
+        List<String> arguments = List.of("--config", config.toString(), "--id", Integer.toString(id));
         return command("router", cores(routers, id), routerOptions, scratch, arguments);
     }
 
@@ -62,7 +58,7 @@ public record Jvms(String mainClass, List<String> routerOptions, List<String> ot
             command.removeIf(earlier -> option.matches(COLLECTOR) && earlier.matches(COLLECTOR));
             command.add(option);
         }
-        command.addAll(List.of("-cp", classPath(), mainClass, role));
+        command.addAll(List.of("-cp", ClassPaths.of(role), mainClass, role));
         command.addAll(arguments);
         return command;
     }
@@ -93,17 +89,5 @@ public record Jvms(String mainClass, List<String> routerOptions, List<String> ot
         } catch (IOException e) {
             throw new UncheckedIOException("giving routers cores of their own needs Linux", new IOException(e));
         }
-    }
-
-    /** The launcher's jars share one folder, which keeps the command short. */
-    private static String classPath() {
-        List<Path> entries = Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator))
-                .map(entry -> Path.of(entry).toAbsolutePath())
-                .toList();
-        boolean oneFolder = entries.size() > 1
-                && entries.stream().map(Path::getParent).distinct().count() == 1;
-        return oneFolder
-                ? entries.get(0).resolveSibling("*").toString()
-                : entries.stream().map(Path::toString).collect(Collectors.joining(File.pathSeparator));
     }
 }

@@ -1,10 +1,10 @@
 package io.crossvenue.lab.cluster;
 
+import io.crossvenue.config.YamlFile;
 import io.crossvenue.lab.audit.Audit;
 import io.crossvenue.lab.load.LoadConfig;
 import io.crossvenue.lab.scenario.Scenario;
 import io.crossvenue.platform.Address;
-import io.crossvenue.router.config.YamlFile;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -29,7 +29,7 @@ final class Loads {
     private static final int ORDERS_PER_SEC_PER_PROCESS = 2_000;
 
     private final ClusterFolder folder;
-    private final List<Member> parts = new ArrayList<>();
+    private final List<ClusterProcess> parts = new ArrayList<>();
 
     /** Returns once every trader is connected. */
     Loads(LocalCluster cluster) throws IOException {
@@ -61,7 +61,7 @@ final class Loads {
                             "--record=" + record(part),
                             "--led")));
         }
-        for (Member part : parts) {
+        for (ClusterProcess part : parts) {
             if (output(part).readLine() == null) {
                 throw part.crash();
             }
@@ -71,7 +71,7 @@ final class Loads {
     /** Completes when all have ended and their records are one. */
     CompletableFuture<Void> trade(long startMicros, Consumer<String> progress) throws IOException {
         List<CompletableFuture<Void>> ends = new ArrayList<>();
-        for (Member part : parts) {
+        for (ClusterProcess part : parts) {
             try (OutputStream input = part.process().getOutputStream()) {
                 input.write((startMicros + "\n").getBytes(StandardCharsets.US_ASCII));
             }
@@ -83,7 +83,7 @@ final class Loads {
                 .thenRun(this::joinRecords);
     }
 
-    private static void relay(Member part, Consumer<String> progress) {
+    private static void relay(ClusterProcess part, Consumer<String> progress) {
         output(part).lines().forEach(progress);
         if (part.process().onExit().join().exitValue() != 0) {
             throw part.crash();
@@ -107,7 +107,7 @@ final class Loads {
                 : folder.scratch().resolve("client-" + part + ".jsonl");
     }
 
-    private static BufferedReader output(Member part) {
+    private static BufferedReader output(ClusterProcess part) {
         return part.process().inputReader(StandardCharsets.UTF_8);
     }
 

@@ -13,7 +13,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -34,11 +33,11 @@ public final class LocalCluster implements AutoCloseable {
     private final Jvms jvms;
     private final ClusterFolder folder;
     private final Ports ports;
-    private final Calls calls = new Calls();
-    private final List<Member> routers = new CopyOnWriteArrayList<>();
-    private final List<Member> venues = new CopyOnWriteArrayList<>();
-    private final List<Member> loads = new CopyOnWriteArrayList<>();
-    private volatile @Nullable Blueprint blueprint;
+    private final JsonCalls calls = new JsonCalls();
+    private final List<ClusterProcess> routers = new CopyOnWriteArrayList<>();
+    private final List<ClusterProcess> venues = new CopyOnWriteArrayList<>();
+    private final List<ClusterProcess> loads = new CopyOnWriteArrayList<>();
+    private volatile @Nullable ScenarioConfigs blueprint;
     private volatile boolean closed;
 
     /** Takes the folder, and starts nothing yet. {@code afresh} replaces an earlier run, and never resumes. */
@@ -59,13 +58,14 @@ public final class LocalCluster implements AutoCloseable {
         awaitReady();
         synchronized (this) {
             checkOpen();
-            Folders.writePrivately(folder.info(), Calls.JSON.valueToTree(info()).toPrettyString() + "\n");
+            Folders.writePrivately(
+                    folder.info(), JsonCalls.JSON.valueToTree(info()).toPrettyString() + "\n");
         }
     }
 
     private synchronized void launch(long pricesStartMicros) throws IOException {
         checkOpen();
-        Blueprint written = Blueprint.write(scenario, folder, ports, pricesStartMicros, Map.of());
+        ScenarioConfigs written = ScenarioConfigs.write(scenario, folder, ports, pricesStartMicros);
         blueprint = written;
         int count = scenario.cluster().routers();
         for (int id = 0; id < count; id++) {
@@ -73,16 +73,16 @@ public final class LocalCluster implements AutoCloseable {
         }
         for (String name : scenario.venueNames()) {
             List<String> arguments =
-                    List.of("--config", Blueprint.venueFile(folder, name).toString());
+                    List.of("--config", ScenarioConfigs.venueFile(folder, name).toString());
             venues.add(member("venue-" + name, jvms.other("venue", count, folder.scratch(), arguments), false));
         }
-        venues.forEach(Member::start);
-        routers.forEach(Member::start);
+        venues.forEach(ClusterProcess::start);
+        routers.forEach(ClusterProcess::start);
     }
 
-    synchronized Member startLoad(String name, List<String> arguments) {
+    synchronized ClusterProcess startLoad(String name, List<String> arguments) {
         checkOpen();
-        Member load = member(name, jvms.other("load", routers.size(), folder.scratch(), arguments), true);
+        ClusterProcess load = member(name, jvms.other("load", routers.size(), folder.scratch(), arguments), true);
         loads.add(load);
         load.start();
         return load;
@@ -105,11 +105,11 @@ public final class LocalCluster implements AutoCloseable {
         return holderOf("follower", START_WITHIN).orElseThrow(() -> gaveUpOn("a follower"));
     }
 
-    public Member router(int id) {
+    public ClusterProcess router(int id) {
         return routers.get(id);
     }
 
-    public Calls calls() {
+    public JsonCalls calls() {
         return calls;
     }
 
@@ -122,7 +122,7 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     public ClusterInfo info() {
-        Blueprint plan = blueprint();
+        ScenarioConfigs plan = blueprint();
         List<ClusterInfo.Venue> venueInfo = new ArrayList<>();
         for (VenueConfig venue : plan.venues()) {
             long pid = venues.get(venue.venueIndex()).pid();
@@ -153,13 +153,13 @@ public final class LocalCluster implements AutoCloseable {
             return;
         }
         closed = true;
-        Member.retire(loads, STOP_WITHIN);
-        Member.retire(routers, STOP_WITHIN);
-        Member.retire(venues, STOP_WITHIN);
+        ClusterProcess.retire(loads, STOP_WITHIN);
+        ClusterProcess.retire(routers, STOP_WITHIN);
+        ClusterProcess.retire(venues, STOP_WITHIN);
         try (folder;
                 ports;
                 RealHost host = new RealHost()) {
-            Blueprint plan = blueprint;
+            ScenarioConfigs plan = blueprint;
             if (plan != null) {
                 Replication.deleteWitnesses(
                         host.memory(),
@@ -174,8 +174,8 @@ public final class LocalCluster implements AutoCloseable {
     /** Throws if a router or venue has ended without being told to. */
     void checkNoneCrashed() {
         checkOpen();
-        routers.forEach(Member::checkNotCrashed);
-        venues.forEach(Member::checkNotCrashed);
+        routers.forEach(ClusterProcess::checkNotCrashed);
+        venues.forEach(ClusterProcess::checkNotCrashed);
     }
 
     /** Of those routers that answer promptly. */
@@ -217,7 +217,8 @@ public final class LocalCluster implements AutoCloseable {
 
     private boolean allReady(List<JsonNode> statuses) {
         return !statuses.isEmpty()
-                && statuses.size() == routers.stream().filter(Member::canAnswer).count()
+                && statuses.size()
+                        == routers.stream().filter(ClusterProcess::canAnswer).count()
                 && statuses.stream()
                         .allMatch(status -> status.path("ready").asBoolean()
                                 && status.path("serving").asBoolean())
@@ -270,11 +271,11 @@ public final class LocalCluster implements AutoCloseable {
         return new IllegalStateException("gave up waiting for " + what + "; the routers say " + statuses());
     }
 
-    private Member member(String name, List<String> command, boolean piped) {
-        return new Member(name, command, folder.log(name), piped);
+    private ClusterProcess member(String name, List<String> command, boolean piped) {
+        return new ClusterProcess(name, command, folder.log(name), piped);
     }
 
-    private Blueprint blueprint() {
+    private ScenarioConfigs blueprint() {
         return Objects.requireNonNull(blueprint, "the cluster has not been started");
     }
 

@@ -7,7 +7,6 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
@@ -24,18 +23,13 @@ final class Ports implements AutoCloseable {
     private static final int BLOCKS = (END - FIRST) / BLOCK;
 
     private final List<ServerSocket> signs = new ArrayList<>();
-    private final Set<Integer> spokenFor;
+
     private int block;
     private int next = FIRST;
 
     /** Tries the same ports first whenever it is given the same {@code hint}. */
     Ports(Object hint) {
-        this(hint, Set.of());
-    }
 
-    /** @param spokenFor never taken, even while nothing listens there */
-    Ports(Object hint, Set<Integer> spokenFor) {
-        this.spokenFor = spokenFor;
         block = Math.floorMod(hint.hashCode(), BLOCKS);
     }
 
@@ -65,10 +59,7 @@ final class Ports implements AutoCloseable {
         }
     }
 
-    private ServerSocket bind(int port) throws IOException {
-        if (spokenFor.contains(port)) {
-            throw new BindException("port " + port + " is spoken for");
-        }
+    private static ServerSocket bind(int port) throws IOException {
         return new ServerSocket(port, 1, InetAddress.getByAddress(new byte[] {127, 0, 0, 1}));
     }
 }

@@ -91,11 +91,11 @@ public final class ScenarioRun {
     private void watch(CompletableFuture<Void> traded, CompletableFuture<Void> played, Usage usage) {
         CompletableFuture<Boolean> both = traded.thenCombine(played, (first, second) -> true);
         for (int checks = 1;
-                !Calls.await(both.copy().completeOnTimeout(false, CHECK_EVERY_MS, TimeUnit.MILLISECONDS));
+                !JsonCalls.await(both.copy().completeOnTimeout(false, CHECK_EVERY_MS, TimeUnit.MILLISECONDS));
                 checks++) {
             cluster.checkNoneCrashed();
             if (traded.isCompletedExceptionally() || played.isCompletedExceptionally()) {
-                Calls.await(traded.isCompletedExceptionally() ? traded : played);
+                JsonCalls.await(traded.isCompletedExceptionally() ? traded : played);
             }
             if (checks % CHECKS_PER_MEMORY_SAMPLE == 0) {
                 usage.sampleMemory();

@@ -77,7 +77,7 @@ final class Usage {
     }
 
     /** 0 for a router that is down, and where there is no {@code /proc}. */
-    private static long memoryKb(Member router) {
+    private static long memoryKb(ClusterProcess router) {
         try {
             return !router.isAlive()
                     ? 0

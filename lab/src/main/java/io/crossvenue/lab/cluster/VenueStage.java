@@ -1,6 +1,6 @@
 package io.crossvenue.lab.cluster;
 
-import io.crossvenue.lab.scenario.Event;
+import io.crossvenue.lab.scenario.ScenarioEvent;
 import io.crossvenue.lab.scenario.Timetable;
 import io.crossvenue.venue.config.VenueEvent;
 import java.net.URI;
@@ -12,13 +12,13 @@ import java.util.function.Supplier;
 
 /** Plays events on real venues, through their control APIs. It cannot reach routers, and only says what was due. */
 public class VenueStage implements Timetable.Stage {
-    private final Calls calls;
+    private final JsonCalls calls;
     private final Map<String, URI> controls;
     private final Consumer<String> say;
     private final Map<String, CompletableFuture<?>> lastCalls = new HashMap<>();
     private final CompletableFuture<Void> over = new CompletableFuture<>();
 
-    public VenueStage(Calls calls, Map<String, URI> controls, Consumer<String> say) {
+    public VenueStage(JsonCalls calls, Map<String, URI> controls, Consumer<String> say) {
         this.calls = calls;
         this.controls = controls;
         this.say = say;
@@ -29,7 +29,7 @@ public class VenueStage implements Timetable.Stage {
         controls.keySet().stream()
                 .map(venue -> post(venue, new VenueEvent.Start(startMicros)))
                 .toList()
-                .forEach(Calls::await);
+                .forEach(JsonCalls::await);
     }
 
     /** Completes when the time is over and every event has been played and undone. Fails if one could not be. */
@@ -41,15 +41,16 @@ public class VenueStage implements Timetable.Stage {
     public void warmupEnded() {}
 
     @Override
-    public Runnable strike(Event.AtRouters fault) {
-        say.accept("not played from here: " + Calls.JSON.valueToTree(fault));
+    public Runnable strike(ScenarioEvent.AtRouters fault) {
+        say.accept("not played from here: " + JsonCalls.JSON.valueToTree(fault));
         return () -> {};
     }
 
     @Override
     public void play(String venue, VenueEvent event) {
         if (!(event instanceof VenueEvent.Undo)) {
-            say.accept(venue + ": " + Calls.JSON.valueToTree(event).path("do").asText());
+            say.accept(
+                    venue + ": " + JsonCalls.JSON.valueToTree(event).path("do").asText());
         }
         inTurn("venue " + venue, () -> post(venue, event));
     }

@@ -3,9 +3,9 @@ package io.crossvenue.lab.load;
 import io.crossvenue.api.fix.report.Trade;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.Status;
-import io.crossvenue.lab.client.Heard;
-import io.crossvenue.wire.fix.FixFields;
-import io.crossvenue.wire.fix.Tag;
+import io.crossvenue.fix.FixFields;
+import io.crossvenue.fix.Tag;
+import io.crossvenue.lab.client.OrderUpdate;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -23,18 +23,18 @@ final class FixBlotter {
 
     private final Map<String, Booked> open = new HashMap<>();
     private final Set<String> finished = new LinkedHashSet<>();
-    private final Map<String, Heard.Corrected> corrected = new HashMap<>();
+    private final Map<String, OrderUpdate.Corrected> corrected = new HashMap<>();
     private final Set<String> correctionIds = new HashSet<>();
 
     /** An order's state as the report itself gives it, or null if its CumQty is no longer the sum of its fills. */
     @Nullable
-    Heard stated(FixFields report) {
+    OrderUpdate stated(FixFields report) {
         return corrected.containsKey(report.text(Tag.ORDER_ID)) ? null : heard(report, report.number(Tag.CUM_QTY));
     }
 
     /** Returns the order's state after this event, or null if the event was booked before. */
     @Nullable
-    Heard book(FixFields report) {
+    OrderUpdate book(FixFields report) {
         String orderId = report.text(Tag.ORDER_ID);
         if (report.has(Tag.EXEC_REF_ID)
                 || (report.has(Tag.TEXT) && report.text(Tag.TEXT).equals(Trade.LATE_FILL))) {
@@ -48,7 +48,7 @@ final class FixBlotter {
             return null;
         }
         booked.filled += report.has(Tag.LAST_QTY) ? report.number(Tag.LAST_QTY) : 0;
-        Heard heard = heard(report, booked.filled);
+        OrderUpdate heard = heard(report, booked.filled);
         if (heard.status().isFinal()) {
             open.remove(orderId);
             finished.add(orderId);
@@ -64,19 +64,19 @@ final class FixBlotter {
     }
 
     /** CumQty is net of corrections, and the record's filled size is not. */
-    private Heard correct(String orderId, FixFields report) {
+    private OrderUpdate correct(String orderId, FixFields report) {
         long change = switch (report.character(Tag.EXEC_TYPE)) {
             case 'H' -> -report.number(Tag.LAST_QTY);
             case 'F' -> report.number(Tag.LAST_QTY);
             default -> 0;
         };
-        Heard.Corrected now =
-                corrected.getOrDefault(orderId, Heard.Corrected.NOTHING).plus(change);
+        OrderUpdate.Corrected now =
+                corrected.getOrDefault(orderId, OrderUpdate.Corrected.NOTHING).plus(change);
         corrected.put(orderId, now);
         return heard(report, report.number(Tag.CUM_QTY) - now.sizeChange());
     }
 
-    private Heard heard(FixFields report, long filled) {
+    private OrderUpdate heard(FixFields report, long filled) {
         Status status = switch (report.character(Tag.ORD_STATUS)) {
             case '2' -> Status.FILLED;
             case '4' -> Status.CANCELLED;
@@ -87,9 +87,9 @@ final class FixBlotter {
         };
         String clientOrderId = report.text(report.has(Tag.ORIG_CL_ORD_ID) ? Tag.ORIG_CL_ORD_ID : Tag.CL_ORD_ID);
         String orderId = report.text(Tag.ORDER_ID);
-        Heard.Corrected beside = corrected.getOrDefault(orderId, Heard.Corrected.NOTHING);
+        OrderUpdate.Corrected beside = corrected.getOrDefault(orderId, OrderUpdate.Corrected.NOTHING);
         boolean byHand = report.has(Tag.TEXT) && report.text(Tag.TEXT).endsWith(Child.BY_HAND);
-        return new Heard(clientOrderId, orderId, status, filled, byHand ? beside.settledByHand() : beside);
+        return new OrderUpdate(clientOrderId, orderId, status, filled, byHand ? beside.settledByHand() : beside);
     }
 
     private static final class Booked {

@@ -3,20 +3,20 @@ package io.crossvenue.lab.load;
 import io.crossvenue.api.fix.report.Answers;
 import io.crossvenue.api.fix.report.Reporter;
 import io.crossvenue.api.fix.request.Codes;
-import io.crossvenue.api.fix.session.Session;
+import io.crossvenue.api.fix.session.AcceptorSession;
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.order.Terms;
-import io.crossvenue.lab.client.Answer;
-import io.crossvenue.lab.client.Heard;
+import io.crossvenue.fix.FixConnection;
+import io.crossvenue.fix.FixFields;
+import io.crossvenue.fix.FixWriter;
+import io.crossvenue.fix.Tag;
+import io.crossvenue.lab.client.OrderUpdate;
+import io.crossvenue.lab.client.ReplyListener;
 import io.crossvenue.lab.client.TraderLine;
 import io.crossvenue.lab.traffic.PlannedOrder;
 import io.crossvenue.platform.Address;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.platform.Network;
-import io.crossvenue.wire.fix.FixConnection;
-import io.crossvenue.wire.fix.FixFields;
-import io.crossvenue.wire.fix.FixWriter;
-import io.crossvenue.wire.fix.Tag;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -35,7 +35,7 @@ final class FixLine implements TraderLine, FixConnection.Listener {
     private final FixConnection connection;
     private final long dialledMicros;
     /** By the request's ClOrdID. */
-    private final Map<String, Answer> unanswered = new HashMap<>();
+    private final Map<String, ReplyListener> unanswered = new HashMap<>();
     /** Requests made before the socket was up. */
     private final List<Runnable> early = new ArrayList<>();
 
@@ -52,12 +52,12 @@ final class FixLine implements TraderLine, FixConnection.Listener {
         this.resume = resume;
         this.listener = listener;
         dialledMicros = loop.wallMicros();
-        connection = new FixConnection(loop, Session.SETTINGS, loop::wallMicros, this);
+        connection = new FixConnection(loop, AcceptorSession.SETTINGS, loop::wallMicros, this);
         network.connect(loop, router, connection);
     }
 
     @Override
-    public void submit(PlannedOrder order, Answer answer) {
+    public void submit(PlannedOrder order, ReplyListener answer) {
         ask('D', order.clientOrderId(), answer, out -> {
             Terms terms = order.terms();
             describe(out, order)
@@ -75,7 +75,7 @@ final class FixLine implements TraderLine, FixConnection.Listener {
     }
 
     @Override
-    public void cancel(PlannedOrder order, String orderId, Answer answer) {
+    public void cancel(PlannedOrder order, String orderId, ReplyListener answer) {
         ask(
                 'F',
                 "cancel-" + orderId,
@@ -92,7 +92,7 @@ final class FixLine implements TraderLine, FixConnection.Listener {
     }
 
     /** A request made while dialling may be a repeat of one that an earlier line took, and says so. */
-    private void ask(char type, String clOrdId, Answer answer, Consumer<FixWriter> body) {
+    private void ask(char type, String clOrdId, ReplyListener answer, Consumer<FixWriter> body) {
         unanswered.put(clOrdId, answer);
         boolean dialling = !connection.isOpen();
         Runnable send = () -> {
@@ -119,7 +119,7 @@ final class FixLine implements TraderLine, FixConnection.Listener {
 
     @Override
     public void opened() {
-        FixWriter logon = connection.beginLogon(account.name(), Session.COMP_ID, HEARTBEAT_SEC);
+        FixWriter logon = connection.beginLogon(account.name(), AcceptorSession.COMP_ID, HEARTBEAT_SEC);
         if (!resume.cursor().isEmpty()) {
             logon.number(Tag.RAW_DATA_LENGTH, resume.cursor().length()).text(Tag.RAW_DATA, resume.cursor());
         }
@@ -164,7 +164,7 @@ final class FixLine implements TraderLine, FixConnection.Listener {
     private void report(FixFields report) {
         char type = report.character(Tag.EXEC_TYPE);
         boolean asked = report.has(Tag.ORD_STATUS_REQ_ID);
-        Answer answer = asked ? null : unanswered.remove(report.text(Tag.CL_ORD_ID));
+        ReplyListener answer = asked ? null : unanswered.remove(report.text(Tag.CL_ORD_ID));
         if (report.character(Tag.ORD_STATUS) == '8') {
             if (answer != null
                     && report.has(Tag.ORD_REJ_REASON)
@@ -179,12 +179,12 @@ final class FixLine implements TraderLine, FixConnection.Listener {
             }
         } else if (type == 'I' || type == '8') {
             // A repeat on the same line is not marked as one, and is rejected as a duplicate with its order's status.
-            Heard stated = account.blotter().stated(report);
+            OrderUpdate stated = account.blotter().stated(report);
             if (stated != null) {
                 listener.read(stated, dialledMicros);
             }
         } else {
-            Heard heard = account.blotter().book(report);
+            OrderUpdate heard = account.blotter().book(report);
             if (heard != null) {
                 listener.streamed(heard);
             }
@@ -202,7 +202,7 @@ final class FixLine implements TraderLine, FixConnection.Listener {
         }
     }
 
-    private void cancelRejected(FixFields reject, @Nullable Answer answer) {
+    private void cancelRejected(FixFields reject, @Nullable ReplyListener answer) {
         char status = reject.character(Tag.ORD_STATUS);
         if (answer != null && status == '8') {
             answer.refused(reject.text(Tag.TEXT));
@@ -211,7 +211,7 @@ final class FixLine implements TraderLine, FixConnection.Listener {
         }
     }
 
-    private void rejected(FixFields reject, @Nullable Answer answer) {
+    private void rejected(FixFields reject, @Nullable ReplyListener answer) {
         if (reject.character(Tag.REF_MSG_TYPE) == 'H') {
             connection.logout("a status request was not answered: " + reject.text(Tag.TEXT));
         } else if (answer != null && reject.number(Tag.BUSINESS_REJECT_REASON) == Answers.NOT_AVAILABLE) {

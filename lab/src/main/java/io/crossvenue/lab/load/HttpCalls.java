@@ -1,7 +1,7 @@
 package io.crossvenue.lab.load;
 
-import io.crossvenue.lab.client.Answer;
 import io.crossvenue.lab.client.Probed;
+import io.crossvenue.lab.client.ReplyListener;
 import io.crossvenue.lab.traffic.PlannedOrder;
 import io.crossvenue.platform.Loop;
 import io.vertx.core.Future;
@@ -26,15 +26,15 @@ final class HttpCalls {
         this.pool = pool;
     }
 
-    void submit(String key, PlannedOrder order, Answer answer) {
-        call(HttpMethod.POST, ORDERS, key, OrderJson.submit(order), reply -> tell(reply, answer));
+    void submit(String key, PlannedOrder order, ReplyListener answer) {
+        call(HttpMethod.POST, ORDERS, key, OrderMessage.submit(order), reply -> tell(reply, answer));
     }
 
-    void cancel(String key, String orderId, Answer answer) {
+    void cancel(String key, String orderId, ReplyListener answer) {
         call(HttpMethod.DELETE, ORDERS + "/" + orderId, key, null, reply -> tell(reply, answer));
     }
 
-    void read(String key, String orderId, Answer answer) {
+    void read(String key, String orderId, ReplyListener answer) {
         call(HttpMethod.GET, ORDERS + "/" + orderId, key, null, reply -> tell(reply, answer));
     }
 
@@ -77,9 +77,10 @@ final class HttpCalls {
         }));
     }
 
-    private static void tell(Reply reply, Answer answer) {
-        OrderJson body =
-                reply.text.startsWith("{") ? OrderJson.read(reply.text) : new OrderJson(null, "", false, reply.text);
+    private static void tell(Reply reply, ReplyListener answer) {
+        OrderMessage body = reply.text.startsWith("{")
+                ? OrderMessage.read(reply.text)
+                : new OrderMessage(null, "", false, reply.text);
         if (body.order() != null) {
             answer.order(body.order());
             return;

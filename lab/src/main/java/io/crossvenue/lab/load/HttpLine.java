@@ -1,7 +1,7 @@
 package io.crossvenue.lab.load;
 
-import io.crossvenue.lab.client.Answer;
-import io.crossvenue.lab.client.Heard;
+import io.crossvenue.lab.client.OrderUpdate;
+import io.crossvenue.lab.client.ReplyListener;
 import io.crossvenue.lab.client.TraderLine;
 import io.crossvenue.lab.traffic.PlannedOrder;
 import io.crossvenue.platform.Loop;
@@ -27,7 +27,7 @@ final class HttpLine implements TraderLine {
         this.key = key;
         this.listener = listener;
         ClientWebSocket stream = streams.webSocket();
-        stream.textMessageHandler(text -> whileOpen(() -> received(OrderJson.read(text))));
+        stream.textMessageHandler(text -> whileOpen(() -> received(OrderMessage.read(text))));
         stream.closeHandler(nothing -> whileOpen(() -> fail("the stream closed")));
         stream.exceptionHandler(failure -> whileOpen(() -> fail(String.valueOf(failure.getMessage()))));
         WebSocketConnectOptions options = new WebSocketConnectOptions()
@@ -39,12 +39,12 @@ final class HttpLine implements TraderLine {
     }
 
     @Override
-    public void submit(PlannedOrder order, Answer answer) {
+    public void submit(PlannedOrder order, ReplyListener answer) {
         calls.submit(key, order, answer);
     }
 
     @Override
-    public void cancel(PlannedOrder order, String orderId, Answer answer) {
+    public void cancel(PlannedOrder order, String orderId, ReplyListener answer) {
         calls.cancel(key, orderId, answer);
     }
 
@@ -55,8 +55,8 @@ final class HttpLine implements TraderLine {
         connected.onSuccess(WebSocket::close);
     }
 
-    private void received(OrderJson message) {
-        Heard order = message.order();
+    private void received(OrderMessage message) {
+        OrderUpdate order = message.order();
         if (order != null) {
             listener.streamed(order);
         }

@@ -1,7 +1,7 @@
 package io.crossvenue.lab.load;
 
 import io.crossvenue.lab.client.ClientRecord;
-import io.crossvenue.lab.client.Floor;
+import io.crossvenue.lab.client.TradingFloor;
 import io.crossvenue.lab.scenario.Scenario;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.platform.Tls;
@@ -32,12 +32,12 @@ public final class Load implements AutoCloseable {
                     new FileSystemOptions().setClassPathResolvingEnabled(false).setFileCachingEnabled(false)));
     private final Loop loop = host.adopt(((ContextInternal) vertx.getOrCreateContext()).nettyEventLoop());
     private final RecordFile record;
-    private final Floor floor;
+    private final TradingFloor floor;
 
     /** {@code keys} are the traders', by number. */
     public Load(
             Scenario scenario,
-            Floor.Plan plan,
+            TradingFloor.Plan plan,
             List<LoadConfig.Router> routers,
             List<String> keys,
             @Nullable Path authority,
@@ -45,7 +45,7 @@ public final class Load implements AutoCloseable {
             throws IOException {
         record = new RecordFile(host, recordFile);
         Tls tls = authority != null && routers.get(0).secure() ? new Tls(authority, null, null, false) : null;
-        floor = onLoop(() -> new Floor(
+        floor = onLoop(() -> new TradingFloor(
                 scenario,
                 plan,
                 loop,

@@ -1,8 +1,8 @@
 package io.crossvenue.lab.load;
 
-import io.crossvenue.lab.client.Answer;
 import io.crossvenue.lab.client.Dialer;
 import io.crossvenue.lab.client.Probed;
+import io.crossvenue.lab.client.ReplyListener;
 import io.crossvenue.lab.client.TraderLine;
 import io.crossvenue.lab.scenario.Scenario;
 import io.crossvenue.lab.traffic.PlannedOrder;
@@ -86,12 +86,12 @@ final class RealDialer implements Dialer {
     }
 
     @Override
-    public void submitAside(int router, PlannedOrder order, Answer answer) {
+    public void submitAside(int router, PlannedOrder order, ReplyListener answer) {
         routers.get(router).aside.submit(keys.get(order.trader()), order, answer);
     }
 
     @Override
-    public void readAside(int router, PlannedOrder order, String orderId, Answer answer) {
+    public void readAside(int router, PlannedOrder order, String orderId, ReplyListener answer) {
         routers.get(router).aside.read(keys.get(order.trader()), orderId, answer);
     }
 

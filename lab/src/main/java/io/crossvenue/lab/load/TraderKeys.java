@@ -1,8 +1,8 @@
 package io.crossvenue.lab.load;
 
+import io.crossvenue.config.DeskCsv;
+import io.crossvenue.config.Text;
 import io.crossvenue.lab.scenario.Scenario;
-import io.crossvenue.router.config.DeskCsv;
-import io.crossvenue.router.config.Text;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;

@@ -1,5 +1,7 @@
 package io.crossvenue.lab.policy;
 
+import io.crossvenue.adapter.OrderSession;
+import io.crossvenue.adapter.VenueAdapter;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.lead.Tactics;
 import io.crossvenue.core.order.Order;
@@ -7,15 +9,10 @@ import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.plan.Offer;
 import io.crossvenue.core.plan.Planner;
 import io.crossvenue.core.settle.VenueTiming;
-import io.crossvenue.platform.Address;
 import io.crossvenue.platform.Loop;
-import io.crossvenue.platform.Network;
-import io.crossvenue.router.Policy;
-import io.crossvenue.wire.orders.OrderSession;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.BiFunction;
-import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -71,13 +68,9 @@ public enum Baseline implements Policy {
     }
 
     @Override
-    public OrderSession connect(
-            Network network, Loop loop, Address address, String sender, String venue, OrderSession.Listener listener) {
-        Function<OrderSession.Listener, OrderSession> dial =
-                hearer -> Policy.STANDARD.connect(network, loop, address, sender, venue, hearer);
-        return interposer == null
-                ? dial.apply(listener)
-                : interposer.apply(loop, listener).over(dial);
+    public VenueAdapter adapter() {
+        VenueAdapter real = Policy.STANDARD.adapter();
+        return interposer == null ? real : new InterposingAdapter(real, interposer);
     }
 
     private static class AsksLate implements Tactics {

@@ -1,7 +1,7 @@
 package io.crossvenue.lab.policy;
 
+import io.crossvenue.core.venue.VenueOrder;
 import io.crossvenue.platform.Loop;
-import io.crossvenue.wire.orders.Request;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -16,11 +16,11 @@ final class GuessSession extends Presumer {
     }
 
     @Override
-    public void send(Request request) {
-        if (request instanceof Request.Query && fruitless.merge(request.id(), 1, Integer::sum) > QUERIES) {
-            presumeEnded(request.id());
+    public void query(VenueOrder child, long queryId, long afterSize) {
+        if (fruitless.merge(child.childId(), 1, Integer::sum) > QUERIES) {
+            presumeEnded(child.childId());
         }
-        write(request);
+        super.query(child, queryId, afterSize);
     }
 
     @Override

@@ -1,19 +1,26 @@
 package io.crossvenue.lab.policy;
 
+import io.crossvenue.adapter.OrderSession;
+import io.crossvenue.core.order.Side;
+import io.crossvenue.core.venue.CorrectionPage;
+import io.crossvenue.core.venue.Guarantees;
+import io.crossvenue.core.venue.StatusPage;
+import io.crossvenue.core.venue.VenueOrder;
+import io.crossvenue.core.venue.VenueReport;
 import io.crossvenue.platform.Loop;
-import io.crossvenue.wire.orders.OrderSession;
-import io.crossvenue.wire.orders.Request;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sits between a router and its connection to a venue. The router has no switch that would make it break a safety rule,
- * so an unsafe policy does it here, behind its back.
+ * Sits between a router and its session with a venue, and by default passes everything on. The router has no switch that
+ * would make it break a safety rule, so an unsafe policy does it here, behind its back.
  */
-abstract class Interposer implements OrderSession, OrderSession.Listener {
+class Interposer implements OrderSession, OrderSession.Listener {
     final Loop loop;
     final Listener router;
     private @Nullable OrderSession venue;
+    private boolean open = true;
 
     Interposer(Loop loop, Listener router) {
         this.loop = loop;
@@ -26,43 +33,87 @@ abstract class Interposer implements OrderSession, OrderSession.Listener {
     }
 
     final boolean open() {
-        return venue != null;
-    }
-
-    final void write(Request request) {
-        if (venue != null) {
-            venue.send(request);
-        }
+        return open;
     }
 
     @Override
-    public final void flush() {
-        if (venue != null) {
-            venue.flush();
-        }
+    public Guarantees guarantees() {
+        return venue().guarantees();
     }
 
     @Override
-    public final void close() {
-        if (venue != null) {
-            venue.close();
-            venue = null;
-        }
+    public void place(VenueOrder child) {
+        venue().place(child);
     }
 
     @Override
-    public final void loggedOn(long venueMicros) {
+    public void cancel(String childId, String symbol, Side side) {
+        venue().cancel(childId, symbol, side);
+    }
+
+    @Override
+    public void query(VenueOrder child, long queryId, long afterSize) {
+        venue().query(child, queryId, afterSize);
+    }
+
+    @Override
+    public void list(String requestId, long sinceMicros, long cursor) {
+        venue().list(requestId, sinceMicros, cursor);
+    }
+
+    @Override
+    public void corrections(String requestId, long cursor) {
+        venue().corrections(requestId, cursor);
+    }
+
+    @Override
+    public void flush() {
+        venue().flush();
+    }
+
+    @Override
+    public void close() {
+        open = false;
+        venue().close();
+    }
+
+    @Override
+    public void loggedOn(long venueMicros) {
         router.loggedOn(venueMicros);
     }
 
     @Override
-    public final void heartbeat(long venueMicros) {
+    public void heartbeat(long venueMicros) {
         router.heartbeat(venueMicros);
     }
 
     @Override
-    public final void closed(String why) {
-        venue = null;
+    public void report(VenueReport report) {
+        router.report(report);
+    }
+
+    @Override
+    public void statusPage(StatusPage page) {
+        router.statusPage(page);
+    }
+
+    @Override
+    public void correctionPage(CorrectionPage page) {
+        router.correctionPage(page);
+    }
+
+    @Override
+    public void pageRefused(VenueReport.Trouble trouble) {
+        router.pageRefused(trouble);
+    }
+
+    @Override
+    public void closed(String why) {
+        open = false;
         router.closed(why);
+    }
+
+    private OrderSession venue() {
+        return Objects.requireNonNull(venue);
     }
 }

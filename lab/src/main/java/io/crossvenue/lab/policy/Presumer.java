@@ -1,7 +1,8 @@
 package io.crossvenue.lab.policy;
 
+import io.crossvenue.core.order.ChildState;
+import io.crossvenue.core.venue.VenueReport;
 import io.crossvenue.platform.Loop;
-import io.crossvenue.wire.orders.Reply;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -27,17 +28,18 @@ abstract class Presumer extends Interposer {
     void found(String id) {}
 
     @Override
-    public final void received(Reply reply) {
-        venueMicros = Math.max(venueMicros, reply.atMicros());
-        if (presumed.contains(reply.id())) {
+    public final void report(VenueReport report) {
+        venueMicros = Math.max(venueMicros, report.atMicros());
+        if (presumed.contains(report.childId())) {
             return;
         }
-        if (reply instanceof Reply.Execution report && report.reason() != Reply.Reason.UNAVAILABLE) {
-            note(reply.id(), report.filled(), report.trade() == null ? List.of() : List.of(report.trade()));
-        } else if (reply instanceof Reply.Status status && status.state() != Reply.State.NOT_FOUND) {
-            note(reply.id(), status.filled(), status.trades());
+        if (report instanceof VenueReport.Found found) {
+            Known known = children.computeIfAbsent(found.childId(), unused -> new Known());
+            known.filled = Math.max(known.filled, found.filled());
+            found.executions().forEach(trade -> known.trades.put(trade.execId(), trade.size()));
+            found(found.childId());
         }
-        router.received(reply);
+        router.report(report);
     }
 
     /** Ends the child with what is known to have filled, unless some of those fills have yet to be itemised. */
@@ -47,16 +49,17 @@ abstract class Presumer extends Interposer {
             long itemised =
                     known.trades.values().stream().mapToLong(Long::longValue).sum();
             if (open() && itemised == known.filled && presumed.add(id)) {
-                router.received(new Reply.Execution(
-                        id, venueMicros, Reply.State.CANCELLED, known.filled, null, Reply.Reason.NONE));
+                router.report(new VenueReport.Found(
+                        id,
+                        venueMicros,
+                        0,
+                        venueMicros,
+                        ChildState.CANCELLED,
+                        known.filled,
+                        List.of(),
+                        VenueReport.Trouble.NONE,
+                        ""));
             }
         });
-    }
-
-    private void note(String id, long filled, List<Reply.Trade> trades) {
-        Known known = children.computeIfAbsent(id, unused -> new Known());
-        known.filled = Math.max(known.filled, filled);
-        trades.forEach(trade -> known.trades.put(trade.execId(), trade.size()));
-        found(id);
     }
 }

@@ -1,9 +1,9 @@
 package io.crossvenue.lab.policy;
 
 import io.crossvenue.core.Time;
+import io.crossvenue.core.venue.VenueOrder;
+import io.crossvenue.core.venue.VenueReport;
 import io.crossvenue.platform.Loop;
-import io.crossvenue.wire.orders.Reply;
-import io.crossvenue.wire.orders.Request;
 import java.util.HashSet;
 import java.util.Set;
 
@@ -18,21 +18,19 @@ final class RetrySession extends Interposer {
     }
 
     @Override
-    public void send(Request request) {
-        write(request);
-        if (request instanceof Request.NewOrder) {
-            unanswered.add(request.id());
-            loop.schedule(TIMEOUT_NS, () -> {
-                if (open() && unanswered.contains(request.id())) {
-                    send(request);
-                }
-            });
-        }
+    public void place(VenueOrder child) {
+        super.place(child);
+        unanswered.add(child.childId());
+        loop.schedule(TIMEOUT_NS, () -> {
+            if (open() && unanswered.contains(child.childId())) {
+                place(child);
+            }
+        });
     }
 
     @Override
-    public void received(Reply reply) {
-        unanswered.remove(reply.id());
-        router.received(reply);
+    public void report(VenueReport report) {
+        unanswered.remove(report.childId());
+        router.report(report);
     }
 }

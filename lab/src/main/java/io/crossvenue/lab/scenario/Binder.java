@@ -8,7 +8,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.exc.ValueInstantiationException;
-import io.crossvenue.router.config.YamlTree;
+import io.crossvenue.config.YamlTree;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;

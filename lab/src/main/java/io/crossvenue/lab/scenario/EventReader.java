@@ -24,29 +24,29 @@ final class EventReader {
     }
 
     /** In order of time, and then of the file. */
-    List<Event> read(JsonNode list) {
+    List<ScenarioEvent> read(JsonNode list) {
         check(list.isArray() || list.isMissingNode(), "events", "must be a list");
-        List<Event> events = new ArrayList<>();
+        List<ScenarioEvent> events = new ArrayList<>();
         for (JsonNode item : list) {
             String path = "events." + events.size();
             check(item.isObject(), path, "must be a map with atSec and do");
             events.add(event(item.deepCopy(), path));
         }
-        events.sort(Comparator.comparingDouble(Event::atSec));
+        events.sort(Comparator.comparingDouble(ScenarioEvent::atSec));
         return List.copyOf(events);
     }
 
-    private Event event(ObjectNode item, String path) {
+    private ScenarioEvent event(ObjectNode item, String path) {
         double atSec = item.path("atSec").asDouble(-1);
         check(atSec >= 0 && atSec <= 1e7, path + ".atSec", "must be a number of seconds, from 0");
         checkContract(item, path);
         return switch (item.path("do").asText()) {
-            case "burst" -> binder.bind(item.without("do"), path, Event.Burst.class);
-            case "rate" -> binder.bind(item.without("do"), path, Event.Rate.class);
+            case "burst" -> binder.bind(item.without("do"), path, ScenarioEvent.Burst.class);
+            case "rate" -> binder.bind(item.without("do"), path, ScenarioEvent.Rate.class);
             case "kill", "pause", "isolate", "venueIsolate", "clockSkew" -> atRouters(item, path);
             case "jump", "close" -> {
                 check(!item.has("venue"), path + ".venue", "is not a key of this event, which is at every venue");
-                yield atVenues(atSec, Event.ALL, item, path);
+                yield atVenues(atSec, ScenarioEvent.ALL, item, path);
             }
             case "faults",
                     "settings",
@@ -61,29 +61,29 @@ final class EventReader {
         };
     }
 
-    private Event atRouters(ObjectNode item, String path) {
-        Event.AtRouters event = binder.bind(item, path, Event.AtRouters.class);
-        check(event.fault() != Event.Fault.CLOCK_SKEW || item.has("ms"), path + ".ms", "is missing");
+    private ScenarioEvent atRouters(ObjectNode item, String path) {
+        ScenarioEvent.AtRouters event = binder.bind(item, path, ScenarioEvent.AtRouters.class);
+        check(event.fault() != ScenarioEvent.Fault.CLOCK_SKEW || item.has("ms"), path + ".ms", "is missing");
         int routers = scenario.cluster().routers();
         check(
                 event.routers(routers, role -> List.of()).stream().allMatch(router -> router < routers),
                 path + ".target",
                 "must be below " + routers + ", the number of routers");
         check(
-                !event.target().contains(Event.AtRouters.FOLLOWER)
+                !event.target().contains(ScenarioEvent.AtRouters.FOLLOWER)
                         || scenario.cluster().replicasOfEachShard() > 1,
                 path + ".target",
                 "cannot be follower when a shard has one replica");
         return event;
     }
 
-    private Event atVenues(double atSec, String venue, ObjectNode item, String path) {
+    private ScenarioEvent atVenues(double atSec, String venue, ObjectNode item, String path) {
         check(
-                venue.equals(Event.ALL) || scenario.venues().containsKey(venue),
+                venue.equals(ScenarioEvent.ALL) || scenario.venues().containsKey(venue),
                 path + ".venue",
                 "must be all or one of " + String.join(", ", scenario.venueNames()));
         check(!item.has("perSec"), path + ".perSec", "is not a key of this event");
-        return new Event.AtVenues(atSec, venue, binder.bind(item, path, VenueEvent.class));
+        return new ScenarioEvent.AtVenues(atSec, venue, binder.bind(item, path, VenueEvent.class));
     }
 
     private void checkContract(ObjectNode item, String path) {

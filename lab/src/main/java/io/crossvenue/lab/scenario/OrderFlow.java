@@ -39,7 +39,7 @@ public record OrderFlow(
     }
 
     /** How a burst's orders behave: like these, except where the burst says. */
-    public OrderFlow during(Event.Burst burst) {
+    public OrderFlow during(ScenarioEvent.Burst burst) {
         return new OrderFlow(
                 perSec,
                 skew,

@@ -2,7 +2,7 @@ package io.crossvenue.lab.scenario;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import io.crossvenue.router.config.YamlTree;
+import io.crossvenue.config.YamlTree;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.HashMap;

@@ -1,8 +1,8 @@
 package io.crossvenue.lab.scenario;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
-import io.crossvenue.router.config.FeeEntry;
-import io.crossvenue.router.config.VenueEntry;
+import io.crossvenue.config.FeeEntry;
+import io.crossvenue.config.VenueEntry;
 import io.crossvenue.venue.config.VenueConfig;
 import io.crossvenue.venue.config.VenueSettings;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +25,10 @@ public final class PublishedTerms {
                 whole(venue.queriesPerSec()),
                 null,
                 null,
-                JSON.convertValue(venue.selfTrade(), String.class));
+                JSON.convertValue(venue.selfTrade(), String.class),
+                null,
+                null,
+                null);
     }
 
     private static @Nullable Integer whole(@Nullable Double perSec) {

@@ -32,7 +32,7 @@ public record Scenario(
         OrderFlow orders,
         Faults faults,
         Map<String, VenueSettings> venues,
-        List<Event> events,
+        List<ScenarioEvent> events,
         JsonNode source) {
 
     /** As a venue's start: its fair prices stand still until it is told when to start them. */
@@ -49,7 +49,8 @@ public record Scenario(
         Bounds.require(venues != null && !venues.isEmpty() && venues.size() <= 64, "venues must name 1 to 64 venues");
         for (String name : venues.keySet()) {
             Bounds.require(
-                    name.matches("\\w[\\w.-]{0,31}") && !name.equals(Event.ALL), "venues cannot name one " + name);
+                    name.matches("\\w[\\w.-]{0,31}") && !name.equals(ScenarioEvent.ALL),
+                    "venues cannot name one " + name);
         }
         faults = Objects.requireNonNullElse(faults, Faults.NONE);
     }
@@ -88,9 +89,10 @@ public record Scenario(
     /** Whether some venue may bust a fill or change its price, and so have news after an order's end. */
     public boolean correctsFills() {
         Stream<Faults> set = events.stream()
-                .map(event -> event instanceof Event.AtVenues at && at.event() instanceof VenueEvent.SetFaults change
-                        ? change.set()
-                        : Faults.NONE);
+                .map(event ->
+                        event instanceof ScenarioEvent.AtVenues at && at.event() instanceof VenueEvent.SetFaults change
+                                ? change.set()
+                                : Faults.NONE);
         return Stream.concat(venues.values().stream().map(venue -> faults.with(venue.faults())), set)
                 .anyMatch(shares -> shares.share(Fault.BUST) > 0 || shares.share(Fault.PRICE_CORRECTION) > 0);
     }
@@ -100,7 +102,7 @@ public record Scenario(
     }
 
     /** With other events, which {@code source} does not show. */
-    public Scenario withEvents(List<Event> others) {
+    public Scenario withEvents(List<ScenarioEvent> others) {
         return new Scenario(
                 seed,
                 warmupSec,

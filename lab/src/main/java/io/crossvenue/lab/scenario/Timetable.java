@@ -33,7 +33,7 @@ public final class Timetable {
     /** Call it on the loop. */
     public void start() {
         add(scenario.sinceStartMicros(0), stage::warmupEnded);
-        for (Event event : scenario.events()) {
+        for (ScenarioEvent event : scenario.events()) {
             if (event.atSec() <= scenario.durationSec()) {
                 add(scenario.sinceStartMicros(event.atSec()), () -> play(event));
             }
@@ -42,8 +42,8 @@ public final class Timetable {
         awaitNext();
     }
 
-    private void play(Event event) {
-        if (event instanceof Event.AtRouters fault) {
+    private void play(ScenarioEvent event) {
+        if (event instanceof ScenarioEvent.AtRouters fault) {
             Runnable undo = stage.strike(fault);
             undos.add(undo);
             if (fault.forSec() != null) {
@@ -53,15 +53,15 @@ public final class Timetable {
                     undo.run();
                 });
             }
-        } else if (event instanceof Event.AtVenues at) {
+        } else if (event instanceof ScenarioEvent.AtVenues at) {
             play(at.venue(), at.event());
-        } else if (event instanceof Event.Rate rate && rate.updatesPerSec() != null) {
-            play(Event.ALL, new VenueEvent.Rate(rate.updatesPerSec()));
+        } else if (event instanceof ScenarioEvent.Rate rate && rate.updatesPerSec() != null) {
+            play(ScenarioEvent.ALL, new VenueEvent.Rate(rate.updatesPerSec()));
         }
     }
 
     private void play(String venue, VenueEvent event) {
-        for (String name : venue.equals(Event.ALL) ? scenario.venueNames() : List.of(venue)) {
+        for (String name : venue.equals(ScenarioEvent.ALL) ? scenario.venueNames() : List.of(venue)) {
             stage.play(name, event);
         }
     }
@@ -69,7 +69,7 @@ public final class Timetable {
     private void end() {
         steps.clear();
         undos.forEach(Runnable::run);
-        play(Event.ALL, new VenueEvent.Undo());
+        play(ScenarioEvent.ALL, new VenueEvent.Undo());
         stage.timeOver();
     }
 
@@ -93,7 +93,7 @@ public final class Timetable {
         void warmupEnded();
 
         /** Does this to the routers that the target means now, and returns what undoes it. */
-        Runnable strike(Event.AtRouters fault);
+        Runnable strike(ScenarioEvent.AtRouters fault);
 
         void play(String venue, VenueEvent event);
 

@@ -1,8 +1,8 @@
 package io.crossvenue.lab.sim;
 
 import io.crossvenue.lab.cluster.Folders;
+import io.crossvenue.lab.policy.Policy;
 import io.crossvenue.lab.scenario.Scenario;
-import io.crossvenue.router.Policy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,7 +23,7 @@ public final class Campaign {
 
     /** Hears each seed's end, one at a time. */
     public interface Listener {
-        void finished(long seed, Verdict verdict);
+        void finished(long seed, SimResult verdict);
     }
 
     public Campaign(Scenario scenario, Policy policy, Listener listener) {
@@ -61,7 +61,7 @@ public final class Campaign {
             if (Files.notExists(folder)) {
                 Files.createDirectory(folder); // Unlike createDirectories, it never brings a discarded parent back.
             }
-            Verdict verdict = Simulation.run(Shapes.draw(scenario, seed, policy), folder, progress -> {});
+            SimResult verdict = Simulation.run(SetupGenerator.draw(scenario, seed, policy), folder, progress -> {});
             synchronized (coverage) {
                 coverage.add(verdict.counts());
                 listener.finished(seed, verdict);

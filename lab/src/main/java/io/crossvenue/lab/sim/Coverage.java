@@ -25,8 +25,8 @@ public final class Coverage {
             VenueBranch.class,
             Fault.class,
             Trouble.class,
-            Upheavals.Upheaval.class,
-            Whims.Whim.class,
+            RareFaults.Upheaval.class,
+            TraderHabits.Whim.class,
             Storage.PowerCut.class);
 
     private final Map<String, Reached> branches = new TreeMap<>();
@@ -36,7 +36,7 @@ public final class Coverage {
     Coverage() {
         KINDS.stream()
                 .flatMap(kind -> Stream.of(kind.getEnumConstants()))
-                .filter(event -> !Referee.BUGS.contains(event))
+                .filter(event -> !InvariantChecker.BUGS.contains(event))
                 .forEach(event -> branches.put(Host.nameOf(event), new Reached(0, 0)));
     }
 

@@ -4,10 +4,10 @@ import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.core.order.Terms;
-import io.crossvenue.lab.client.Answer;
 import io.crossvenue.lab.client.Dialer;
-import io.crossvenue.lab.client.Heard;
+import io.crossvenue.lab.client.OrderUpdate;
 import io.crossvenue.lab.client.Probed;
+import io.crossvenue.lab.client.ReplyListener;
 import io.crossvenue.lab.client.TraderLine;
 import io.crossvenue.lab.scenario.Scenario;
 import io.crossvenue.lab.traffic.PlannedOrder;
@@ -32,7 +32,7 @@ final class FrontDialer implements Dialer {
         Terms terms(PlannedOrder order);
 
         /** A trader has been told of this state. Returns what the record shows of it. */
-        Heard hear(Order order);
+        OrderUpdate hear(Order order);
     }
 
     FrontDialer(Loop loop, List<SimRouter> routers, Habits habits) {
@@ -52,14 +52,14 @@ final class FrontDialer implements Dialer {
     }
 
     @Override
-    public void submitAside(int router, PlannedOrder order, Answer answer) {
+    public void submitAside(int router, PlannedOrder order, ReplyListener answer) {
         SimRouter far = routers.get(router);
         Channel channel = new Channel(loop, far, far.running() == null ? answer::unsent : answer::unknown);
         ask(channel, submitting(order), answer, channel::close);
     }
 
     @Override
-    public void readAside(int router, PlannedOrder order, String orderId, Answer answer) {
+    public void readAside(int router, PlannedOrder order, String orderId, ReplyListener answer) {
         Channel channel = new Channel(loop, routers.get(router), answer::unknown);
         ask(channel, front -> front.order(viewer(order), new OrderRef.ById(orderId)), answer, channel::close);
     }
@@ -83,7 +83,7 @@ final class FrontDialer implements Dialer {
     }
 
     private void ask(
-            Channel channel, Function<Front, CompletableFuture<Order>> request, Answer answer, Runnable first) {
+            Channel channel, Function<Front, CompletableFuture<Order>> request, ReplyListener answer, Runnable first) {
         channel.call(
                 request,
                 order -> {
@@ -117,12 +117,12 @@ final class FrontDialer implements Dialer {
         }
 
         @Override
-        public void submit(PlannedOrder order, Answer answer) {
+        public void submit(PlannedOrder order, ReplyListener answer) {
             ask(channel, submitting(order), answer, () -> {});
         }
 
         @Override
-        public void cancel(PlannedOrder order, String orderId, Answer answer) {
+        public void cancel(PlannedOrder order, String orderId, ReplyListener answer) {
             ask(
                     channel,
                     front -> front.cancel(viewer(order), new OrderRef.ById(orderId))

@@ -40,7 +40,7 @@ final class HastyOperator {
                         new Channel(loop, cluster.routers.get(random.nextInt(cluster.routers.size())), why -> {});
                 channel.call(
                         front -> front.settleChild(SimCluster.OPERATOR, child.id(), List.of(), "a guess", false),
-                        settled -> world.count(Whims.Whim.SETTLED_BY_HAND),
+                        settled -> world.count(TraderHabits.Whim.SETTLED_BY_HAND),
                         refusal -> {});
             }
         }

@@ -20,11 +20,11 @@ final class MarketTrouble {
     private final Loop desk;
     private final SimCluster cluster;
     private final Scenario scenario;
-    private final Referee referee;
+    private final InvariantChecker referee;
     private final RandomGenerator random;
     private boolean switched;
 
-    MarketTrouble(Loop desk, SimCluster cluster, Scenario scenario, Referee referee, RandomGenerator random) {
+    MarketTrouble(Loop desk, SimCluster cluster, Scenario scenario, InvariantChecker referee, RandomGenerator random) {
         this.desk = desk;
         this.cluster = cluster;
         this.scenario = scenario;

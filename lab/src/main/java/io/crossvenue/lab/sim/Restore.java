@@ -65,7 +65,7 @@ final class Restore {
         // Traders' last reads and repeats are judged by the promises, so they must be over before those are broken.
         world.runFor(CALLS);
         long childrenBefore = cluster.venues.sum(VenueStats::orders);
-        world.count(Upheavals.Upheaval.CLUSTER_RESTORED);
+        world.count(RareFaults.Upheaval.CLUSTER_RESTORED);
         Runnable restart = SimCluster.each(cluster.routers, SimRouter::powerOff);
         backups.forEach((machine, image) -> machine.disk().restore(image));
         restart.run();

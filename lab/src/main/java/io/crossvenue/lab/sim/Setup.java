@@ -1,9 +1,9 @@
 package io.crossvenue.lab.sim;
 
+import io.crossvenue.lab.policy.Policy;
 import io.crossvenue.lab.scenario.Scenario;
 import io.crossvenue.replication.Options;
 import io.crossvenue.router.ArchiveOptions;
-import io.crossvenue.router.Policy;
 import io.crossvenue.router.RouterSettings;
 import io.crossvenue.virtual.Conditions;
 

@@ -5,8 +5,8 @@ import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.desk.Trader;
 import io.crossvenue.core.order.OrderIds;
-import io.crossvenue.lab.scenario.Event;
 import io.crossvenue.lab.scenario.Scenario;
+import io.crossvenue.lab.scenario.ScenarioEvent;
 import io.crossvenue.lab.scenario.Timetable;
 import io.crossvenue.platform.Address;
 import io.crossvenue.replication.Membership;
@@ -40,11 +40,11 @@ final class SimCluster implements Timetable.Stage {
 
     private final World world;
     private final Setup setup;
-    private final Referee referee;
+    private final InvariantChecker referee;
     private final Membership membership;
     private final Map<SimRouter, Storage.Image> disksAfterWarmup = new HashMap<>();
 
-    SimCluster(World world, Setup setup, SimVenues venues, Referee referee) {
+    SimCluster(World world, Setup setup, SimVenues venues, InvariantChecker referee) {
         this.world = world;
         this.setup = setup;
         this.referee = referee;
@@ -91,8 +91,8 @@ final class SimCluster implements Timetable.Stage {
     /** The promises cover a minority of replicas that have forgotten at the same time, and no more. */
     boolean mayForget(SimRouter router) {
         boolean scenarioTakesDisks = setup.scenario().events().stream()
-                .anyMatch(event ->
-                        event instanceof Event.AtRouters fault && (fault.disk() != Event.Disk.KEPT || fault.reboot()));
+                .anyMatch(event -> event instanceof ScenarioEvent.AtRouters fault
+                        && (fault.disk() != ScenarioEvent.Disk.KEPT || fault.reboot()));
         long forgetful = routers.stream()
                 .filter(other -> other == router || other.forgetful())
                 .count();
@@ -143,7 +143,7 @@ final class SimCluster implements Timetable.Stage {
     }
 
     @Override
-    public Runnable strike(Event.AtRouters fault) {
+    public Runnable strike(ScenarioEvent.AtRouters fault) {
         List<SimRouter> targets = fault.routers(routers.size(), this::holderOf).stream()
                 .map(routers::get)
                 .toList();
@@ -188,7 +188,7 @@ final class SimCluster implements Timetable.Stage {
         return new SimRouter(world, machine, settings, setup.policy(), referee);
     }
 
-    private Runnable kill(SimRouter router, Event.AtRouters fault) {
+    private Runnable kill(SimRouter router, ScenarioEvent.AtRouters fault) {
         Runnable restart = router.kill();
         if (fault.reboot()) {
             router.machine().memory().erase();
@@ -205,7 +205,7 @@ final class SimCluster implements Timetable.Stage {
         int shard = OrderIds.shardOfContract(Scenario.contractName(0), membership.shards());
         SimRouter leader = leader(shard);
         return replicasOf(shard).stream()
-                .filter(router -> (router == leader) == role.equals(Event.AtRouters.LEADER))
+                .filter(router -> (router == leader) == role.equals(ScenarioEvent.AtRouters.LEADER))
                 .sorted(Comparator.comparing(router -> router.running() == null))
                 .limit(1)
                 .map(routers::indexOf)

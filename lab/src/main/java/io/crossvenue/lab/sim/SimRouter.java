@@ -1,10 +1,10 @@
 package io.crossvenue.lab.sim;
 
+import io.crossvenue.lab.policy.Policy;
 import io.crossvenue.platform.Host;
 import io.crossvenue.platform.Tables;
 import io.crossvenue.replication.Membership;
 import io.crossvenue.router.ArchiveOptions;
-import io.crossvenue.router.Policy;
 import io.crossvenue.router.RouterSettings;
 import io.crossvenue.router.archive.OrderStore;
 import io.crossvenue.router.node.Router;
@@ -28,7 +28,7 @@ final class SimRouter {
 
     private final World world;
     private final Policy policy;
-    private final Referee referee;
+    private final InvariantChecker referee;
     private final Map<Path, OrderStore> stores = new TreeMap<>();
     private Machine machine;
     private RouterSettings settings;
@@ -40,7 +40,7 @@ final class SimRouter {
     private boolean forgetful;
     private boolean archiveDamaged;
 
-    SimRouter(World world, Machine machine, RouterSettings settings, Policy policy, Referee referee) {
+    SimRouter(World world, Machine machine, RouterSettings settings, Policy policy, InvariantChecker referee) {
         this.world = world;
         this.machine = machine;
         this.settings = settings;
@@ -86,7 +86,8 @@ final class SimRouter {
         host.onDeath(this::died);
         onStart.accept(host);
         host.boot(() -> {
-            latest = new Incarnation(host, new Router(host, settings, policy, folder -> openStore(host, folder)));
+            latest = new Incarnation(
+                    host, new Router(host, settings, policy.tactics(), folder -> openStore(host, folder)));
             awaitRecovery(latest);
         });
     }

@@ -1,5 +1,7 @@
 package io.crossvenue.lab.sim;
 
+import io.crossvenue.adapter.VenueAdapter;
+import io.crossvenue.adapter.VenueAddress;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.lab.scenario.PublishedTerms;
 import io.crossvenue.lab.scenario.Scenario;
@@ -32,7 +34,7 @@ final class SimVenues {
 
     private record Running(VirtualHost host, Venue venue, RouterSettings.VenueEndpoint endpoint) {}
 
-    SimVenues(World world, Scenario scenario) {
+    SimVenues(World world, Scenario scenario, VenueAdapter adapter) {
         scenario.venueNames().forEach(name -> {
             String machine = "venue-" + name;
             VirtualHost host = world.machine(machine).start();
@@ -46,7 +48,8 @@ final class SimVenues {
                     new Running(
                             host,
                             new Venue(host, config),
-                            new RouterSettings.VenueEndpoint(terms, orders, feed, null)));
+                            new RouterSettings.VenueEndpoint(
+                                    terms, adapter, new VenueAddress(name, orders, feed, Map.of()), null)));
         });
     }
 

@@ -4,7 +4,7 @@ import io.crossvenue.lab.audit.Audit;
 import io.crossvenue.lab.audit.Report;
 import io.crossvenue.lab.audit.Violations;
 import io.crossvenue.lab.client.ClientRecord;
-import io.crossvenue.lab.client.Floor;
+import io.crossvenue.lab.client.TradingFloor;
 import io.crossvenue.lab.cluster.Folders;
 import io.crossvenue.lab.scenario.Scenario;
 import io.crossvenue.lab.scenario.Timetable;
@@ -42,27 +42,31 @@ public final class Simulation {
 
     private final Setup setup;
     private final World world;
-    private final Referee referee;
+    private final InvariantChecker referee;
     private final List<String> story = new ArrayList<>();
     private final SimCluster cluster;
-    private final Upheavals upheavals;
+    private final RareFaults upheavals;
     private final Restore restore;
     private final Loop desk;
 
     private Simulation(Setup setup) {
         this.setup = setup;
-        referee = new Referee(setup.scenario());
+        referee = new InvariantChecker(setup.scenario());
         world = new World(setup.scenario().seed());
         world.setConditions(setup.conditions());
         world.onHalt(referee::halted);
         desk = world.machine("traders").start().newLoop("traders");
-        cluster = new SimCluster(world, setup, new SimVenues(world, setup.scenario()), referee);
-        upheavals = new Upheavals(world, cluster, setup, story::add);
+        cluster = new SimCluster(
+                world,
+                setup,
+                new SimVenues(world, setup.scenario(), setup.policy().adapter()),
+                referee);
+        upheavals = new RareFaults(world, cluster, setup, story::add);
         restore = new Restore(world, desk, cluster);
     }
 
     /** Leaves the records in the folder, in place of any earlier run's. {@code progress} hears each virtual second. */
-    public static Verdict run(Setup setup, Path folder, Consumer<String> progress) {
+    public static SimResult run(Setup setup, Path folder, Consumer<String> progress) {
         try {
             clearEarlierRun(folder);
             Files.createDirectories(folder.resolve(Audit.VENUE_RECORDS));
@@ -85,7 +89,7 @@ public final class Simulation {
         Files.write(Files.createDirectories(folder).resolve(MARKER), new byte[0]);
     }
 
-    private Verdict runInto(Path folder, Consumer<String> progress) throws IOException {
+    private SimResult runInto(Path folder, Consumer<String> progress) throws IOException {
         try (PrintWriter record = new PrintWriter(Files.newBufferedWriter(folder.resolve(Audit.CLIENT_RECORD)))) {
             trade(new ClientRecord(line -> record.append(line).append('\n')), progress);
             if (record.checkError()) {
@@ -107,14 +111,14 @@ public final class Simulation {
             restore.perhapsRestore(found);
         }
         Report report = Audit.of(folder, Audit.Options.STRICT, found);
-        return new Verdict(report, story, world.countsByEvent(), world.fingerprint());
+        return new SimResult(report, story, world.countsByEvent(), world.fingerprint());
     }
 
     private void trade(ClientRecord record, Consumer<String> progress) {
         Scenario scenario = setup.scenario();
-        Whims whims = new Whims(world, desk, cluster, referee, setup);
-        Floor floor =
-                new Floor(scenario, Floor.Plan.WHOLE, desk, new FrontDialer(desk, cluster.routers, whims), record);
+        TraderHabits whims = new TraderHabits(world, desk, cluster, referee, setup);
+        TradingFloor floor = new TradingFloor(
+                scenario, TradingFloor.Plan.WHOLE, desk, new FrontDialer(desk, cluster.routers, whims), record);
         CompletableFuture<Void> connected = floor.connect();
         if (!world.runUntil(connected::isDone, RECOVERY_LIMIT)) {
             referee.notRecovered("the traders could not connect; last failure: " + floor.lastFailure());
@@ -125,7 +129,7 @@ public final class Simulation {
         scenario.venueNames().forEach(venue -> cluster.play(venue, new VenueEvent.Start(startMicros)));
         new Timetable(scenario, desk, startMicros, cluster).start();
         if (setup.varied()) {
-            new Mischief(
+            new FaultInjector(
                             world,
                             cluster,
                             new MarketTrouble(desk, cluster, scenario, referee, world.newRandom()),

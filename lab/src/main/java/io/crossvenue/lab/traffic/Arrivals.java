@@ -1,8 +1,8 @@
 package io.crossvenue.lab.traffic;
 
-import io.crossvenue.lab.scenario.Event;
 import io.crossvenue.lab.scenario.OrderFlow;
 import io.crossvenue.lab.scenario.Scenario;
+import io.crossvenue.lab.scenario.ScenarioEvent;
 import io.crossvenue.venue.random.Streams;
 import io.crossvenue.venue.random.Zipf;
 import java.util.ArrayDeque;
@@ -30,10 +30,10 @@ final class Arrivals {
         traders = new Zipf(scenario.traders(), scenario.orders().traderSkew());
         perSec = scenario.orders().perSec();
         int burstCount = 0;
-        for (Event event : scenario.events()) {
-            if (event instanceof Event.Rate rate && rate.perSec() != null) {
+        for (ScenarioEvent event : scenario.events()) {
+            if (event instanceof ScenarioEvent.Rate rate && rate.perSec() != null) {
                 rateChanges.add(new RateChange(scenario.sinceStartMicros(rate.atSec()), rate.perSec()));
-            } else if (event instanceof Event.Burst burst) {
+            } else if (event instanceof ScenarioEvent.Burst burst) {
                 addBurst(burst, Streams.of(scenario.seed(), "burst " + burstCount++));
             }
         }
@@ -75,7 +75,7 @@ final class Arrivals {
         return perSec == 0 ? Double.POSITIVE_INFINITY : Streams.exponential(random) * 1e6 / perSec;
     }
 
-    private void addBurst(Event.Burst burst, RandomGenerator own) {
+    private void addBurst(ScenarioEvent.Burst burst, RandomGenerator own) {
         OrderFlow flow = scenario.orders().during(burst);
         int contract = Integer.parseInt(burst.contract().substring(1));
         int firstTrader = own.nextInt(scenario.traders());

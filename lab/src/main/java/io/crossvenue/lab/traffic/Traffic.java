@@ -5,9 +5,9 @@ import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TimeInForce;
-import io.crossvenue.lab.scenario.Event;
 import io.crossvenue.lab.scenario.OrderFlow;
 import io.crossvenue.lab.scenario.Scenario;
+import io.crossvenue.lab.scenario.ScenarioEvent;
 import io.crossvenue.venue.config.VenueEvent;
 import io.crossvenue.venue.market.FairPrices;
 import io.crossvenue.venue.random.LogNormal;
@@ -31,7 +31,7 @@ public final class Traffic {
     private final String idPrefix;
     private final Arrivals arrivals;
     private final FairPrices fair;
-    private final Deque<Event.AtVenues> jumps = new ArrayDeque<>();
+    private final Deque<ScenarioEvent.AtVenues> jumps = new ArrayDeque<>();
     private final int referenceGap;
     private long count;
 
@@ -50,8 +50,8 @@ public final class Traffic {
         fair = new FairPrices(
                 scenario.seed(), scenario.contracts(), scenario.venues().size(), scenario.market());
         referenceGap = scenario.market().spread().movePointRight(4).intValue() / 2 + CENT;
-        for (Event event : scenario.events()) {
-            if (event instanceof Event.AtVenues at && at.event() instanceof VenueEvent.Jump) {
+        for (ScenarioEvent event : scenario.events()) {
+            if (event instanceof ScenarioEvent.AtVenues at && at.event() instanceof VenueEvent.Jump) {
                 jumps.add(at);
             }
         }

@@ -21,11 +21,10 @@ import io.crossvenue.venue.config.Fault;
 import io.crossvenue.venue.config.Faults;
 import io.crossvenue.venue.config.SettingsChange;
 import io.crossvenue.venue.config.VenueEvent;
+import io.crossvenue.venuefix.orders.OrderClient;
+import io.crossvenue.venuefix.orders.Reply;
+import io.crossvenue.venuefix.orders.Request;
 import io.crossvenue.virtual.Storage;
-import io.crossvenue.wire.orders.OrderClient;
-import io.crossvenue.wire.orders.OrderSession;
-import io.crossvenue.wire.orders.Reply;
-import io.crossvenue.wire.orders.Request;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -281,8 +280,8 @@ class RestoredBackupTest {
     }
 
     /** Rests one child on the shard's session, and goes away. */
-    private final class Stranger implements OrderSession.Listener {
-        private final OrderSession session;
+    private final class Stranger implements OrderClient.Listener {
+        private final OrderClient session;
         private final String childId;
 
         Stranger(Host host, Loop loop, String childId) {

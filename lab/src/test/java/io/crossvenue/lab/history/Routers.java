@@ -2,6 +2,7 @@ package io.crossvenue.lab.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crossvenue.adapter.VenueAddress;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.DeskChange;
@@ -9,6 +10,7 @@ import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.desk.Trader;
 import io.crossvenue.core.desk.VenueTerms;
+import io.crossvenue.core.lead.Tactics;
 import io.crossvenue.core.money.FeeRates;
 import io.crossvenue.core.money.FeeSchedule;
 import io.crossvenue.core.money.Rounding;
@@ -29,7 +31,6 @@ import io.crossvenue.replication.Options;
 import io.crossvenue.replication.ReplicaStatus;
 import io.crossvenue.replication.node.Replication;
 import io.crossvenue.router.ArchiveOptions;
-import io.crossvenue.router.Policy;
 import io.crossvenue.router.RouterSettings;
 import io.crossvenue.router.archive.OrderStore;
 import io.crossvenue.router.front.Cursor;
@@ -40,6 +41,7 @@ import io.crossvenue.venue.config.OtherOrders;
 import io.crossvenue.venue.config.VenueConfig;
 import io.crossvenue.venue.config.VenueEvent;
 import io.crossvenue.venue.config.VenueSettings;
+import io.crossvenue.venuefix.FixAdapter;
 import io.crossvenue.virtual.Delay;
 import io.crossvenue.virtual.DiskTables;
 import io.crossvenue.virtual.Machine;
@@ -54,6 +56,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
@@ -304,7 +307,8 @@ final class Routers {
                 Path.of("/shm"),
                 null,
                 Options.DEFAULT.withSnapshotEntries(20).withSegmentBytes(16 << 10),
-                List.of(new RouterSettings.VenueEndpoint(alder, ORDERS, FEED, null)),
+                List.of(new RouterSettings.VenueEndpoint(
+                        alder, new FixAdapter(), new VenueAddress("alder", ORDERS, FEED, Map.of()), null)),
                 () -> desk,
                 0,
                 archive);
@@ -333,7 +337,7 @@ final class Routers {
 
         void start() {
             host = machine.start();
-            router = new Router(withStallableArchive(), settings.apply(id), Policy.STANDARD, stores.apply(host));
+            router = new Router(withStallableArchive(), settings.apply(id), Tactics.STANDARD, stores.apply(host));
             loop = host.newLoop("api");
             front = router.front(loop);
         }

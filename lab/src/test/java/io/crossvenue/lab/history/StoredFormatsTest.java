@@ -5,6 +5,8 @@ import static io.crossvenue.lab.history.Routers.key;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.crossvenue.config.ClusterInit;
+import io.crossvenue.config.RouterConfig;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
@@ -29,8 +31,6 @@ import io.crossvenue.core.order.TimeInForce;
 import io.crossvenue.platform.Disk;
 import io.crossvenue.router.RouterEvent;
 import io.crossvenue.router.archive.OrderStore;
-import io.crossvenue.router.config.ClusterInit;
-import io.crossvenue.router.config.RouterConfig;
 import io.crossvenue.virtual.Machine;
 import io.crossvenue.virtual.World;
 import java.io.IOException;

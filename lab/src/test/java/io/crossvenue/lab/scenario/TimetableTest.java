@@ -56,7 +56,7 @@ class TimetableTest implements Timetable.Stage {
     }
 
     @Override
-    public Runnable strike(Event.AtRouters fault) {
+    public Runnable strike(ScenarioEvent.AtRouters fault) {
         note(fault.fault() + " " + String.join(",", fault.target()));
         return () -> note("undo " + fault.fault());
     }

@@ -2,7 +2,7 @@ package io.crossvenue.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crossvenue.router.Policy;
+import io.crossvenue.lab.policy.Policy;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;

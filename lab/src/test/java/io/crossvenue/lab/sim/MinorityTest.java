@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.lab.Packaged;
 import io.crossvenue.lab.audit.Report;
+import io.crossvenue.lab.policy.Policy;
 import io.crossvenue.lab.scenario.Scenario;
 import io.crossvenue.lab.scenario.ScenarioFile;
-import io.crossvenue.router.Policy;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.io.TempDir;

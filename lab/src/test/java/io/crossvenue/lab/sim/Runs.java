@@ -15,11 +15,11 @@ public final class Runs {
         return ScenarioFile.parse(Packaged.text("scenarios/campaign.yaml"), "campaign", List.of(sets));
     }
 
-    public static Verdict run(Setup setup, Path folder) {
+    public static SimResult run(Setup setup, Path folder) {
         return Simulation.run(setup, folder, progress -> {});
     }
 
-    public static List<String> broken(Verdict verdict) {
+    public static List<String> broken(SimResult verdict) {
         return verdict.report().violations().stream()
                 .map(Report.Violation::kind)
                 .toList();

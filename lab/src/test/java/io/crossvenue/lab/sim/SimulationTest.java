@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossvenue.core.lead.Tactics;
 import io.crossvenue.lab.audit.Audit;
+import io.crossvenue.lab.policy.Policy;
 import io.crossvenue.lab.scenario.Scenario;
 import io.crossvenue.platform.Host;
-import io.crossvenue.router.Policy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,10 +25,10 @@ class SimulationTest {
     @Test
     void aSeedReplaysExactly() throws IOException {
         for (long seed = 1; seed <= 10; seed++) {
-            Verdict first = Runs.run(Shapes.draw(Runs.campaign(), seed, Policy.STANDARD), folder);
+            SimResult first = Runs.run(SetupGenerator.draw(Runs.campaign(), seed, Policy.STANDARD), folder);
             String record = Files.readString(folder.resolve(Audit.CLIENT_RECORD));
 
-            assertThat(Runs.run(Shapes.draw(Runs.campaign(), seed, Policy.STANDARD), folder))
+            assertThat(Runs.run(SetupGenerator.draw(Runs.campaign(), seed, Policy.STANDARD), folder))
                     .isEqualTo(first);
             assertThat(folder.resolve(Audit.CLIENT_RECORD)).hasContent(record);
         }
@@ -53,7 +53,7 @@ class SimulationTest {
     void anEventStrikesAndIsSurvived(String event, String branch) {
         Scenario scenario = Runs.campaign("orders.perSec=100", "events=[{atSec: 5, " + event + "}]");
 
-        Verdict verdict = Runs.run(Setup.plain(scenario, Policy.STANDARD), folder);
+        SimResult verdict = Runs.run(Setup.plain(scenario, Policy.STANDARD), folder);
 
         assertThat(verdict.report().violations()).isEmpty();
         assertThat(verdict.counts().keySet()).map(Host::nameOf).contains(branch);
@@ -63,7 +63,7 @@ class SimulationTest {
     void aRebootedRouterComesBackWithoutItsWitness() {
         Scenario scenario = Runs.campaign("events=[{atSec: 5, do: kill, target: 1, forSec: 1, reboot: true}]");
 
-        Verdict verdict = Runs.run(Setup.plain(scenario, Policy.STANDARD), folder);
+        SimResult verdict = Runs.run(Setup.plain(scenario, Policy.STANDARD), folder);
 
         assertThat(verdict.report().violations()).isEmpty();
         assertThat(verdict.counts().keySet()).map(Host::nameOf).doesNotContain("ReplicationEvent.REJOINED_ON_WITNESS");
@@ -73,7 +73,7 @@ class SimulationTest {
     void routersWhoseClocksAreAllFarAheadRefuseOrdersAsExpired() {
         Scenario scenario = Runs.campaign("events=[{atSec: 2, do: clockSkew, target: all, ms: 60000, forSec: 2}]");
 
-        Verdict verdict = Runs.run(Setup.plain(scenario, Policy.STANDARD), folder);
+        SimResult verdict = Runs.run(Setup.plain(scenario, Policy.STANDARD), folder);
 
         assertThat(verdict.report().violations()).isEmpty();
         assertThat(verdict.report().refused()).isPositive();
@@ -81,8 +81,8 @@ class SimulationTest {
 
     @Test
     void withoutSyncingAPowerCutOfAllBreaksAPromise() {
-        Stream<Verdict> cut = IntStream.rangeClosed(1, 100)
-                .mapToObj(seed -> Shapes.draw(Runs.campaign(), seed, Policy.STANDARD))
+        Stream<SimResult> cut = IntStream.rangeClosed(1, 100)
+                .mapToObj(seed -> SetupGenerator.draw(Runs.campaign(), seed, Policy.STANDARD))
                 .map(setup -> new Setup(
                         setup.scenario(),
                         setup.policy(),
@@ -113,7 +113,7 @@ class SimulationTest {
             }
         };
 
-        Verdict verdict = Runs.run(Setup.plain(Runs.campaign(), policy), folder);
+        SimResult verdict = Runs.run(Setup.plain(Runs.campaign(), policy), folder);
 
         assertThat(verdict.report().violations())
                 .anyMatch(violation -> violation.kind().equals("halted")

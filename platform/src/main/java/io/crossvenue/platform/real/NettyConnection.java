@@ -124,7 +124,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
         if (closeReason == null) {
-            closeReason = Opening.describe(cause);
+            closeReason = ChannelHandshake.describe(cause);
         }
         context.close();
     }

@@ -38,7 +38,7 @@ record NettyNetwork(@Nullable TlsContexts tls, Executor resolver) implements Net
         NettyLoop owner = (NettyLoop) loop;
         SslContext secure = tls == null ? null : tls.server();
         int places = OpenFiles.lobbyPlaces(OpenFiles.max());
-        Lobby lobby = new Lobby(() -> places);
+        PendingConnections lobby = new PendingConnections(() -> places);
         ChannelFuture bound = new ServerBootstrap()
                 .group(owner.eventLoop())
                 .channel(owner.usesEpoll() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
@@ -53,13 +53,14 @@ record NettyNetwork(@Nullable TlsContexts tls, Executor resolver) implements Net
                         if (secure != null) {
                             channel.pipeline().addLast(secure.newHandler(channel.alloc()));
                         }
-                        channel.pipeline().addLast(new LobbyExit(lobby), new Opening(owner, handlers, why -> {}));
+                        channel.pipeline()
+                                .addLast(new LobbyExit(lobby), new ChannelHandshake(owner, handlers, why -> {}));
                     }
                 })
                 .bind(address.host(), address.port())
                 .awaitUninterruptibly();
         if (!bound.isSuccess()) {
-            String why = "cannot listen on " + address + ": " + Opening.describe(bound.cause());
+            String why = "cannot listen on " + address + ": " + ChannelHandshake.describe(bound.cause());
             throw new UncheckedIOException(why, new IOException(bound.cause()));
         }
         int port = ((InetSocketAddress) bound.channel().localAddress()).getPort();
@@ -84,7 +85,7 @@ record NettyNetwork(@Nullable TlsContexts tls, Executor resolver) implements Net
             handler.closed("unknown host " + address.host());
             return;
         }
-        Opening opening = new Opening(loop, () -> handler, handler::closed);
+        ChannelHandshake opening = new ChannelHandshake(loop, () -> handler, handler::closed);
         new Bootstrap()
                 .group(loop.eventLoop())
                 .channel(loop.usesEpoll() ? EpollSocketChannel.class : NioSocketChannel.class)
@@ -104,7 +105,7 @@ record NettyNetwork(@Nullable TlsContexts tls, Executor resolver) implements Net
                 .connect(resolved)
                 .addListener(result -> {
                     if (!result.isSuccess()) {
-                        opening.fail(Opening.describe(result.cause()));
+                        opening.fail(ChannelHandshake.describe(result.cause()));
                     }
                 });
     }
@@ -116,9 +117,9 @@ record NettyNetwork(@Nullable TlsContexts tls, Executor resolver) implements Net
 
     /** A connection leaves the lobby once its handler answers it or passes it on, and is then the handler's to bound. */
     private static final class LobbyExit extends ChannelOutboundHandlerAdapter {
-        private final Lobby lobby;
+        private final PendingConnections lobby;
 
-        LobbyExit(Lobby lobby) {
+        LobbyExit(PendingConnections lobby) {
             this.lobby = lobby;
         }
 

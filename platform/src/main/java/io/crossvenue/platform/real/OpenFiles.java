@@ -17,7 +17,7 @@ public final class OpenFiles {
                 : Long.MAX_VALUE;
     }
 
-    /** The size of the {@link Lobby} on each port that a {@link RealHost} listens on. */
+    /** The size of the {@link PendingConnections} on each port that a {@link RealHost} listens on. */
     public static int lobbyPlaces(long filesMax) {
         return (int) Math.max(LOBBY_MIN, Math.min(LOBBY_MAX, filesMax / FILES_PER_LOBBY_PLACE));
     }

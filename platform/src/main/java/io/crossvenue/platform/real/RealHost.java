@@ -49,8 +49,6 @@ public final class RealHost implements Host, AutoCloseable {
     private final ExecutorService resolver = Executors.newCachedThreadPool(new DefaultThreadFactory("resolver", true));
     private final Map<Enum<?>, LongAdder> counts = new ConcurrentHashMap<>();
     private final Disk disk = new FileDisk();
-    private final @Nullable Sandbox sandbox =
-            Thread.currentThread().getThreadGroup() instanceof Sandbox own ? own : null;
     private volatile long skewMicros;
 
     @Override
@@ -130,11 +128,7 @@ public final class RealHost implements Host, AutoCloseable {
 
     @Override
     public void halt(String why, @Nullable Throwable cause) {
-        if (sandbox != null) {
-            IllegalStateException failure = new IllegalStateException(why, cause);
-            sandbox.failure().complete(failure);
-            throw failure;
-        }
+
         try {
             LOG.error("Halting: {}", why, cause);
         } finally {

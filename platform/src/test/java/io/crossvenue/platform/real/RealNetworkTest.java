@@ -44,14 +44,14 @@ class RealNetworkTest {
     @Test
     void aMovedConnectionLosesNoByteInEitherDirection() throws Exception {
         Loop other = host.newLoop("other");
-        Recorder second = new Recorder() {
+        RecordingHandler second = new RecordingHandler() {
             @Override
             public void received(ByteBuffer slice) {
                 assertThat(Thread.currentThread().getName()).startsWith("other");
                 super.received(slice);
             }
         };
-        Recorder first = new Recorder() {
+        RecordingHandler first = new RecordingHandler() {
             @Override
             public void received(ByteBuffer slice) {
                 super.received(slice);
@@ -59,7 +59,7 @@ class RealNetworkTest {
                 opened.join().moveTo(other, second);
             }
         };
-        Recorder sender = new Recorder();
+        RecordingHandler sender = new RecordingHandler();
         network.connect(client, network.listen(server, ANY_PORT, () -> first).address(), sender);
         Connection connection = sender.opened.get();
 
@@ -78,14 +78,14 @@ class RealNetworkTest {
 
     @Test
     void aPausedReaderHearsNothingAndTheSendersBacklogGrows() throws Exception {
-        Recorder reader = new Recorder() {
+        RecordingHandler reader = new RecordingHandler() {
             @Override
             public void opened(Connection connection) {
                 connection.pauseReading(true);
                 super.opened(connection);
             }
         };
-        Recorder sender = new Recorder();
+        RecordingHandler sender = new RecordingHandler();
         network.connect(client, network.listen(server, ANY_PORT, () -> reader).address(), sender);
         Connection connection = sender.opened.get();
         Connection accepted = reader.opened.get();
@@ -114,8 +114,8 @@ class RealNetworkTest {
     @Test
     void anAdoptedLoopConnectsAndWhatItSentBeforeClosingArrives() throws Exception {
         EventLoopGroup group = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
-        Recorder reader = new Recorder();
-        Recorder sender = new Recorder() {
+        RecordingHandler reader = new RecordingHandler();
+        RecordingHandler sender = new RecordingHandler() {
             @Override
             public void opened(Connection connection) {
                 connection.send(ByteBuffer.wrap(new byte[] {1, 2, 3}));
@@ -136,12 +136,12 @@ class RealNetworkTest {
 
     @Test
     void aClosedPortRefusesAndABusyOneIsNamed() throws Exception {
-        Network.Listener listener = network.listen(server, ANY_PORT, Recorder::new);
-        assertThatThrownBy(() -> network.listen(server, listener.address(), Recorder::new))
+        Network.Listener listener = network.listen(server, ANY_PORT, RecordingHandler::new);
+        assertThatThrownBy(() -> network.listen(server, listener.address(), RecordingHandler::new))
                 .isInstanceOf(UncheckedIOException.class)
                 .hasMessageContaining("cannot listen on " + listener.address());
         listener.close();
-        Recorder dialler = new Recorder();
+        RecordingHandler dialler = new RecordingHandler();
 
         network.connect(client, listener.address(), dialler);
 

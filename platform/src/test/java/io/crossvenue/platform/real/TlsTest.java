@@ -32,8 +32,8 @@ class TlsTest {
     private static Tls misnamed;
 
     private final RealHost host = new RealHost();
-    private final Recorder server = new Recorder();
-    private final Recorder client = new Recorder();
+    private final RecordingHandler server = new RecordingHandler();
+    private final RecordingHandler client = new RecordingHandler();
 
     @BeforeAll
     static void makeCertificates() throws Exception {
@@ -89,7 +89,7 @@ class TlsTest {
     @Test
     @SuppressWarnings("FutureReturnValueIgnored")
     void trustedEndsTalkEvenAfterAMove() throws Exception {
-        Recorder moved = new Recorder();
+        RecordingHandler moved = new RecordingHandler();
         byte[] payload = new byte[300_000];
         new SplittableRandom(1).nextBytes(payload);
         server.opened.thenAccept(connection -> connection.moveTo(host.newLoop("other"), moved));

@@ -1,11 +1,11 @@
 package io.crossvenue.replication.copy;
 
-import io.crossvenue.replication.Group;
-import io.crossvenue.replication.format.Fields;
-import io.crossvenue.replication.format.MalformedException;
-import io.crossvenue.replication.log.Chores;
-import io.crossvenue.replication.log.Copy;
+import io.crossvenue.replication.ReplicaGroup;
+import io.crossvenue.replication.format.BinaryFields;
+import io.crossvenue.replication.format.FormatException;
+import io.crossvenue.replication.log.DiskWorker;
 import io.crossvenue.replication.log.LogFormat;
+import io.crossvenue.replication.log.ReplicaCopy;
 import io.crossvenue.replication.peer.Link;
 import io.crossvenue.replication.peer.PeerPort;
 import java.nio.ByteBuffer;
@@ -20,12 +20,12 @@ import org.jspecify.annotations.Nullable;
 public final class CopyClient {
     private static final long BYTES_MAX = 1 << 30;
 
-    private final Group group;
+    private final ReplicaGroup group;
     private final PeerPort port;
     private final LogFormat format;
-    private final Chores chores;
+    private final DiskWorker chores;
 
-    public CopyClient(Group group, PeerPort port, LogFormat format, Chores chores) {
+    public CopyClient(ReplicaGroup group, PeerPort port, LogFormat format, DiskWorker chores) {
         this.group = group;
         this.port = port;
         this.format = format;
@@ -33,18 +33,18 @@ public final class CopyClient {
     }
 
     /** Tries once. The result comes on the loop, and is empty if the link broke or the bytes were damaged. */
-    public void fetch(int router, boolean withLog, Consumer<Optional<Copy>> then) {
+    public void fetch(int router, boolean withLog, Consumer<Optional<ReplicaCopy>> then) {
         port.dial(router, group.service(CopyServer.SERVICE), group.loop(), new Download(withLog, then));
     }
 
     private final class Download implements Link.Handler {
         private final boolean withLog;
-        private final Consumer<Optional<Copy>> then;
+        private final Consumer<Optional<ReplicaCopy>> then;
         private final List<byte[]> pieces = new ArrayList<>();
         private @Nullable Link link;
         private int bytes;
 
-        Download(boolean withLog, Consumer<Optional<Copy>> then) {
+        Download(boolean withLog, Consumer<Optional<ReplicaCopy>> then) {
             this.withLog = withLog;
             this.then = then;
         }
@@ -59,7 +59,7 @@ public final class CopyClient {
         public void received(byte[] piece) {
             bytes += piece.length - 1;
             pieces.add(piece);
-            if (Fields.flag(ByteBuffer.wrap(piece)) || bytes > BYTES_MAX) {
+            if (BinaryFields.flag(ByteBuffer.wrap(piece)) || bytes > BYTES_MAX) {
                 Objects.requireNonNull(link).close();
             } else {
                 askForMore();
@@ -72,16 +72,16 @@ public final class CopyClient {
         }
 
         private void askForMore() {
-            Objects.requireNonNull(link).send(new byte[] {Fields.flag(withLog)});
+            Objects.requireNonNull(link).send(new byte[] {BinaryFields.flag(withLog)});
         }
 
         /** The checksums tell whether all of it came. */
-        private Optional<Copy> assemble() {
+        private Optional<ReplicaCopy> assemble() {
             ByteBuffer whole = ByteBuffer.allocate(bytes);
             pieces.forEach(piece -> whole.put(piece, 1, piece.length - 1));
             try {
                 return Optional.of(format.decodeCopy(whole.flip()));
-            } catch (MalformedException e) {
+            } catch (FormatException e) {
                 return Optional.empty();
             }
         }

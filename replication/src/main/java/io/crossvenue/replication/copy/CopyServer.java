@@ -1,8 +1,8 @@
 package io.crossvenue.replication.copy;
 
-import io.crossvenue.replication.Group;
-import io.crossvenue.replication.format.Fields;
-import io.crossvenue.replication.log.Chores;
+import io.crossvenue.replication.ReplicaGroup;
+import io.crossvenue.replication.format.BinaryFields;
+import io.crossvenue.replication.log.DiskWorker;
 import io.crossvenue.replication.log.LogFolder;
 import io.crossvenue.replication.peer.Link;
 import io.crossvenue.replication.peer.Peers;
@@ -18,17 +18,17 @@ public final class CopyServer implements Link.Handler {
     private static final int PIECE_BYTES = 512 << 10;
 
     private final LogFolder folder;
-    private final Chores chores;
+    private final DiskWorker chores;
     private @Nullable Link link;
     private @Nullable ByteBuffer rest;
     private boolean asked;
 
-    private CopyServer(LogFolder folder, Chores chores) {
+    private CopyServer(LogFolder folder, DiskWorker chores) {
         this.folder = folder;
         this.chores = chores;
     }
 
-    public static void serve(Group group, Peers peers, LogFolder folder, Chores chores) {
+    public static void serve(ReplicaGroup group, Peers peers, LogFolder folder, DiskWorker chores) {
         peers.serve(group.service(SERVICE), group.loop(), () -> new CopyServer(folder, chores));
     }
 
@@ -39,7 +39,7 @@ public final class CopyServer implements Link.Handler {
 
     @Override
     public void received(byte[] frame) {
-        boolean withLog = Fields.parse(ByteBuffer.wrap(frame), Fields::flag);
+        boolean withLog = BinaryFields.parse(ByteBuffer.wrap(frame), BinaryFields::flag);
         if (asked) {
             sendPiece();
         } else {
@@ -61,7 +61,7 @@ public final class CopyServer implements Link.Handler {
         if (link != null && rest != null) {
             byte[] piece = new byte[1 + Math.min(PIECE_BYTES, rest.remaining())];
             rest.get(piece, 1, piece.length - 1);
-            piece[0] = Fields.flag(!rest.hasRemaining());
+            piece[0] = BinaryFields.flag(!rest.hasRemaining());
             link.send(piece);
         }
     }

@@ -19,7 +19,7 @@ public record Seal(int magic, String owner) {
     private static final int HEADER_BYTES = 16;
 
     public byte[] wrap(int contentBytesMax, Consumer<ByteBuffer> writer) {
-        return Fields.write(HEADER_BYTES + contentBytesMax, to -> {
+        return BinaryFields.write(HEADER_BYTES + contentBytesMax, to -> {
             writer.accept(to.position(HEADER_BYTES));
             to.putInt(0, magic).putInt(VERSION_AT, VERSION).putInt(LENGTH_AT, to.position() - HEADER_BYTES);
             to.putInt(CHECKSUM_AT, checksum(to.slice(0, to.position())));
@@ -48,7 +48,7 @@ public record Seal(int magic, String owner) {
                     + ", but this release reads only version " + VERSION);
         }
         from.position(start + HEADER_BYTES + length);
-        return Fields.parse(from.slice(start + HEADER_BYTES, length), reader);
+        return BinaryFields.parse(from.slice(start + HEADER_BYTES, length), reader);
     }
 
     private int checksum(ByteBuffer envelope) {

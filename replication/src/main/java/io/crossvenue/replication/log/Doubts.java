@@ -2,7 +2,7 @@ package io.crossvenue.replication.log;
 
 import io.crossvenue.replication.HistoryDoubt;
 import io.crossvenue.replication.HistoryDoubt.Kind;
-import io.crossvenue.replication.format.Fields;
+import io.crossvenue.replication.format.BinaryFields;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -24,14 +24,15 @@ public record Doubts(List<HistoryDoubt> newest) {
     public static Doubts read(ByteBuffer from) {
         List<HistoryDoubt> read = new ArrayList<>();
         while (from.hasRemaining()) {
-            read.add(new HistoryDoubt(Fields.oneOf(from, KINDS), Fields.naturalLong(from), Fields.text(from)));
+            read.add(new HistoryDoubt(
+                    BinaryFields.oneOf(from, KINDS), BinaryFields.naturalLong(from), BinaryFields.text(from)));
         }
         return new Doubts(List.copyOf(read));
     }
 
     public void write(ByteBuffer to) {
         for (HistoryDoubt doubt : newest) {
-            Fields.putText(to.put((byte) KINDS.indexOf(doubt.kind())).putLong(doubt.serial()), doubt.text());
+            BinaryFields.putText(to.put((byte) KINDS.indexOf(doubt.kind())).putLong(doubt.serial()), doubt.text());
         }
     }
 

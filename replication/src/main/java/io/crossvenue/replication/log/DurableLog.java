@@ -1,8 +1,8 @@
 package io.crossvenue.replication.log;
 
 import io.crossvenue.platform.Loop;
-import io.crossvenue.replication.Group;
 import io.crossvenue.replication.Options;
+import io.crossvenue.replication.ReplicaGroup;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -12,12 +12,12 @@ import org.jspecify.annotations.Nullable;
 /** The loop's end of the log. Writes return at once; whatever depends on them waits in {@link #whenDurable}. */
 public final class DurableLog implements AutoCloseable {
     private final Loop loop;
-    private final Chores syncs;
+    private final DiskWorker syncs;
     private final LogWriter writer;
     private final long generation;
     private final Deque<Waiter> waiters = new ArrayDeque<>();
 
-    private Promises promises;
+    private HardState promises;
     private Position last;
     private long commitIndex;
     private @Nullable Splice unsent;
@@ -29,9 +29,10 @@ public final class DurableLog implements AutoCloseable {
     private record Waiter(long batches, Runnable task) {}
 
     /** Carries on from a log that {@link LogFolder#install} has just written, and writes the first witness. */
-    public DurableLog(Group group, LogFolder folder, Chores chores, Witness witness, Batch installed, long serial) {
+    public DurableLog(
+            ReplicaGroup group, LogFolder folder, DiskWorker chores, Witness witness, LogBatch installed, long serial) {
         this.loop = group.loop();
-        this.syncs = new Chores(group.host(), loop, "log-" + group.shard());
+        this.syncs = new DiskWorker(group.host(), loop, "log-" + group.shard());
         this.promises = installed.promises();
         this.last = installed.last();
         this.commitIndex = installed.commitIndex();
@@ -53,7 +54,7 @@ public final class DurableLog implements AutoCloseable {
         return generation;
     }
 
-    public Promises promises() {
+    public HardState promises() {
         return promises;
     }
 
@@ -61,7 +62,7 @@ public final class DurableLog implements AutoCloseable {
         return last;
     }
 
-    public void promise(Promises newer) {
+    public void promise(HardState newer) {
         if (!newer.equals(promises)) {
             promises = newer;
             unsent();
@@ -69,10 +70,10 @@ public final class DurableLog implements AutoCloseable {
     }
 
     /** Replaces whatever follows the base. A base that the log does not hold is that of a snapshot already synced. */
-    public void append(Position base, List<Entry> entries) {
+    public void append(Position base, List<RaftEntry> entries) {
         unsent().add(base, entries);
-        last = Batch.end(base, entries);
-        bytesAppended += Entry.encodedBytes(entries);
+        last = LogBatch.end(base, entries);
+        bytesAppended += RaftEntry.encodedBytes(entries);
     }
 
     /** Goes to the disk with the next write, if there is one. */
@@ -111,7 +112,7 @@ public final class DurableLog implements AutoCloseable {
         if (unsent == null || !trouble().isEmpty()) {
             return;
         }
-        Batch batch = unsent.toBatch(promises, commitIndex);
+        LogBatch batch = unsent.toBatch(promises, commitIndex);
         unsent = null;
         batchesSent++;
         if (writer.submit(new LogWriter.Write(batch, new LogWriter.Progress(batchesSent, bytesAppended, last)))) {

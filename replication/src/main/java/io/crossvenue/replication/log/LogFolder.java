@@ -47,7 +47,7 @@ public final class LogFolder {
     }
 
     /** Reads the folder at a start, and syncs what a killed process left in the page cache. */
-    public Stored load(Runnable onTornTail) {
+    public StoredLog load(Runnable onTornTail) {
         List<Long> segments = segments();
         if (!segments.isEmpty()) {
             try (Disk.File last = openSegment(segments.get(segments.size() - 1))) {
@@ -55,14 +55,14 @@ public final class LogFolder {
             }
             syncNames();
         }
-        Stored stored = read(onTornTail);
+        StoredLog stored = read(onTornTail);
         snapshot = stored.copy().snapshot().position();
         return stored;
     }
 
     /** What the folder holds now, for a peer. The log may be in use. */
-    public Copy copy(boolean withLog) {
-        return withLog ? read(() -> {}).copy() : Copy.of(readSnapshot(), format.emptyLog());
+    public ReplicaCopy copy(boolean withLog) {
+        return withLog ? read(() -> {}).copy() : ReplicaCopy.of(readSnapshot(), format.emptyLog());
     }
 
     /**
@@ -71,7 +71,7 @@ public final class LogFolder {
      *
      * @return the serial of that batch
      */
-    public long install(Copy copy, long serialBefore) {
+    public long install(ReplicaCopy copy, long serialBefore) {
         spareReady = false;
         disk.delete(path.resolve(SPARE));
         save(copy.snapshot());
@@ -122,11 +122,11 @@ public final class LogFolder {
         disk.syncFolder(path);
     }
 
-    void began(long firstSerial, Batch first) {
+    void began(long firstSerial, LogBatch first) {
         bases.put(firstSerial, first.base().index());
     }
 
-    private Stored read(Runnable onTornTail) {
+    private StoredLog read(Runnable onTornTail) {
         Snapshot found = readSnapshot();
         NavigableMap<Long, Supplier<ByteBuffer>> segments = new TreeMap<>();
         segments().forEach(serial -> segments.put(serial, () -> WholeFiles.read(disk, path.resolve(nameOf(serial)))));

@@ -1,7 +1,7 @@
 package io.crossvenue.replication.log;
 
-import io.crossvenue.replication.format.Fields;
-import io.crossvenue.replication.format.MalformedException;
+import io.crossvenue.replication.format.BinaryFields;
+import io.crossvenue.replication.format.FormatException;
 import io.crossvenue.replication.format.Seal;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +16,7 @@ public final class LogFormat {
     private final int replicas;
 
     /** A batch, and its place among all that a replica has written. */
-    record Numbered(long serial, Batch batch) {}
+    record Numbered(long serial, LogBatch batch) {}
 
     public LogFormat(String identity, int shard, int replicas) {
         String owner = "shard " + shard + " of cluster " + identity;
@@ -25,47 +25,48 @@ public final class LogFormat {
         this.replicas = replicas;
     }
 
-    public Batch emptyLog() {
-        return Batch.empty(replicas);
+    public LogBatch emptyLog() {
+        return LogBatch.empty(replicas);
     }
 
-    byte[] encode(long serial, Batch batch) {
+    byte[] encode(long serial, LogBatch batch) {
         return batches.wrap(Long.BYTES + batch.encodedBytes(), to -> batch.write(to.putLong(serial)));
     }
 
     @Nullable
     Numbered nextBatch(ByteBuffer from) {
-        return batches.open(from, fields -> new Numbered(Fields.naturalLong(fields), Batch.read(fields, replicas)));
+        return batches.open(
+                from, fields -> new Numbered(BinaryFields.naturalLong(fields), LogBatch.read(fields, replicas)));
     }
 
     byte[] encode(Snapshot snapshot) {
         return snapshots.wrap(Position.BYTES + Integer.BYTES + snapshot.state().length, to -> {
             snapshot.position().write(to);
-            Fields.putBytes(to, snapshot.state());
+            BinaryFields.putBytes(to, snapshot.state());
         });
     }
 
     @Nullable
     Snapshot nextSnapshot(ByteBuffer from) {
-        return snapshots.open(from, fields -> new Snapshot(Position.read(fields), Fields.bytes(fields)));
+        return snapshots.open(from, fields -> new Snapshot(Position.read(fields), BinaryFields.bytes(fields)));
     }
 
-    public byte[] encode(Copy copy) {
+    public byte[] encode(ReplicaCopy copy) {
         byte[] snapshot = encode(copy.snapshot());
         byte[] log = encode(0, copy.log());
-        return Fields.write(
+        return BinaryFields.write(
                 Math.addExact(snapshot.length, log.length),
                 to -> to.put(snapshot).put(log));
     }
 
-    public Copy decodeCopy(ByteBuffer bytes) {
-        return Fields.parse(bytes, from -> {
+    public ReplicaCopy decodeCopy(ByteBuffer bytes) {
+        return BinaryFields.parse(bytes, from -> {
             Snapshot snapshot = nextSnapshot(from);
             Numbered log = nextBatch(from);
             if (snapshot == null || log == null || !log.batch.base().equals(snapshot.position())) {
-                throw new MalformedException("a copy of a replica is damaged");
+                throw new FormatException("a copy of a replica is damaged");
             }
-            return new Copy(snapshot, log.batch);
+            return new ReplicaCopy(snapshot, log.batch);
         });
     }
 }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class LogReader {
     private final LogFormat format;
     private final Splice entries = new Splice(Position.START);
-    private Batch newest;
+    private LogBatch newest;
     private long serial;
     private boolean damaged;
     private boolean torn;
@@ -41,14 +41,14 @@ final class LogReader {
         });
     }
 
-    Stored stored(Snapshot snapshot) {
-        Batch log = entries.toBatch(newest.promises(), newest.commitIndex());
+    StoredLog stored(Snapshot snapshot) {
+        LogBatch log = entries.toBatch(newest.promises(), newest.commitIndex());
         if (log.base().index() > snapshot.position().index()) {
-            Batch onlyPromises = format.emptyLog().with(log.promises());
-            return new Stored(Copy.of(snapshot, onlyPromises), serial, Stored.Condition.DAMAGED);
+            LogBatch onlyPromises = format.emptyLog().with(log.promises());
+            return new StoredLog(ReplicaCopy.of(snapshot, onlyPromises), serial, StoredLog.Condition.DAMAGED);
         }
-        Stored.Condition unharmed = serial == 0 ? Stored.Condition.EMPTY : Stored.Condition.INTACT;
-        return new Stored(Copy.of(snapshot, log), serial, damaged ? Stored.Condition.DAMAGED : unharmed);
+        StoredLog.Condition unharmed = serial == 0 ? StoredLog.Condition.EMPTY : StoredLog.Condition.INTACT;
+        return new StoredLog(ReplicaCopy.of(snapshot, log), serial, damaged ? StoredLog.Condition.DAMAGED : unharmed);
     }
 
     /** Whether part of a batch follows the last whole one. */

@@ -27,14 +27,14 @@ final class LogWriter implements AutoCloseable {
     private long serial;
     private Progress taken = Progress.NONE;
     /** Kept until it is synced. After a failure it is written again whole, because a failed sync may drop its pages. */
-    private @Nullable Batch inHand;
+    private @Nullable LogBatch inHand;
 
     /** Running totals of what has been submitted, and where the log then ended. */
     record Progress(long batches, long bytes, Position last) {
         static final Progress NONE = new Progress(0, 0, Position.START);
     }
 
-    record Write(Batch batch, Progress progress) {}
+    record Write(LogBatch batch, Progress progress) {}
 
     /** Carries on from a segment that holds one batch, with this serial. */
     LogWriter(LogFolder folder, long serial, Witness witness, long generation, boolean sync, Runnable spareUsed) {
@@ -73,7 +73,7 @@ final class LogWriter implements AutoCloseable {
         return taken;
     }
 
-    private void write(Batch batch) {
+    private void write(LogBatch batch) {
         inHand = batch;
         long next = serial + 1;
         byte[] bytes = folder.format().encode(next, batch);

@@ -1,6 +1,6 @@
 package io.crossvenue.replication.log;
 
-import io.crossvenue.replication.format.Fields;
+import io.crossvenue.replication.format.BinaryFields;
 import java.nio.ByteBuffer;
 
 /** An entry's place in a log. Of two logs, the one that ends at the greater position is the newer, as in an election. */
@@ -9,7 +9,7 @@ public record Position(int term, long index) implements Comparable<Position> {
     public static final int BYTES = Integer.BYTES + Long.BYTES;
 
     public static Position read(ByteBuffer from) {
-        return new Position(Fields.natural(from), Fields.naturalLong(from));
+        return new Position(BinaryFields.natural(from), BinaryFields.naturalLong(from));
     }
 
     public void write(ByteBuffer to) {

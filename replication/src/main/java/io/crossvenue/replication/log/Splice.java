@@ -5,14 +5,14 @@ import java.util.List;
 
 /** A run of entries, built from writes that each replace whatever followed their base. */
 final class Splice {
-    private final List<Entry> entries = new ArrayList<>();
+    private final List<RaftEntry> entries = new ArrayList<>();
     private Position base;
 
     Splice(Position base) {
         this.base = base;
     }
 
-    void add(Position after, List<Entry> more) {
+    void add(Position after, List<RaftEntry> more) {
         if (holds(after)) {
             entries.subList((int) (after.index() - base.index()), entries.size())
                     .clear();
@@ -32,7 +32,7 @@ final class Splice {
     }
 
     /** Hands over the entries, so nothing may be added afterwards. */
-    Batch toBatch(Promises promises, long commitIndex) {
-        return new Batch(promises, commitIndex, base, entries);
+    LogBatch toBatch(HardState promises, long commitIndex) {
+        return new LogBatch(promises, commitIndex, base, entries);
     }
 }

@@ -22,8 +22,8 @@ public final class Witness implements AutoCloseable {
     /** What a witness says. */
     public record Testimony(long generation, long serial, int term, int vote, Position last, long commitIndex) {
         /** Whether the folder holds everything that this replica has ever acknowledged. */
-        public boolean vouchesFor(Stored stored, int rank) {
-            return stored.condition() == Stored.Condition.INTACT
+        public boolean vouchesFor(StoredLog stored, int rank) {
+            return stored.condition() == StoredLog.Condition.INTACT
                     && stored.copy().log().promises().generation(rank) == generation
                     && stored.serial() >= serial;
         }

@@ -4,18 +4,18 @@ import io.crossvenue.platform.Disk;
 import io.crossvenue.platform.Host;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.platform.Network;
-import io.crossvenue.replication.Group;
 import io.crossvenue.replication.Membership;
 import io.crossvenue.replication.NextStep;
 import io.crossvenue.replication.Options;
 import io.crossvenue.replication.Replica;
+import io.crossvenue.replication.ReplicaGroup;
 import io.crossvenue.replication.ReplicaStatus;
 import io.crossvenue.replication.ReplicationEvent;
 import io.crossvenue.replication.StateMachine;
-import io.crossvenue.replication.log.Chores;
-import io.crossvenue.replication.log.Copy;
+import io.crossvenue.replication.log.DiskWorker;
 import io.crossvenue.replication.log.LogFolder;
 import io.crossvenue.replication.log.LogFormat;
+import io.crossvenue.replication.log.ReplicaCopy;
 import io.crossvenue.replication.log.Snapshot;
 import io.crossvenue.replication.log.Witness;
 import io.crossvenue.replication.peer.Identity;
@@ -45,7 +45,7 @@ public final class Replication implements AutoCloseable {
     private final Path witnessDir;
     private final Options options;
     private final DataFolder folder;
-    private final Chores chores;
+    private final DiskWorker chores;
     private final PeerPort port;
     private final List<ShardReplica> replicas = new CopyOnWriteArrayList<>();
     private final List<Consumer<String>> awaitingIdentity = new ArrayList<>();
@@ -76,7 +76,7 @@ public final class Replication implements AutoCloseable {
         this.options = options;
         folder = new DataFolder(host.disk(), dataDir, membership);
         Loop portLoop = host.newLoop("peers");
-        chores = new Chores(host, portLoop, "identity");
+        chores = new DiskWorker(host, portLoop, "identity");
         port = new PeerPort(host, portLoop, network, membership, this::store);
         try {
             folder.openIdentity(portLoop.wallMicros(), this::write)
@@ -112,7 +112,8 @@ public final class Replication implements AutoCloseable {
             }
             IntStream.range(0, membership.shards()).filter(membership::holds).forEach(shard -> {
                 LogFormat format = new LogFormat(identity, shard, membership.replicas());
-                new LogFolder(disk, dataDir, shard, format).install(new Copy(Snapshot.NONE, format.emptyLog()), 0);
+                new LogFolder(disk, dataDir, shard, format)
+                        .install(new ReplicaCopy(Snapshot.NONE, format.emptyLog()), 0);
             });
             folder.write(first);
         }
@@ -166,7 +167,7 @@ public final class Replication implements AutoCloseable {
                     + (identity == null ? "it has no identity yet" : "it is not one of its replicas"));
         }
         ShardReplica replica = new ShardReplica(
-                new Group(host, loop, membership, shard, membership.replicasOf(shard), options),
+                new ReplicaGroup(host, loop, membership, shard, membership.replicasOf(shard), options),
                 port,
                 new LogFolder(host.disk(), dataDir, shard, new LogFormat(identity, shard, membership.replicas())),
                 new Witness(host.memory(), witnessDir, identity, membership.self(), shard),

@@ -1,27 +1,27 @@
 package io.crossvenue.replication.node;
 
-import io.crossvenue.replication.Group;
 import io.crossvenue.replication.HistoryDoubt;
 import io.crossvenue.replication.Replica;
+import io.crossvenue.replication.ReplicaGroup;
 import io.crossvenue.replication.ReplicaStatus;
 import io.crossvenue.replication.ReplicationEvent;
 import io.crossvenue.replication.StateMachine;
 import io.crossvenue.replication.copy.CopyClient;
 import io.crossvenue.replication.copy.CopyServer;
-import io.crossvenue.replication.log.Batch;
-import io.crossvenue.replication.log.Chores;
-import io.crossvenue.replication.log.Copy;
+import io.crossvenue.replication.log.DiskWorker;
 import io.crossvenue.replication.log.DurableLog;
+import io.crossvenue.replication.log.HardState;
+import io.crossvenue.replication.log.LogBatch;
 import io.crossvenue.replication.log.LogFolder;
-import io.crossvenue.replication.log.Promises;
-import io.crossvenue.replication.log.Stored;
+import io.crossvenue.replication.log.ReplicaCopy;
+import io.crossvenue.replication.log.StoredLog;
 import io.crossvenue.replication.log.Witness;
 import io.crossvenue.replication.peer.PeerPort;
 import io.crossvenue.replication.raft.RaftReplica;
-import io.crossvenue.replication.recovery.Informant;
-import io.crossvenue.replication.recovery.Question;
+import io.crossvenue.replication.recovery.DurableState;
 import io.crossvenue.replication.recovery.Recovery;
-import io.crossvenue.replication.recovery.Standing;
+import io.crossvenue.replication.recovery.RecoveryRequest;
+import io.crossvenue.replication.recovery.RecoveryResponder;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -35,28 +35,28 @@ final class ShardReplica implements Replica, AutoCloseable {
     private static final int ENTRY_BYTES_MAX = 16 << 20;
     private static final String FINISHED_ORDERS = "the finished orders to be copied";
 
-    private final Group group;
+    private final ReplicaGroup group;
     private final PeerPort port;
     private final LogFolder folder;
     private final Witness witness;
     private final StateMachine machine;
-    private final Chores chores;
+    private final DiskWorker chores;
     private String waitingFor = "its log to be read";
     private boolean machineIsUsed;
-    private @Nullable Informant informant;
+    private @Nullable RecoveryResponder informant;
     private @Nullable Recovery recovery;
     private @Nullable DurableLog log;
     private @Nullable RaftReplica raft;
 
-    private record Found(Stored stored, Witness.@Nullable Testimony testimony) {}
+    private record Found(StoredLog stored, Witness.@Nullable Testimony testimony) {}
 
-    ShardReplica(Group group, PeerPort port, LogFolder folder, Witness witness, StateMachine machine) {
+    ShardReplica(ReplicaGroup group, PeerPort port, LogFolder folder, Witness witness, StateMachine machine) {
         this.group = group;
         this.port = port;
         this.folder = folder;
         this.witness = witness;
         this.machine = machine;
-        this.chores = new Chores(group.host(), group.loop(), "files-" + group.shard());
+        this.chores = new DiskWorker(group.host(), group.loop(), "files-" + group.shard());
     }
 
     void start() {
@@ -153,10 +153,10 @@ final class ShardReplica implements Replica, AutoCloseable {
     }
 
     private void judge(Found found) {
-        Stored stored = found.stored;
+        StoredLog stored = found.stored;
         if (found.testimony != null && found.testimony.vouchesFor(stored, group.rank())) {
             group.count(ReplicationEvent.REJOINED_ON_WITNESS);
-            Copy copy = withSnapshotTerm(stored.copy());
+            ReplicaCopy copy = withSnapshotTerm(stored.copy());
             install(copy, stored, serial -> {
                 join(copy.log(), serial);
                 servePeers();
@@ -177,9 +177,9 @@ final class ShardReplica implements Replica, AutoCloseable {
     }
 
     private String suspicion(Found found) {
-        if (found.stored.condition() == Stored.Condition.EMPTY) {
+        if (found.stored.condition() == StoredLog.Condition.EMPTY) {
             return "its folder is empty";
-        } else if (found.stored.condition() == Stored.Condition.DAMAGED) {
+        } else if (found.stored.condition() == StoredLog.Condition.DAMAGED) {
             group.count(ReplicationEvent.LOG_DAMAGED);
             return "its files are damaged";
         } else if (found.testimony == null) {
@@ -190,13 +190,13 @@ final class ShardReplica implements Replica, AutoCloseable {
     }
 
     /** A snapshot can reach the disk before its term does. No vote left in that term, and none needs to. */
-    private Copy withSnapshotTerm(Copy copy) {
-        Promises promises = copy.log().promises();
+    private ReplicaCopy withSnapshotTerm(ReplicaCopy copy) {
+        HardState promises = copy.log().promises();
         int term = copy.log().last().term();
         return term > promises.term() ? copy.with(promises.withVote(term, group.self())) : copy;
     }
 
-    private void recovered(Copy copy, Stored before) {
+    private void recovered(ReplicaCopy copy, StoredLog before) {
         install(copy, before, serial -> {
             waitingFor = FINISHED_ORDERS;
             machine.completeRecovery(() -> group.loop()
@@ -205,7 +205,7 @@ final class ShardReplica implements Replica, AutoCloseable {
         });
     }
 
-    private void install(Copy copy, Stored before, Consumer<Long> then) {
+    private void install(ReplicaCopy copy, StoredLog before, Consumer<Long> then) {
         waitingFor = "its log to be written";
         chores.get(() -> folder.install(copy, before.serial()), serial -> {
             if (copy.snapshot().exists() || machineIsUsed) {
@@ -217,7 +217,7 @@ final class ShardReplica implements Replica, AutoCloseable {
     }
 
     /** The log's first write is what makes the witness. */
-    private void join(Batch installed, long serial) {
+    private void join(LogBatch installed, long serial) {
         recovery = null;
         log = new DurableLog(group, folder, chores, witness, installed, serial);
         raft = new RaftReplica(group, port, folder, chores, log, installed, machine);
@@ -247,15 +247,15 @@ final class ShardReplica implements Replica, AutoCloseable {
     }
 
     private void servePeers() {
-        informant = Informant.serve(group, port, this::answer);
+        informant = RecoveryResponder.serve(group, port, this::answer);
     }
 
-    private void answer(int router, Question question, Consumer<Standing> reply) {
+    private void answer(int router, RecoveryRequest question, Consumer<DurableState> reply) {
         if (recovery != null) {
             recovery.answer(router, question, reply);
         } else if (raft != null && log != null) {
             raft.fence(router, question.claim());
-            Standing standing = Standing.of(log);
+            DurableState standing = DurableState.of(log);
             log.whenDurable(() -> reply.accept(standing));
             raft.fence(group.self(), question.yours());
         }

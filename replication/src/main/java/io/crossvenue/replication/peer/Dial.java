@@ -40,7 +40,7 @@ final class Dial implements Link.Handler {
             handler.received(frame);
             return;
         }
-        Welcome welcome = Welcome.decode(frame);
+        HelloReply welcome = HelloReply.decode(frame);
         directory.answered(router, welcome);
         if (welcome.accepts()) {
             accepted = true;

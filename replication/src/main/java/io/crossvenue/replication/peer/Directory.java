@@ -24,7 +24,7 @@ final class Directory {
     private final Membership membership;
     private final Consumer<Identity> onNews;
     private final Map<Integer, Identity.Replacement> replacements = new TreeMap<>();
-    private final Map<Integer, Trouble> troubles = new TreeMap<>();
+    private final Map<Integer, LinkFailure> troubles = new TreeMap<>();
     private final Map<Integer, Integer> presences = new TreeMap<>();
     private final SeatContest contest = new SeatContest();
     private final Map<Integer, String> loggedRefusals = new TreeMap<>();
@@ -75,7 +75,7 @@ final class Directory {
                         service);
     }
 
-    synchronized Welcome admit(Hello hello) {
+    synchronized HelloReply admit(Hello hello) {
         int from = hello.from();
         if (!hello.shape().equals(membership.shape())) {
             return refuse("its cluster has " + membership.shape());
@@ -85,7 +85,7 @@ final class Directory {
             // With its disk, this router has lost the addresses of replaced routers, which it must ask for the
             // identity.
             hear(new Identity.Replacement(from, hello.seat(), listeningAt(hello)));
-            return Welcome.refused(Trouble.ITS_DISK_IS_EMPTY);
+            return HelloReply.refused(LinkFailure.ITS_DISK_IS_EMPTY);
         } else if (!hello.identity().isEmpty() && !hello.identity().equals(identity.cluster())) {
             return refuse("it belongs to another cluster");
         }
@@ -94,38 +94,40 @@ final class Directory {
         boolean holderAbsent = presences.getOrDefault(from, 0) == 0;
         if (elsewhere && !hello.identity().isEmpty() && hello.seat() < seatOf(from)) {
             host.count(ReplicationEvent.PEER_REFUSED);
-            String why = "router " + from + Trouble.REPLACED + addressOf(from);
-            return new Welcome(why, "", List.copyOf(replacements.values()), holderAbsent);
+            String why = "router " + from + LinkFailure.REPLACED + addressOf(from);
+            return new HelloReply(why, "", List.copyOf(replacements.values()), holderAbsent);
         } else if (elsewhere
                 && !holderAbsent
                 && !hello.admitted()
                 && (hello.identity().isEmpty() || hello.seat() > seatOf(from))) {
             // A machine that is started under the wrong number must not put out a router that works.
             // But once one peer has admitted it, all must, or they would stay split between the two machines.
-            return refuse("router " + from + Trouble.RUNNING + addressOf(from));
+            return refuse("router " + from + LinkFailure.RUNNING + addressOf(from));
         } else if (hello.identity().isEmpty()) {
-            return new Welcome(Trouble.OWN_DISK_IS_EMPTY, identity.cluster(), List.copyOf(replacements.values()));
+            return new HelloReply(
+                    LinkFailure.OWN_DISK_IS_EMPTY, identity.cluster(), List.copyOf(replacements.values()));
         }
         if (hello.seat() > 0 && hello.seat() >= seatOf(from)) {
             note(new Identity.Replacement(from, hello.seat(), address));
         }
-        return new Welcome("", "", List.copyOf(replacements.values()));
+        return new HelloReply("", "", List.copyOf(replacements.values()));
     }
 
-    synchronized void answered(int router, Welcome welcome) {
-        Trouble trouble = Trouble.after(welcome);
+    synchronized void answered(int router, HelloReply welcome) {
+        LinkFailure trouble = LinkFailure.after(welcome);
         troubles.put(router, trouble);
         admitted |= welcome.accepts();
         welcome.replacements().forEach(this::hear);
         if (welcome.identity().matches(Identity.PATTERN)) {
             toldIdentities.put(router, welcome.identity());
-        } else if (!trouble.text().equals(Trouble.NOT_SERVING)
+        } else if (!trouble.text().equals(LinkFailure.NOT_SERVING)
                 && !welcome.refusal().equals(loggedRefusals.put(router, welcome.refusal()))) {
             LOG.warn("No link to {}", describe(router));
         }
         if (identity == null) {
             learnIdentity();
-        } else if (trouble.kind() == Trouble.Kind.REPLACED && contest.refused(welcome.holderAbsent(), clock.nowNs())) {
+        } else if (trouble.kind() == LinkFailure.Kind.REPLACED
+                && contest.refused(welcome.holderAbsent(), clock.nowNs())) {
             LOG.warn("The machine that replaced this one is gone, so this one is router {} again", membership.self());
             host.count(ReplicationEvent.SEAT_TAKEN_BACK);
             identity = seated(identity.cluster());
@@ -134,7 +136,7 @@ final class Directory {
     }
 
     synchronized void lost(int router, String why) {
-        troubles.put(router, new Trouble(Trouble.Kind.UNREACHABLE, why));
+        troubles.put(router, new LinkFailure(LinkFailure.Kind.UNREACHABLE, why));
     }
 
     /** A presence link from the router has opened (1) or closed (-1). */
@@ -146,8 +148,8 @@ final class Directory {
         return contest.everRefused();
     }
 
-    synchronized Trouble troubleWith(int router) {
-        return troubles.getOrDefault(router, new Trouble(Trouble.Kind.UNREACHABLE, "no answer"));
+    synchronized LinkFailure troubleWith(int router) {
+        return troubles.getOrDefault(router, new LinkFailure(LinkFailure.Kind.UNREACHABLE, "no answer"));
     }
 
     synchronized String describe(int router) {
@@ -160,7 +162,7 @@ final class Directory {
         for (String cluster : toldIdentities.values()) {
             boolean unopposed = membership.others().stream()
                     .allMatch(router -> cluster.equals(toldIdentities.get(router))
-                            || troubleWith(router).text().equals(Trouble.ITS_DISK_IS_EMPTY));
+                            || troubleWith(router).text().equals(LinkFailure.ITS_DISK_IS_EMPTY));
             int tellers = Collections.frequency(toldIdentities.values(), cluster);
             if (!learned && (unopposed || tellers >= membership.routers().size() / 2)) {
                 learned = true;
@@ -201,8 +203,8 @@ final class Directory {
         return replacement == null ? 0 : replacement.seat();
     }
 
-    private Welcome refuse(String why) {
+    private HelloReply refuse(String why) {
         host.count(ReplicationEvent.PEER_REFUSED);
-        return Welcome.refused(why);
+        return HelloReply.refused(why);
     }
 }

@@ -6,7 +6,7 @@ import io.crossvenue.platform.Frames;
 import io.crossvenue.platform.Host;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.replication.ReplicationEvent;
-import io.crossvenue.replication.format.MalformedException;
+import io.crossvenue.replication.format.FormatException;
 import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -134,7 +134,7 @@ final class FramedLink implements Link, Connection.Handler {
         frame.get(bytes);
         try {
             handler.received(bytes);
-        } catch (MalformedException e) {
+        } catch (FormatException e) {
             LOG.warn("Closing a link to router {} after a malformed message: {}", router, e.getMessage());
             host.count(ReplicationEvent.MALFORMED_MESSAGE);
             close();

@@ -1,7 +1,7 @@
 package io.crossvenue.replication.peer;
 
 import io.crossvenue.platform.Address;
-import io.crossvenue.replication.format.Fields;
+import io.crossvenue.replication.format.BinaryFields;
 import java.nio.ByteBuffer;
 
 /**
@@ -21,44 +21,44 @@ record Hello(
     private static final int VERSION = 2;
 
     byte[] encode() {
-        return Fields.write(BYTES_MAX, bytes -> {
+        return BinaryFields.write(BYTES_MAX, bytes -> {
             bytes.putInt(MAGIC).putInt(VERSION);
-            Fields.putText(bytes, identity);
-            Fields.putText(bytes, shape);
-            bytes.putInt(from).putInt(to).putLong(seat).put(Fields.flag(admitted));
+            BinaryFields.putText(bytes, identity);
+            BinaryFields.putText(bytes, shape);
+            bytes.putInt(from).putInt(to).putLong(seat).put(BinaryFields.flag(admitted));
             putAddress(bytes, address);
-            Fields.putText(bytes, service);
+            BinaryFields.putText(bytes, service);
         });
     }
 
     static void putAddress(ByteBuffer bytes, Address address) {
-        Fields.putText(bytes, address.host());
+        BinaryFields.putText(bytes, address.host());
         bytes.putChar((char) address.port());
     }
 
     static Address address(ByteBuffer bytes) {
-        Address address = new Address(Fields.text(bytes), bytes.getChar());
-        Fields.require(address.host().matches("[!-~]{1,255}"), "an address has no valid host");
+        Address address = new Address(BinaryFields.text(bytes), bytes.getChar());
+        BinaryFields.require(address.host().matches("[!-~]{1,255}"), "an address has no valid host");
         return address;
     }
 
     static Hello decode(byte[] frame) {
-        return Fields.parse(ByteBuffer.wrap(frame), bytes -> {
-            Fields.require(bytes.getInt() == MAGIC, "this port is only for the routers of a cluster");
+        return BinaryFields.parse(ByteBuffer.wrap(frame), bytes -> {
+            BinaryFields.require(bytes.getInt() == MAGIC, "this port is only for the routers of a cluster");
             int version = bytes.getInt();
-            Fields.require(
+            BinaryFields.require(
                     version == VERSION,
-                    Trouble.OTHER_VERSION + VERSION + ", not " + version
+                    LinkFailure.OTHER_VERSION + VERSION + ", not " + version
                             + ": routers of different releases do not link");
             return new Hello(
-                    Fields.text(bytes),
-                    Fields.text(bytes),
-                    Fields.natural(bytes),
-                    Fields.natural(bytes),
-                    Fields.naturalLong(bytes),
-                    Fields.flag(bytes),
+                    BinaryFields.text(bytes),
+                    BinaryFields.text(bytes),
+                    BinaryFields.natural(bytes),
+                    BinaryFields.natural(bytes),
+                    BinaryFields.naturalLong(bytes),
+                    BinaryFields.flag(bytes),
                     address(bytes),
-                    Fields.text(bytes));
+                    BinaryFields.text(bytes));
         });
     }
 }

@@ -17,7 +17,7 @@ final class LocalLink implements Link {
         this.loop = loop;
     }
 
-    static void open(int router, Loop loop, Link.Handler handler, Service service) {
+    static void open(int router, Loop loop, Link.Handler handler, PeerService service) {
         LocalLink near = new LocalLink(router, loop);
         LocalLink far = new LocalLink(router, service.loop());
         near.other = far;

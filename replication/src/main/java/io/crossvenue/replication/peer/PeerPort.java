@@ -24,7 +24,7 @@ public final class PeerPort implements Peers {
     private final Membership membership;
     private final Loop portLoop;
     private final Directory directory;
-    private final Map<String, Service> services = new ConcurrentHashMap<>();
+    private final Map<String, PeerService> services = new ConcurrentHashMap<>();
 
     /** @param onNews told, on any thread, what to store: an identity that peers have told, or news of a replacement */
     public PeerPort(Host host, Loop portLoop, Network network, Membership membership, Consumer<Identity> onNews) {
@@ -38,7 +38,7 @@ public final class PeerPort implements Peers {
     /** Binds the port. Call it from outside any loop. */
     public void open() {
         serve(PRESENCE, portLoop, () -> new Presence(1));
-        Reception reception = new Reception(host, portLoop, directory, services);
+        HandshakeAcceptor reception = new HandshakeAcceptor(host, portLoop, directory, services);
         network.listen(portLoop, directory.addressOf(membership.self()), reception::accept);
         portLoop.execute(
                 () -> membership.others().forEach(router -> keepLinked(router, PRESENCE, portLoop, new Presence(0))));
@@ -51,7 +51,7 @@ public final class PeerPort implements Peers {
 
     @Override
     public void serve(String service, Loop loop, Supplier<Link.Handler> handlers) {
-        if (services.putIfAbsent(service, new Service(loop, handlers)) != null) {
+        if (services.putIfAbsent(service, new PeerService(loop, handlers)) != null) {
             throw new IllegalStateException(service + " is already served");
         }
     }
@@ -75,7 +75,7 @@ public final class PeerPort implements Peers {
 
     /** Tries once. If that fails, the handler hears only {@code closed}. */
     public void dial(int router, String service, Loop loop, Link.Handler handler) {
-        Service local = services.get(service);
+        PeerService local = services.get(service);
         if (router != membership.self()) {
             new Dial(host, loop, directory, router, service, handler).start(network, loop);
         } else if (local == null) {
@@ -97,7 +97,7 @@ public final class PeerPort implements Peers {
 
     /** As {@link #describe}, followed by the step that an operator should take first. */
     public String explain(Collection<Integer> routers) {
-        Map.Entry<Trouble.Kind, List<Integer>> first = routers.stream()
+        Map.Entry<LinkFailure.Kind, List<Integer>> first = routers.stream()
                 .collect(Collectors.groupingBy(
                         router -> directory.troubleWith(router).kind(), TreeMap::new, Collectors.toList()))
                 .firstEntry();
@@ -107,7 +107,7 @@ public final class PeerPort implements Peers {
     /** Whether every other router has said that its disk is empty. */
     public boolean othersAreEmpty() {
         return membership.others().stream()
-                .allMatch(router -> directory.troubleWith(router).text().equals(Trouble.ITS_DISK_IS_EMPTY));
+                .allMatch(router -> directory.troubleWith(router).text().equals(LinkFailure.ITS_DISK_IS_EMPTY));
     }
 
     /** Whether peers have told this process that another machine has had its number. */

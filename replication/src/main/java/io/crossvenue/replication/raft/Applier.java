@@ -1,8 +1,8 @@
 package io.crossvenue.replication.raft;
 
 import io.crossvenue.replication.StateMachine;
-import io.crossvenue.replication.log.Entry;
 import io.crossvenue.replication.log.Position;
+import io.crossvenue.replication.log.RaftEntry;
 import io.crossvenue.replication.log.Snapshot;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -71,7 +71,7 @@ final class Applier implements io.microraft.statemachine.StateMachine {
     /** The operation is a committed entry, or the task of a confirmed read. */
     @Override
     public Object runOperation(long index, Object operation) {
-        queue.add(operation instanceof Entry entry ? () -> apply(index, entry) : (Runnable) operation);
+        queue.add(operation instanceof RaftEntry entry ? () -> apply(index, entry) : (Runnable) operation);
         return operation;
     }
 
@@ -89,10 +89,10 @@ final class Applier implements io.microraft.statemachine.StateMachine {
 
     @Override
     public Object getNewTermOperation() {
-        return new Entry(term.getAsInt(), new byte[0]);
+        return new RaftEntry(term.getAsInt(), new byte[0]);
     }
 
-    private void apply(long index, Entry entry) {
+    private void apply(long index, RaftEntry entry) {
         appliedIndex = index;
         appliedTerm = entry.term();
         appliedBytes += entry.bytes().length;

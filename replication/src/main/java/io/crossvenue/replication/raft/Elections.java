@@ -1,7 +1,7 @@
 package io.crossvenue.replication.raft;
 
 import io.crossvenue.platform.Loop;
-import io.crossvenue.replication.Group;
+import io.crossvenue.replication.ReplicaGroup;
 import io.crossvenue.replication.ReplicationEvent;
 import io.crossvenue.replication.log.DurableLog;
 import java.util.random.RandomGenerator;
@@ -17,13 +17,13 @@ final class Elections {
     private static final int TURNS_IN_TIMEOUT = 10;
     private static final int DOUBLINGS_MAX = 5;
 
-    private final Group group;
-    private final Node node;
-    private final Mesh mesh;
+    private final ReplicaGroup group;
+    private final MicroRaftNode node;
+    private final ReplicaLinks mesh;
     private final DurableLog log;
     private final Runnable settle;
     private final RandomGenerator random;
-    private final Tolerance tolerance;
+    private final ElectionTimeouts tolerance;
     private Loop.Timer turn = () -> {};
     private int knownLeader = -1;
     private int knownTerm;
@@ -31,7 +31,7 @@ final class Elections {
     private int silentBeats;
 
     /** @param settle to be run after a timer has moved the node */
-    Elections(Group group, Node node, Mesh mesh, DurableLog log, Runnable settle) {
+    Elections(ReplicaGroup group, MicroRaftNode node, ReplicaLinks mesh, DurableLog log, Runnable settle) {
         this.group = group;
         this.node = node;
         this.mesh = mesh;
@@ -39,7 +39,7 @@ final class Elections {
         this.settle = settle;
         this.random = group.host().newRandom();
         this.knownTerm = node.term();
-        this.tolerance = new Tolerance(group);
+        this.tolerance = new ElectionTimeouts(group);
     }
 
     /** Replicas that start together leave the first choice time to win, which spreads the shards' leaders. */
@@ -92,12 +92,12 @@ final class Elections {
         }
     }
 
-    /** Sees a trial ballot before the node does. Returns false if the node must not answer it. */
-    boolean admits(int from, Message.Ballot ballot) {
-        if (knownLeader >= 0 || ballot.term() <= node.term() || node.last().isAfter(ballot.last())) {
+    /** Sees a preVote request before the node does. Returns false if the node must not answer it. */
+    boolean admits(int from, ReplicaMessage.RequestVote request) {
+        if (knownLeader >= 0 || request.term() <= node.term() || node.last().isAfter(request.last())) {
             return true;
         }
-        boolean tied = ballot.last().equals(node.last()) && ballot.term() == node.term() + 1;
+        boolean tied = request.last().equals(node.last()) && request.term() == node.term() + 1;
         if (tied && node.isCanvassing() && group.rank() < group.rankOf(from)) {
             node.canvass(); // Asks again, now that the other is ready to listen.
             return false;
@@ -109,8 +109,8 @@ final class Elections {
         return true;
     }
 
-    /** MicroRaft ignores the term of a refused trial. If only the stale replica can win, no one ever would. */
-    void refused(Message.Vote vote) {
+    /** MicroRaft ignores the term of a refused preVote. If only the stale replica can win, no one ever would. */
+    void refused(ReplicaMessage.Vote vote) {
         if (knownLeader < 0 && vote.term() > node.term() + 1) {
             node.standDown(vote.term());
         }
@@ -130,7 +130,7 @@ final class Elections {
         turn = group.loop().schedule(delayNs, this::stand);
     }
 
-    /** A trial costs nothing, so it is repeated every beat. */
+    /** A preVote costs nothing, so it is repeated every beat. */
     private void stand() {
         standIn(group.beatNs());
         if (mesh.reachesMajority() && log.isDurable()) {

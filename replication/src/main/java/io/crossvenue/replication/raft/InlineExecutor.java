@@ -10,7 +10,7 @@ final class InlineExecutor implements RaftNodeExecutor {
         task.run();
     }
 
-    /** Only its blocking flush comes this way. {@link Node#synced} does that task's other half. */
+    /** Only its blocking flush comes this way. {@link MicroRaftNode#synced} does that task's other half. */
     @Override
     public void submit(Runnable task) {}
 

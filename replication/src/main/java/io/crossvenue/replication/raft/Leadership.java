@@ -1,6 +1,6 @@
 package io.crossvenue.replication.raft;
 
-import io.crossvenue.replication.Group;
+import io.crossvenue.replication.ReplicaGroup;
 import io.crossvenue.replication.ReplicationEvent;
 import io.crossvenue.replication.log.DurableLog;
 import io.crossvenue.replication.log.Position;
@@ -19,26 +19,26 @@ final class Leadership {
     private static final Logger LOG = LoggerFactory.getLogger(Leadership.class);
     private static final long PENDING_BYTES_MAX = 64 << 20;
 
-    private final Group group;
-    private final Node node;
-    private final Mesh mesh;
+    private final ReplicaGroup group;
+    private final MicroRaftNode node;
+    private final ReplicaLinks mesh;
     private final DurableLog log;
     private final Applier applier;
     private final IntUnaryOperator fitness;
     private final int term;
-    private final Map<Integer, Feeder> feeders = new LinkedHashMap<>();
+    private final Map<Integer, FollowerReplicator> feeders = new LinkedHashMap<>();
     private boolean serving;
     /** What {@link Applier#appliedBytes} will show once every proposal has been applied. */
     private long proposedBytes;
 
     private long commitIndexAtBeat;
-    private @Nullable Feeder successor;
+    private @Nullable FollowerReplicator successor;
     private int handoverBeats;
 
     Leadership(
-            Group group,
-            Node node,
-            Mesh mesh,
+            ReplicaGroup group,
+            MicroRaftNode node,
+            ReplicaLinks mesh,
             DurableLog log,
             Applier applier,
             Snapshots snapshots,
@@ -51,7 +51,8 @@ final class Leadership {
         this.fitness = fitness;
         this.term = node.term();
         this.commitIndexAtBeat = node.last().index();
-        group.others().forEach(router -> feeders.put(router, new Feeder(group, node, mesh, snapshots, router)));
+        group.others()
+                .forEach(router -> feeders.put(router, new FollowerReplicator(group, node, mesh, snapshots, router)));
     }
 
     int term() {
@@ -82,7 +83,7 @@ final class Leadership {
             return;
         }
         proposedBytes += entry.length;
-        if (node.last().index() - node.commitIndex() >= Node.PENDING_ENTRIES_MAX
+        if (node.last().index() - node.commitIndex() >= MicroRaftNode.PENDING_ENTRIES_MAX
                 || Math.max(proposedBytes - applier.appliedBytes(), log.unsyncedBytes()) > PENDING_BYTES_MAX
                 || !node.append(entry)) {
             stepDown(ReplicationEvent.LOG_BACKED_UP, "too many entries wait for the disks");
@@ -111,32 +112,32 @@ final class Leadership {
         feeder(router).relink();
     }
 
-    void received(int router, Message message) {
-        if (message instanceof Message.Appended answer && answer.term() == term) {
+    void received(int router, ReplicaMessage message) {
+        if (message instanceof ReplicaMessage.Appended answer && answer.term() == term) {
             feeder(router).answered(answer);
-        } else if (message instanceof Message.Mismatch answer && answer.term() == term) {
+        } else if (message instanceof ReplicaMessage.Mismatch answer && answer.term() == term) {
             feeder(router).answered(answer);
         }
     }
 
     /** Sends what is new, and ends a handover once the successor has everything and it has all been applied here. */
     void pump() {
-        feeders.values().forEach(Feeder::pump);
+        feeders.values().forEach(FollowerReplicator::pump);
         Position last = node.last();
         if (successor != null && applier.applied().equals(last) && successor.hasReached(last.index())) {
-            mesh.send(successor.follower(), new Message.TakeOver(term, last));
+            mesh.send(successor.follower(), new ReplicaMessage.TakeOver(term, last));
             stepDown(ReplicationEvent.HANDED_OVER, "router " + successor.follower() + " takes over");
         }
     }
 
     void beat(int silentBeatsMax) {
-        feeders.values().forEach(Feeder::beat);
+        feeders.values().forEach(FollowerReplicator::beat);
         long answering = feeders.values().stream()
                 .filter(feeder -> feeder.silentBeats() <= silentBeatsMax)
                 .count();
         if (answering + 1 < group.majority()) {
             stepDown(ReplicationEvent.MAJORITY_LOST, "a majority has stopped answering");
-        } else if (successor != null && ++handoverBeats > Group.BEATS_IN_TIMEOUT) {
+        } else if (successor != null && ++handoverBeats > ReplicaGroup.BEATS_IN_TIMEOUT) {
             stepDown(ReplicationEvent.LOG_BACKED_UP, "a handover took too long");
         } else if (!log.trouble().isEmpty()) {
             handOver(router -> true);
@@ -147,7 +148,7 @@ final class Leadership {
         commitIndexAtBeat = Math.max(commitIndexAtBeat, node.commitIndex());
     }
 
-    private Feeder feeder(int router) {
+    private FollowerReplicator feeder(int router) {
         return Objects.requireNonNull(feeders.get(router));
     }
 

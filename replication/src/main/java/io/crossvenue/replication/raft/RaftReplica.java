@@ -1,35 +1,35 @@
 package io.crossvenue.replication.raft;
 
-import io.crossvenue.replication.Group;
+import io.crossvenue.replication.ReplicaGroup;
 import io.crossvenue.replication.ReplicaStatus;
 import io.crossvenue.replication.ReplicationEvent;
 import io.crossvenue.replication.StateMachine;
 import io.crossvenue.replication.copy.CopyClient;
-import io.crossvenue.replication.log.Batch;
-import io.crossvenue.replication.log.Chores;
+import io.crossvenue.replication.log.DiskWorker;
 import io.crossvenue.replication.log.DurableLog;
+import io.crossvenue.replication.log.HardState;
+import io.crossvenue.replication.log.LogBatch;
 import io.crossvenue.replication.log.LogFolder;
 import io.crossvenue.replication.log.Position;
-import io.crossvenue.replication.log.Promises;
 import io.crossvenue.replication.log.Snapshot;
 import io.crossvenue.replication.peer.PeerPort;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A replica that takes part in Raft. Each input moves the {@link Node}, and {@link #settle} then acts on the result. */
+/** A replica that takes part in Raft. Each input moves the {@link MicroRaftNode}, and {@link #settle} then acts on the result. */
 public final class RaftReplica {
-    private final Group group;
+    private final ReplicaGroup group;
     private final PeerPort port;
     private final DurableLog log;
     private final StateMachine machine;
     private final Snapshots snapshots;
     private final Applier applier;
-    private final Mesh mesh;
-    private final Outbox outbox;
-    private final Node node;
+    private final ReplicaLinks mesh;
+    private final RaftSender outbox;
+    private final MicroRaftNode node;
     private final Elections elections;
-    private final Homing homing;
+    private final PreferredLeader homing;
     private @Nullable Leadership leadership;
     private long leaderCommitIndex;
     private Runnable onSuperseded = () -> {};
@@ -38,12 +38,12 @@ public final class RaftReplica {
 
     /** The state machine already holds the snapshot on which the restored log is based. */
     public RaftReplica(
-            Group group,
+            ReplicaGroup group,
             PeerPort port,
             LogFolder folder,
-            Chores chores,
+            DiskWorker chores,
             DurableLog log,
-            Batch restored,
+            LogBatch restored,
             StateMachine machine) {
         this.group = group;
         this.port = port;
@@ -52,11 +52,11 @@ public final class RaftReplica {
         snapshots = new Snapshots(group, folder, chores, new CopyClient(group, port, folder.format(), chores));
         applier = new Applier(
                 machine, restored.base(), snapshots::save, () -> log.promises().term());
-        mesh = new Mesh(group, log, new Inputs());
-        outbox = new Outbox(log, mesh);
-        node = new Node(group, restored, log, applier, outbox::add);
+        mesh = new ReplicaLinks(group, log, new Inputs());
+        outbox = new RaftSender(log, mesh);
+        node = new MicroRaftNode(group, restored, log, applier, outbox::add);
         elections = new Elections(group, node, mesh, log, this::settle);
-        homing = new Homing(group);
+        homing = new PreferredLeader(group);
     }
 
     /** Joins the group. If it hears of a newer life of this router, it runs the task, which must {@link #stop} it. */
@@ -183,7 +183,7 @@ public final class RaftReplica {
         // A leader outlasts its followers' patience a little, so that it never leaves while they would still follow.
         ifLeading(leading -> leading.beat(elections.silentBeatsMax() + 1));
         if (homing.beat(node.leader() >= 0 && !node.leads() && waitingFor().isEmpty() && !isFitter(node.leader()))) {
-            mesh.send(node.leader(), new Message.Reclaim());
+            mesh.send(node.leader(), new ReplicaMessage.Reclaim());
         }
         settle();
         group.loop().schedule(group.beatNs(), this::beat);
@@ -243,16 +243,16 @@ public final class RaftReplica {
     }
 
     /** MicroRaft would repeat its vote to a later life of the router that it voted for. */
-    private boolean hasSpentVote(int router, Message message) {
-        Promises promises = log.promises();
-        return message instanceof Message.Ballot ballot
-                && ballot.poll() != Message.Poll.TRIAL
-                && ballot.term() == promises.term()
-                && promises.vote() != Promises.NO_VOTE
+    private boolean hasSpentVote(int router, ReplicaMessage message) {
+        HardState promises = log.promises();
+        return message instanceof ReplicaMessage.RequestVote request
+                && request.kind() != ReplicaMessage.VoteKind.PRE_VOTE
+                && request.term() == promises.term()
+                && promises.vote() != HardState.NO_VOTE
                 && promises.vote() != router;
     }
 
-    private void follow(int router, Message.Append append) {
+    private void follow(int router, ReplicaMessage.Append append) {
         node.handle(router, append);
         if (node.leader() == router && append.term() == node.term()) {
             elections.heardLeader();
@@ -262,7 +262,7 @@ public final class RaftReplica {
         log.flush(); // Before applying, which the leader is not waiting for.
     }
 
-    private final class Inputs implements Mesh.Listener {
+    private final class Inputs implements ReplicaLinks.Listener {
         @Override
         public void linked(int router) {
             ifLeading(leading -> leading.relink(router));
@@ -290,21 +290,22 @@ public final class RaftReplica {
         }
 
         @Override
-        public void received(int router, Message message) {
-            if (message instanceof Message.Append append) {
+        public void received(int router, ReplicaMessage message) {
+            if (message instanceof ReplicaMessage.Append append) {
                 follow(router, append);
-            } else if (message instanceof Message.Offer offer) {
+            } else if (message instanceof ReplicaMessage.Offer offer) {
                 if (router == node.leader() && !node.commitIfHeld(offer.snapshot())) {
                     snapshots.fetch(router, RaftReplica.this::install);
                 }
             } else if (hasSpentVote(router, message)) {
-                outbox.add(router, new Message.Vote(false, node.term(), false));
-            } else if (message instanceof Message.Reclaim) {
+                outbox.add(router, new ReplicaMessage.Vote(false, node.term(), false));
+            } else if (message instanceof ReplicaMessage.Reclaim) {
                 ifLeading(leading -> leading.handOver(follower -> follower == router));
-            } else if (message instanceof Message.Vote vote && vote.trial() && !vote.granted()) {
+            } else if (message instanceof ReplicaMessage.Vote vote && vote.preVote() && !vote.granted()) {
                 elections.refused(vote);
-            } else if (!(message instanceof Message.Ballot ballot && ballot.poll() == Message.Poll.TRIAL)
-                    || elections.admits(router, ballot)) {
+            } else if (!(message instanceof ReplicaMessage.RequestVote request
+                            && request.kind() == ReplicaMessage.VoteKind.PRE_VOTE)
+                    || elections.admits(router, request)) {
                 node.handle(router, message);
                 ifLeading(leading -> leading.received(router, message));
             }

@@ -1,12 +1,12 @@
 package io.crossvenue.replication.raft;
 
-import io.crossvenue.replication.Group;
+import io.crossvenue.replication.ReplicaGroup;
 import io.crossvenue.replication.ReplicationEvent;
 import io.crossvenue.replication.copy.CopyClient;
-import io.crossvenue.replication.log.Chores;
-import io.crossvenue.replication.log.Copy;
+import io.crossvenue.replication.log.DiskWorker;
 import io.crossvenue.replication.log.LogFolder;
 import io.crossvenue.replication.log.Position;
+import io.crossvenue.replication.log.ReplicaCopy;
 import io.crossvenue.replication.log.Snapshot;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -14,16 +14,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Encodes, saves and fetches snapshots, all off the loop. */
 final class Snapshots {
-    private final Group group;
+    private final ReplicaGroup group;
     private final LogFolder folder;
-    private final Chores chores;
+    private final DiskWorker chores;
     private final CopyClient copies;
     private boolean saving;
     private @Nullable Runnable nextSave;
     private boolean fetching;
     private volatile boolean stopped;
 
-    Snapshots(Group group, LogFolder folder, Chores chores, CopyClient copies) {
+    Snapshots(ReplicaGroup group, LogFolder folder, DiskWorker chores, CopyClient copies) {
         this.group = group;
         this.folder = folder;
         this.chores = chores;
@@ -51,7 +51,7 @@ final class Snapshots {
         }
         fetching = true;
         copies.fetch(router, false, copy -> {
-            Snapshot snapshot = copy.map(Copy::snapshot).orElse(Snapshot.NONE);
+            Snapshot snapshot = copy.map(ReplicaCopy::snapshot).orElse(Snapshot.NONE);
             chores.run(() -> store(snapshot), () -> {
                 fetching = false;
                 then.accept(snapshot);

@@ -1,8 +1,8 @@
 package io.crossvenue.replication.raft;
 
 import io.crossvenue.replication.log.DurableLog;
-import io.crossvenue.replication.log.Entry;
 import io.crossvenue.replication.log.Position;
+import io.crossvenue.replication.log.RaftEntry;
 import io.microraft.model.log.LogEntry;
 import io.microraft.model.log.RaftGroupMembersView;
 import io.microraft.model.log.SnapshotChunk;
@@ -21,14 +21,14 @@ import java.util.function.Supplier;
 record StoreAdapter(DurableLog log, Supplier<Position> lastInMemory, LongConsumer onCompacted) implements RaftStore {
     @Override
     public void persistAndFlushTerm(RaftTermPersistentState state) {
-        log.promise(log.promises().withVote(state.getTerm(), Member.routerOf(state.getVotedFor())));
+        log.promise(log.promises().withVote(state.getTerm(), RaftMember.routerOf(state.getVotedFor())));
     }
 
     /** Called before the entries join the log in memory. */
     @Override
     public void persistLogEntries(List<LogEntry> entries) {
-        List<Entry> own = new ArrayList<>(entries.size());
-        entries.forEach(entry -> own.add((Entry) entry.getOperation()));
+        List<RaftEntry> own = new ArrayList<>(entries.size());
+        entries.forEach(entry -> own.add((RaftEntry) entry.getOperation()));
         log.append(lastInMemory.get(), own);
     }
 

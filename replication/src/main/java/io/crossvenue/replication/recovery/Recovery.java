@@ -1,18 +1,18 @@
 package io.crossvenue.replication.recovery;
 
-import io.crossvenue.replication.Group;
 import io.crossvenue.replication.HistoryDoubt;
 import io.crossvenue.replication.NextStep;
+import io.crossvenue.replication.ReplicaGroup;
 import io.crossvenue.replication.ReplicationEvent;
 import io.crossvenue.replication.copy.CopyClient;
-import io.crossvenue.replication.log.Batch;
-import io.crossvenue.replication.log.Copy;
 import io.crossvenue.replication.log.Doubts;
 import io.crossvenue.replication.log.Generations;
+import io.crossvenue.replication.log.HardState;
+import io.crossvenue.replication.log.LogBatch;
 import io.crossvenue.replication.log.Position;
-import io.crossvenue.replication.log.Promises;
+import io.crossvenue.replication.log.ReplicaCopy;
 import io.crossvenue.replication.log.Snapshot;
-import io.crossvenue.replication.log.Stored;
+import io.crossvenue.replication.log.StoredLog;
 import io.crossvenue.replication.log.Witness;
 import io.crossvenue.replication.peer.PeerPort;
 import java.util.List;
@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Brings a replica that may have forgotten to a state that keeps every promise it could have made. Each round needs
- * answers from a working majority, or else from all the others: see {@link Survey}.
+ * answers from a working majority, or else from all the others: see {@link RecoveryResponses}.
  *
  * <ol>
  *   <li>It asks, and claims a generation above any that they know of it.
@@ -39,20 +39,20 @@ import org.slf4j.LoggerFactory;
  *   <li>It takes the newest log, the highest term and a spent vote, and syncs them.
  * </ol>
  */
-public final class Recovery implements Informant.Source {
+public final class Recovery implements RecoveryResponder.Source {
     private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
 
-    private final Group group;
+    private final ReplicaGroup group;
     private final PeerPort port;
     private final CopyClient copies;
-    private final Consumer<Copy> onChosen;
+    private final Consumer<ReplicaCopy> onChosen;
     private final RandomGenerator random;
     private final Set<Integer> vouched = new TreeSet<>();
-    private final Inquiry inquiry;
-    private final Stored own;
+    private final RecoveryRounds inquiry;
+    private final StoredLog own;
     private final Witness witness;
     private final Witness.@Nullable Testimony testimony;
-    private Promises promises;
+    private HardState promises;
     private long claim;
     /** False from a verdict until the next round, if there is one. */
     private boolean asking;
@@ -63,7 +63,12 @@ public final class Recovery implements Informant.Source {
 
     /** @param onChosen told once what to install. Until it is installed, this goes on answering peers. */
     public Recovery(
-            Group group, PeerPort port, CopyClient copies, Stored own, Witness witness, Consumer<Copy> onChosen) {
+            ReplicaGroup group,
+            PeerPort port,
+            CopyClient copies,
+            StoredLog own,
+            Witness witness,
+            Consumer<ReplicaCopy> onChosen) {
         this.group = group;
         this.port = port;
         this.copies = copies;
@@ -73,7 +78,7 @@ public final class Recovery implements Informant.Source {
         this.onChosen = onChosen;
         this.random = group.host().newRandom();
         this.promises = own.copy().log().promises();
-        this.inquiry = new Inquiry(group, this::generationOf, new Answers());
+        this.inquiry = new RecoveryRounds(group, this::generationOf, new Answers());
         if (testimony != null) {
             raiseTerm(testimony.term());
             promises = promises.withGeneration(group.rank(), testimony.generation());
@@ -92,12 +97,12 @@ public final class Recovery implements Informant.Source {
     }
 
     /** All that has been heard, with peers' claims made since the log was chosen. */
-    public Promises promises() {
+    public HardState promises() {
         return promises;
     }
 
     public String waitingFor() {
-        Survey survey = survey(inquiry.answers());
+        RecoveryResponses survey = survey(inquiry.answers());
         List<Integer> unreached = survey.silent().stream()
                 .filter(router -> !inquiry.isLinked(router))
                 .toList();
@@ -121,29 +126,30 @@ public final class Recovery implements Informant.Source {
 
     /** A claim is kept only in memory: if this process dies, the next one recovers too, and hears it from the others. */
     @Override
-    public void answer(int router, Question question, Consumer<Standing> reply) {
+    public void answer(int router, RecoveryRequest question, Consumer<DurableState> reply) {
         promises = promises.withGeneration(group.rankOf(router), question.claim());
         reply.accept(standing());
     }
 
-    private Standing standing() {
-        Batch log = own.copy().log();
+    private DurableState standing() {
+        LogBatch log = own.copy().log();
         long generation = claim > 0 ? claim : log.promises().generation(group.rank());
         if (testimony != null && !port.wasReplaced()) {
-            return new Standing(
+            return new DurableState(
                     generation,
                     promises,
                     log.last(),
                     own.condition(),
                     testimony.last(),
                     testimony.commitIndex(),
-                    Standing.Phase.WITNESSED);
+                    DurableState.Phase.WITNESSED);
         }
         // What another machine acknowledged under this number is on neither this disk nor this witness.
-        Stored.Condition condition = port.wasReplaced() && own.condition() == Stored.Condition.INTACT
-                ? Stored.Condition.DAMAGED
+        StoredLog.Condition condition = port.wasReplaced() && own.condition() == StoredLog.Condition.INTACT
+                ? StoredLog.Condition.DAMAGED
                 : own.condition();
-        return new Standing(generation, promises, log.last(), condition, Position.START, 0, Standing.Phase.UNWITNESSED);
+        return new DurableState(
+                generation, promises, log.last(), condition, Position.START, 0, DurableState.Phase.UNWITNESSED);
     }
 
     private void ask() {
@@ -156,8 +162,8 @@ public final class Recovery implements Informant.Source {
         if (!asking || holdsAbandonedHistory()) {
             return;
         }
-        Survey all = survey(inquiry.answers());
-        Survey confirmed = survey(inquiry.confirmations());
+        RecoveryResponses all = survey(inquiry.answers());
+        RecoveryResponses confirmed = survey(inquiry.confirmations());
         if (claim == 0 || generationOf(group.self()) > claim) {
             if (all.allowsAClaim()) {
                 witness.retire(); // Its generation is about to be shut out, even if the right disk is then put back.
@@ -170,7 +176,7 @@ public final class Recovery implements Informant.Source {
             if (!confirmed.missing().isEmpty() && confirmed.hasWorkingMajority()) {
                 group.count(ReplicationEvent.RECOVERED_FROM_A_MAJORITY);
             }
-            act(new Verdict(confirmed, standing()));
+            act(new RecoveryDecision(confirmed, standing()));
         } else if (all.isComplete()) {
             ask();
         }
@@ -178,19 +184,20 @@ public final class Recovery implements Informant.Source {
 
     /** Its snapshot and archive may hold entries that were committed and then given up, which no log could undo. */
     private boolean holdsAbandonedHistory() {
-        return Generations.isWrittenOff(generationOf(group.self())) && own.condition() != Stored.Condition.EMPTY;
+        return Generations.isWrittenOff(generationOf(group.self())) && own.condition() != StoredLog.Condition.EMPTY;
     }
 
-    private Survey survey(NavigableMap<Integer, Standing> answers) {
+    private RecoveryResponses survey(NavigableMap<Integer, DurableState> answers) {
         Set<Integer> excused =
                 vouched.stream().filter(router -> !inquiry.isLinked(router)).collect(Collectors.toSet());
-        return new Survey(group, promises, answers, excused);
+        return new RecoveryResponses(group, promises, answers, excused);
     }
 
-    private void act(Verdict verdict) {
+    private void act(RecoveryDecision verdict) {
         // One operator's word serves all the replicas that were waiting for it.
         boolean acceptedElsewhere = lossSerial() > lossWhenObjected;
-        Optional<Verdict.Objection> objection = verdict.objection(acceptedElsewhere ? Set.of(group.self()) : vouched);
+        Optional<RecoveryDecision.Objection> objection =
+                verdict.objection(acceptedElsewhere ? Set.of(group.self()) : vouched);
         if (objection.isPresent()) {
             lossWhenObjected = lossSerial();
             group.count(objection.get().event());
@@ -209,7 +216,7 @@ public final class Recovery implements Informant.Source {
         take(verdict);
     }
 
-    private void take(Verdict verdict) {
+    private void take(RecoveryDecision verdict) {
         List<Integer> sources = verdict.sources();
         if (sources.contains(group.self())) {
             choose(own.copy(), ReplicationEvent.RECOVERED_OWN_LOG);
@@ -226,12 +233,12 @@ public final class Recovery implements Informant.Source {
         });
     }
 
-    private Copy newerSnapshotWith(Copy copy) {
+    private ReplicaCopy newerSnapshotWith(ReplicaCopy copy) {
         Snapshot mine = own.copy().snapshot();
-        return mine.position().index() > copy.snapshot().position().index() ? Copy.of(mine, copy.log()) : copy;
+        return mine.position().index() > copy.snapshot().position().index() ? ReplicaCopy.of(mine, copy.log()) : copy;
     }
 
-    private void choose(Copy copy, ReplicationEvent event) {
+    private void choose(ReplicaCopy copy, ReplicationEvent event) {
         LOG.info("Shard {}: recovered up to {}", group.shard(), copy.log().last());
         group.count(event);
         inquiry.close();
@@ -268,9 +275,9 @@ public final class Recovery implements Informant.Source {
         return group.loop().wallMicros();
     }
 
-    private final class Answers implements Inquiry.Listener {
+    private final class Answers implements RecoveryRounds.Listener {
         @Override
-        public void heard(Standing standing) {
+        public void heard(DurableState standing) {
             raiseTerm(Math.max(standing.promises().term(), standing.last().term()));
             promises = promises.withDoubts(standing.promises().doubts());
             for (int rank = 0; rank < group.routers().size(); rank++) {

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossvenue.replication.Fuzz;
-import io.crossvenue.replication.format.Fields;
+import io.crossvenue.replication.format.BinaryFields;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -22,19 +22,19 @@ import org.junit.jupiter.api.Test;
 
 class LogReaderTest {
     private static final LogFormat FORMAT = new LogFormat("TESTTEST", 0, 3);
-    private static final Promises PROMISES = new Promises(2, 1, List.of(5L, 6L, 7L));
+    private static final HardState PROMISES = new HardState(2, 1, List.of(5L, 6L, 7L));
     /** Entries 1 to 4, of which the third is written in term 1 and replaced in term 2. */
-    private static final List<Batch> WRITES =
+    private static final List<LogBatch> WRITES =
             List.of(batch(0, 0, 1, 1), batch(1, 2, 1), batch(1, 2, 2), batch(2, 3, 2));
 
     private final byte[] whole = segment(1, WRITES);
 
     @Test
     void aLaterBatchReplacesWhatFollowedItsBase() {
-        Stored stored = read(Snapshot.NONE, Map.of(1L, Arrays.copyOf(whole, 4096)));
+        StoredLog stored = read(Snapshot.NONE, Map.of(1L, Arrays.copyOf(whole, 4096)));
 
-        assertThat(stored.condition()).isEqualTo(Stored.Condition.INTACT);
-        assertThat(stored.copy().log().entries()).extracting(Entry::term).containsExactly(1, 1, 2, 2);
+        assertThat(stored.condition()).isEqualTo(StoredLog.Condition.INTACT);
+        assertThat(stored.copy().log().entries()).extracting(RaftEntry::term).containsExactly(1, 1, 2, 2);
         assertThat(stored.copy().log().promises()).isEqualTo(PROMISES);
     }
 
@@ -45,10 +45,10 @@ class LogReaderTest {
             byte[] changed = whole.clone();
             changed[at] ^= 0x10;
 
-            Stored stored = read(Snapshot.NONE, Map.of(1L, changed));
+            StoredLog stored = read(Snapshot.NONE, Map.of(1L, changed));
 
             assertThat(stored.condition())
-                    .isEqualTo(at < lastBatchAt ? Stored.Condition.DAMAGED : Stored.Condition.INTACT);
+                    .isEqualTo(at < lastBatchAt ? StoredLog.Condition.DAMAGED : StoredLog.Condition.INTACT);
             assertThat(stored.serial()).isLessThan(4);
         }
     }
@@ -59,9 +59,9 @@ class LogReaderTest {
 
         assertThat(read(Snapshot.NONE, Map.of(1L, segment(1, WRITES.subList(0, 2)), 4L, last))
                         .condition())
-                .isEqualTo(Stored.Condition.DAMAGED);
-        assertThat(read(Snapshot.NONE, Map.of(4L, last)).condition()).isEqualTo(Stored.Condition.DAMAGED);
-        assertThat(read(snapshot(2, 3), Map.of(4L, last)).condition()).isEqualTo(Stored.Condition.INTACT);
+                .isEqualTo(StoredLog.Condition.DAMAGED);
+        assertThat(read(Snapshot.NONE, Map.of(4L, last)).condition()).isEqualTo(StoredLog.Condition.DAMAGED);
+        assertThat(read(snapshot(2, 3), Map.of(4L, last)).condition()).isEqualTo(StoredLog.Condition.INTACT);
     }
 
     @Test
@@ -74,7 +74,7 @@ class LogReaderTest {
     void anotherClustersLogIsNotRead() {
         byte[] foreign = new LogFormat("ANOTHER1", 0, 3).encode(1, WRITES.get(0));
 
-        assertThat(read(Snapshot.NONE, Map.of(1L, foreign)).condition()).isEqualTo(Stored.Condition.DAMAGED);
+        assertThat(read(Snapshot.NONE, Map.of(1L, foreign)).condition()).isEqualTo(StoredLog.Condition.DAMAGED);
     }
 
     @Test
@@ -93,9 +93,9 @@ class LogReaderTest {
     void whateverTheDamageWhatIsReadIsALogThatWasOnceWritten() {
         RandomGenerator random = new SplittableRandom(1);
         for (int round = 0; round < Fuzz.ROUNDS; round++) {
-            Stored stored = read(Snapshot.NONE, Map.of(1L, Fuzz.mutate(whole, random)));
+            StoredLog stored = read(Snapshot.NONE, Map.of(1L, Fuzz.mutate(whole, random)));
 
-            Stored then = read(Snapshot.NONE, Map.of(1L, segment(1, WRITES.subList(0, (int) stored.serial()))));
+            StoredLog then = read(Snapshot.NONE, Map.of(1L, segment(1, WRITES.subList(0, (int) stored.serial()))));
             assertThat(FORMAT.encode(stored.copy())).isEqualTo(FORMAT.encode(then.copy()));
         }
     }
@@ -104,33 +104,33 @@ class LogReaderTest {
     void damageUnderTheChecksumOrToACopyIsNeverWorseThanMalformed() {
         Fuzz.parser(
                 WRITES.get(0),
-                batch -> Fields.write(batch.encodedBytes(), batch::write),
-                bytes -> Fields.parse(ByteBuffer.wrap(bytes), from -> Batch.read(from, 3)));
+                batch -> BinaryFields.write(batch.encodedBytes(), batch::write),
+                bytes -> BinaryFields.parse(ByteBuffer.wrap(bytes), from -> LogBatch.read(from, 3)));
         Fuzz.parser(
-                Copy.of(snapshot(1, 1), WRITES.get(0)),
+                ReplicaCopy.of(snapshot(1, 1), WRITES.get(0)),
                 FORMAT::encode,
                 bytes -> FORMAT.decodeCopy(ByteBuffer.wrap(bytes)));
     }
 
-    private static Batch batch(int baseTerm, long baseIndex, int... terms) {
-        List<Entry> entries = Arrays.stream(terms)
-                .mapToObj(term -> new Entry(term, new byte[] {9, 9, (byte) term}))
+    private static LogBatch batch(int baseTerm, long baseIndex, int... terms) {
+        List<RaftEntry> entries = Arrays.stream(terms)
+                .mapToObj(term -> new RaftEntry(term, new byte[] {9, 9, (byte) term}))
                 .toList();
-        return new Batch(PROMISES, 0, new Position(baseTerm, baseIndex), entries);
+        return new LogBatch(PROMISES, 0, new Position(baseTerm, baseIndex), entries);
     }
 
     private static Snapshot snapshot(int term, long index) {
         return new Snapshot(new Position(term, index), new byte[] {1});
     }
 
-    private static byte[] segment(long firstSerial, List<Batch> batches) {
+    private static byte[] segment(long firstSerial, List<LogBatch> batches) {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         IntStream.range(0, batches.size())
                 .forEach(at -> bytes.writeBytes(FORMAT.encode(firstSerial + at, batches.get(at))));
         return bytes.toByteArray();
     }
 
-    private static Stored read(Snapshot snapshot, Map<Long, byte[]> files) {
+    private static StoredLog read(Snapshot snapshot, Map<Long, byte[]> files) {
         NavigableMap<Long, Supplier<ByteBuffer>> segments = new TreeMap<>();
         files.forEach((serial, bytes) -> segments.put(serial, () -> ByteBuffer.wrap(bytes)));
         return new LogReader(FORMAT, segments, snapshot.position()).stored(snapshot);

@@ -9,7 +9,7 @@ import io.crossvenue.platform.Loop;
 import io.crossvenue.replication.Cluster;
 import io.crossvenue.replication.Fuzz;
 import io.crossvenue.replication.Membership;
-import io.crossvenue.replication.format.Fields;
+import io.crossvenue.replication.format.BinaryFields;
 import io.crossvenue.virtual.VirtualHost;
 import io.crossvenue.virtual.World;
 import java.nio.ByteBuffer;
@@ -87,7 +87,7 @@ class PeerPortTest {
         End second = new End(1, "CLUSTER1", 1);
         byte[] hello =
                 new Hello("CLUSTER2", "routers=3 shards=1 replicas=3", 1, 0, 0, false, ROUTERS.get(1), "test").encode();
-        byte[] framed = Fields.write(
+        byte[] framed = BinaryFields.write(
                 hello.length + 4,
                 to -> to.putInt(Integer.reverseBytes(hello.length)).put(hello));
         RandomGenerator random = new SplittableRandom(1);
@@ -126,9 +126,9 @@ class PeerPortTest {
 
         assertThatThrownBy(() -> Hello.decode(hello))
                 .hasMessage("it speaks peer protocol 2, not 1: routers of different releases do not link");
-        assertThat(Trouble.after(Welcome.refused("it speaks peer protocol 1, not 2"))
+        assertThat(LinkFailure.after(HelloReply.refused("it speaks peer protocol 1, not 2"))
                         .kind())
-                .isEqualTo(Trouble.Kind.OTHER_RELEASE);
+                .isEqualTo(LinkFailure.Kind.OTHER_RELEASE);
     }
 
     @Test
@@ -136,9 +136,9 @@ class PeerPortTest {
         Fuzz.parser(
                 new Hello("CLUSTER1", "shape", 1, 0, 2, true, ROUTERS.get(1), "test"), Hello::encode, Hello::decode);
         Fuzz.parser(
-                new Welcome("no", "CLUSTER1", List.of(new Identity.Replacement(2, 1, ROUTERS.get(2))), true),
-                Welcome::encode,
-                Welcome::decode);
+                new HelloReply("no", "CLUSTER1", List.of(new Identity.Replacement(2, 1, ROUTERS.get(2))), true),
+                HelloReply::encode,
+                HelloReply::decode);
     }
 
     private final class End {

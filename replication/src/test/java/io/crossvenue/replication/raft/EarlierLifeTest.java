@@ -23,9 +23,11 @@ class EarlierLifeTest {
     private static final int REAL = 4;
     private static final long EARLIER = 1L << 60;
     private static final long LATER = 1L << 61;
-    private static final Message LONG_LOG = new Message.Ballot(Message.Poll.HANDOVER, 50, new Position(49, 1000));
-    private static final Message SHORT_LOG = new Message.Ballot(Message.Poll.HANDOVER, 50, Position.START);
-    private static final Message GRANTED = new Message.Vote(false, 50, true);
+    private static final ReplicaMessage LONG_LOG =
+            new ReplicaMessage.RequestVote(ReplicaMessage.VoteKind.HANDOVER, 50, new Position(49, 1000));
+    private static final ReplicaMessage SHORT_LOG =
+            new ReplicaMessage.RequestVote(ReplicaMessage.VoteKind.HANDOVER, 50, Position.START);
+    private static final ReplicaMessage GRANTED = new ReplicaMessage.Vote(false, 50, true);
 
     private final Cluster cluster = Cluster.running(5).warm();
 
@@ -39,13 +41,13 @@ class EarlierLifeTest {
     void aCandidateCountsNoVoteOfALifeThatAnotherVoterKnowsToBeOver(boolean superseded) {
         Life first = new Life(0, EARLIER);
         Life second = new Life(1, EARLIER);
-        int trialTerm = first.awaitBallot(Message.Poll.TRIAL);
-        List.of(first, second).forEach(voter -> voter.say(new Message.Vote(true, trialTerm, true)));
-        int term = first.awaitBallot(Message.Poll.ELECTION);
+        int trialTerm = first.awaitBallot(ReplicaMessage.VoteKind.PRE_VOTE);
+        List.of(first, second).forEach(voter -> voter.say(new ReplicaMessage.Vote(true, trialTerm, true)));
+        int term = first.awaitBallot(ReplicaMessage.VoteKind.ELECTION);
 
-        first.say(new Message.Vote(false, term, true));
-        second.say(new Message.Known(List.of(superseded ? LATER : EARLIER, EARLIER, 0L, 0L, 0L), Doubts.NONE));
-        second.say(new Message.Vote(false, term, true));
+        first.say(new ReplicaMessage.Vote(false, term, true));
+        second.say(new ReplicaMessage.Known(List.of(superseded ? LATER : EARLIER, EARLIER, 0L, 0L, 0L), Doubts.NONE));
+        second.say(new ReplicaMessage.Vote(false, term, true));
 
         assertThat(cluster.status(REAL).role()).isEqualTo(superseded ? "follower" : "leader");
     }
@@ -67,7 +69,9 @@ class EarlierLifeTest {
         Life later = new Life(0, LATER);
         later.say(SHORT_LOG);
 
-        assertThat(later.heard).contains(new Message.Vote(false, 50, false)).doesNotContain(GRANTED);
+        assertThat(later.heard)
+                .contains(new ReplicaMessage.Vote(false, 50, false))
+                .doesNotContain(GRANTED);
     }
 
     @Test
@@ -92,7 +96,7 @@ class EarlierLifeTest {
         candidate.say(LONG_LOG);
 
         assertThat(candidate.heard.subList(0, candidate.heard.indexOf(GRANTED)))
-                .anyMatch(message -> message instanceof Message.Known known
+                .anyMatch(message -> message instanceof ReplicaMessage.Known known
                         && known.generations().get(0) == LATER);
     }
 
@@ -104,17 +108,19 @@ class EarlierLifeTest {
         earlier.host.kill();
         Life later = new Life(0, LATER);
         Life leader = new Life(1, EARLIER);
-        leader.say(new Message.Append(50, Position.START, 0, 0, 1, List.of()));
+        leader.say(new ReplicaMessage.Append(50, Position.START, 0, 0, 1, List.of()));
         leader.host.kill();
         cluster.world.runFor(Duration.ofMillis(5));
 
         later.say(SHORT_LOG);
 
-        assertThat(later.heard).contains(new Message.Vote(false, 50, false)).doesNotContain(GRANTED);
+        assertThat(later.heard)
+                .contains(new ReplicaMessage.Vote(false, 50, false))
+                .doesNotContain(GRANTED);
     }
 
     private final class Life implements Link.Handler {
-        final List<Message> heard = new ArrayList<>();
+        final List<ReplicaMessage> heard = new ArrayList<>();
         final VirtualHost host;
         private final Loop loop;
         private Link link;
@@ -127,23 +133,24 @@ class EarlierLifeTest {
             loop.execute(() -> port.dial(REAL, "replication/raft/0", loop, this));
             assertThat(cluster.world.runUntil(() -> link != null, Duration.ofSeconds(1)))
                     .isTrue();
-            say(new Message.Greeting(generation, 0));
+            say(new ReplicaMessage.Greeting(generation, 0));
         }
 
-        void say(Message message) {
+        void say(ReplicaMessage message) {
             loop.execute(() -> link.send(MessageCodec.encode(message)));
             cluster.world.runFor(Duration.ofMillis(5));
         }
 
-        int awaitBallot(Message.Poll poll) {
-            cluster.world.runUntil(() -> termOf(poll) > 0, Duration.ofSeconds(5));
-            return termOf(poll);
+        int awaitBallot(ReplicaMessage.VoteKind kind) {
+            cluster.world.runUntil(() -> termOf(kind) > 0, Duration.ofSeconds(5));
+            return termOf(kind);
         }
 
-        private int termOf(Message.Poll poll) {
+        private int termOf(ReplicaMessage.VoteKind kind) {
             return heard.stream()
-                    .mapToInt(message ->
-                            message instanceof Message.Ballot ballot && ballot.poll() == poll ? ballot.term() : 0)
+                    .mapToInt(message -> message instanceof ReplicaMessage.RequestVote request && request.kind() == kind
+                            ? request.term()
+                            : 0)
                     .max()
                     .orElse(0);
         }

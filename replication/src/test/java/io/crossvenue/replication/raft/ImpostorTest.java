@@ -23,9 +23,10 @@ class ImpostorTest {
     void anEarlierGenerationGetsNoVoteAndNoAcknowledgement() {
         cluster.host(0).kill();
 
-        List<Message> heard = say(1, new Message.Ballot(Message.Poll.HANDOVER, 50, new Position(49, 1000)));
+        List<ReplicaMessage> heard =
+                say(1, new ReplicaMessage.RequestVote(ReplicaMessage.VoteKind.HANDOVER, 50, new Position(49, 1000)));
 
-        assertThat(heard).singleElement().isInstanceOf(Message.Greeting.class);
+        assertThat(heard).singleElement().isInstanceOf(ReplicaMessage.Greeting.class);
         assertThat(cluster.status(1).term()).isLessThan(50);
     }
 
@@ -36,8 +37,10 @@ class ImpostorTest {
         List.of(0, 2).forEach(router -> cluster.host(router).kill());
         cluster.start(1);
         cluster.warm();
-        assertThat(say(NEWEST_GENERATION, new Message.Ballot(Message.Poll.HANDOVER, 50, Position.START)))
-                .contains(new Message.Vote(false, 50, false));
+        assertThat(say(
+                        NEWEST_GENERATION,
+                        new ReplicaMessage.RequestVote(ReplicaMessage.VoteKind.HANDOVER, 50, Position.START)))
+                .contains(new ReplicaMessage.Vote(false, 50, false));
 
         cluster.start(2);
 
@@ -45,15 +48,15 @@ class ImpostorTest {
     }
 
     /** Says this to router 1, and returns what it answers. */
-    private List<Message> say(long generation, Message message) {
+    private List<ReplicaMessage> say(long generation, ReplicaMessage message) {
         VirtualHost host = cluster.machine(0).start();
         Loop loop = host.newLoop("impostor");
         PeerPort port = Cluster.barePort(host, cluster.membership(0, cluster.machine(0)), Cluster.IDENTITY);
-        List<Message> heard = new ArrayList<>();
+        List<ReplicaMessage> heard = new ArrayList<>();
         loop.execute(() -> port.dial(1, "replication/raft/0", loop, new Link.Handler() {
             @Override
             public void opened(Link link) {
-                link.send(MessageCodec.encode(new Message.Greeting(generation, 0)));
+                link.send(MessageCodec.encode(new ReplicaMessage.Greeting(generation, 0)));
                 link.send(MessageCodec.encode(message));
             }
 

@@ -5,32 +5,38 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.crossvenue.replication.Fuzz;
 import io.crossvenue.replication.HistoryDoubt;
 import io.crossvenue.replication.log.Doubts;
-import io.crossvenue.replication.log.Entry;
 import io.crossvenue.replication.log.Position;
+import io.crossvenue.replication.log.RaftEntry;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class MessageCodecTest {
-    static List<Message> messages() {
+    static List<ReplicaMessage> messages() {
         Position position = new Position(3, 70);
         return List.of(
-                new Message.Greeting(1, 2),
-                new Message.Append(
-                        5, position, 69, 8, 9, List.of(new Entry(3, new byte[] {1, 2}), new Entry(5, new byte[0]))),
-                new Message.Appended(5, 72, 8, 9),
-                new Message.Mismatch(5, 60, 8, 9),
-                new Message.Ballot(Message.Poll.HANDOVER, 6, position),
-                new Message.Vote(true, 6, false),
-                new Message.TakeOver(5, position),
-                new Message.Offer(position),
-                new Message.Known(List.of(7L, 8L, 9L), Doubts.of(new HistoryDoubt(HistoryDoubt.Kind.LOSS, 5, "lost"))),
-                new Message.Reclaim());
+                new ReplicaMessage.Greeting(1, 2),
+                new ReplicaMessage.Append(
+                        5,
+                        position,
+                        69,
+                        8,
+                        9,
+                        List.of(new RaftEntry(3, new byte[] {1, 2}), new RaftEntry(5, new byte[0]))),
+                new ReplicaMessage.Appended(5, 72, 8, 9),
+                new ReplicaMessage.Mismatch(5, 60, 8, 9),
+                new ReplicaMessage.RequestVote(ReplicaMessage.VoteKind.HANDOVER, 6, position),
+                new ReplicaMessage.Vote(true, 6, false),
+                new ReplicaMessage.TakeOver(5, position),
+                new ReplicaMessage.Offer(position),
+                new ReplicaMessage.Known(
+                        List.of(7L, 8L, 9L), Doubts.of(new HistoryDoubt(HistoryDoubt.Kind.LOSS, 5, "lost"))),
+                new ReplicaMessage.Reclaim());
     }
 
     @ParameterizedTest
     @MethodSource("messages")
-    void aMessageArrivesAsItWasSentAndDamageIsNeverWorseThanMalformed(Message message) {
+    void aMessageArrivesAsItWasSentAndDamageIsNeverWorseThanMalformed(ReplicaMessage message) {
         assertThat(MessageCodec.decode(MessageCodec.encode(message)))
                 .usingRecursiveComparison()
                 .isEqualTo(message);

@@ -4,17 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.platform.Address;
 import io.crossvenue.replication.Cluster;
-import io.crossvenue.replication.Group;
 import io.crossvenue.replication.Membership;
 import io.crossvenue.replication.Options;
+import io.crossvenue.replication.ReplicaGroup;
 import io.crossvenue.replication.copy.CopyClient;
-import io.crossvenue.replication.log.Chores;
-import io.crossvenue.replication.log.Copy;
+import io.crossvenue.replication.log.DiskWorker;
+import io.crossvenue.replication.log.HardState;
 import io.crossvenue.replication.log.LogFormat;
 import io.crossvenue.replication.log.Position;
-import io.crossvenue.replication.log.Promises;
+import io.crossvenue.replication.log.ReplicaCopy;
 import io.crossvenue.replication.log.Snapshot;
-import io.crossvenue.replication.log.Stored;
+import io.crossvenue.replication.log.StoredLog;
 import io.crossvenue.replication.log.Witness;
 import io.crossvenue.replication.peer.PeerPort;
 import io.crossvenue.virtual.VirtualHost;
@@ -30,24 +30,24 @@ import org.junit.jupiter.api.Test;
 class RecoveryRoundsTest {
     private static final List<Address> ROUTERS =
             List.of(new Address("n0", 1), new Address("n1", 1), new Address("n2", 1));
-    private static final Promises KNOWN = new Promises(7, Promises.NO_VOTE, List.of(0L, 0L, 0L));
-    private static final Standing IDLE = standing(KNOWN, Position.START);
+    private static final HardState KNOWN = new HardState(7, HardState.NO_VOTE, List.of(0L, 0L, 0L));
+    private static final DurableState IDLE = standing(KNOWN, Position.START);
 
     private final World world = new World(1);
-    private final List<Copy> chosen = new ArrayList<>();
+    private final List<ReplicaCopy> chosen = new ArrayList<>();
     private Recovery recovery;
 
     @Test
     void itTakesTheHighestTermAndCountsItsVoteThereAsSpent() {
         peer(1, question -> IDLE);
-        peer(2, question -> standing(KNOWN.withVote(9, Promises.NO_VOTE), Position.START));
+        peer(2, question -> standing(KNOWN.withVote(9, HardState.NO_VOTE), Position.START));
 
         recover();
 
         assertThat(chosen)
                 .singleElement()
                 .extracting(copy -> copy.log().promises())
-                .extracting(Promises::term, Promises::vote)
+                .extracting(HardState::term, HardState::vote)
                 .containsExactly(9, 0);
     }
 
@@ -65,7 +65,7 @@ class RecoveryRoundsTest {
 
     @Test
     void aPeerThatIsReplacedBetweenTheLastTwoRoundsIsAskedTwice() {
-        List<Question> askedOfSuccessor = new ArrayList<>();
+        List<RecoveryRequest> askedOfSuccessor = new ArrayList<>();
         int[] claimsSeen = {0};
         VirtualHost[] first = new VirtualHost[1];
         peer(1, question -> IDLE);
@@ -99,31 +99,33 @@ class RecoveryRoundsTest {
         assertThat(recovery.waitingFor()).startsWith("routers [2]");
     }
 
-    private static Standing standing(Promises promises, Position last) {
-        return new Standing(0, promises, last, Stored.Condition.INTACT, Position.START, 0, Standing.Phase.VOTING);
+    private static DurableState standing(HardState promises, Position last) {
+        return new DurableState(
+                0, promises, last, StoredLog.Condition.INTACT, Position.START, 0, DurableState.Phase.VOTING);
     }
 
-    private VirtualHost peer(int router, Function<Question, Standing> script) {
-        Group group = group(router);
-        Informant.serve(group, port(group), (from, question, reply) -> reply.accept(script.apply(question)));
+    private VirtualHost peer(int router, Function<RecoveryRequest, DurableState> script) {
+        ReplicaGroup group = group(router);
+        RecoveryResponder.serve(group, port(group), (from, question, reply) -> reply.accept(script.apply(question)));
         return (VirtualHost) group.host();
     }
 
     private void recover() {
-        Group group = group(0);
+        ReplicaGroup group = group(0);
         PeerPort port = port(group);
         LogFormat format = new LogFormat("TESTTEST", 0, 3);
-        CopyClient copies = new CopyClient(group, port, format, new Chores(group.host(), group.loop(), "files"));
-        Stored empty = new Stored(new Copy(Snapshot.NONE, format.emptyLog()), 0, Stored.Condition.EMPTY);
+        CopyClient copies = new CopyClient(group, port, format, new DiskWorker(group.host(), group.loop(), "files"));
+        StoredLog empty =
+                new StoredLog(new ReplicaCopy(Snapshot.NONE, format.emptyLog()), 0, StoredLog.Condition.EMPTY);
         Witness none = new Witness(group.host().memory(), Path.of("/shm"), Cluster.IDENTITY, 0, 0);
         recovery = new Recovery(group, port, copies, empty, none, chosen::add);
         group.loop().execute(recovery::start);
         world.runFor(Duration.ofSeconds(2));
     }
 
-    private Group group(int router) {
+    private ReplicaGroup group(int router) {
         VirtualHost host = world.machine("n" + router).start();
-        return new Group(
+        return new ReplicaGroup(
                 host,
                 host.newLoop("shard"),
                 new Membership(router, ROUTERS, 1, 3),
@@ -132,7 +134,7 @@ class RecoveryRoundsTest {
                 Options.DEFAULT);
     }
 
-    private static PeerPort port(Group group) {
+    private static PeerPort port(ReplicaGroup group) {
         return Cluster.barePort(group.host(), group.membership(), Cluster.IDENTITY);
     }
 }

@@ -17,7 +17,7 @@ final class Copier {
 
     private final Host host;
     private final Loop loop;
-    private final Fellows fellows;
+    private final ArchivePeers fellows;
     private final Runnable retry;
     private @Nullable Link asked;
     private Loop.@Nullable Timer patience;
@@ -30,7 +30,7 @@ final class Copier {
     /** The holdings here count every order through this version, stored or not. */
     private long holdingsThrough;
 
-    Copier(Host host, Loop loop, Fellows fellows, Runnable retry) {
+    Copier(Host host, Loop loop, ArchivePeers fellows, Runnable retry) {
         this.host = host;
         this.loop = loop;
         this.fellows = fellows;
@@ -44,17 +44,19 @@ final class Copier {
             asked = source;
             patience = loop.schedule(PATIENCE_NS, () -> reconsider(source, position));
             source.send(Codec.encode(
-                    holdingsFrom == null ? new Message.WantOrders(position) : new Message.WantHoldings(holdingsFrom)));
+                    holdingsFrom == null
+                            ? new ArchiveMessage.WantOrders(position)
+                            : new ArchiveMessage.WantHoldings(holdingsFrom)));
         }
     }
 
     /** Returns the write that stores an answer, if it is of use. The caller makes it before asking again. */
     @Nullable
-    Consumer<OrderStore> take(Link link, Message answer, long position) {
+    Consumer<OrderStore> take(Link link, ArchiveMessage answer, long position) {
         if (!stopWaitingFor(link)) {
             return null;
         }
-        if (answer instanceof Message.Holdings page) {
+        if (answer instanceof ArchiveMessage.Holdings page) {
             passThrough = Math.min(passThrough, page.through());
             holdingsFrom = page.next();
             if (holdingsFrom == null) {
@@ -63,7 +65,7 @@ final class Copier {
             }
             return store -> store.accept(page);
         }
-        Message.Orders page = (Message.Orders) answer;
+        ArchiveMessage.Orders page = (ArchiveMessage.Orders) answer;
         if (page.after() > Math.max(position, holdingsThrough)) {
             holdingsFrom = Rows.HOLDINGS_START;
             passThrough = Long.MAX_VALUE;

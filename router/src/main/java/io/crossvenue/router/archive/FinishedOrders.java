@@ -6,7 +6,7 @@ import io.crossvenue.core.order.OrderKey;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Blocking reads of one shard's stored orders. A list holds one {@link Pageful} at most. */
+/** Blocking reads of one shard's stored orders. A list holds one {@link OrderPage} at most. */
 public interface FinishedOrders {
     @Nullable
     Order byNumber(long number);

@@ -13,7 +13,7 @@ final class Landmark {
     private Landmark() {}
 
     /** Checks the last landmark, and then sets the next. */
-    static void checkAndMove(Tables tables, Marks marks) {
+    static void checkAndMove(Tables tables, ArchivePosition marks) {
         byte[] landmark = tables.get(Table.GENERAL, Rows.LANDMARK);
         if (landmark != null && isKept(landmark, marks) && tables.get(Table.SERIES, landmark) == null) {
             throw new Tables.Damaged("the finished order with version " + Rows.longAt(landmark) + " is missing", null);
@@ -22,21 +22,21 @@ final class Landmark {
     }
 
     /** Sets another if there is none, or if its order has been removed for its age. */
-    static void renew(Tables tables, Marks marks) {
+    static void renew(Tables tables, ArchivePosition marks) {
         byte[] landmark = tables.get(Table.GENERAL, Rows.LANDMARK);
         if (landmark == null || !isKept(landmark, marks)) {
             move(tables, marks);
         }
     }
 
-    private static void move(Tables tables, Marks marks) {
+    private static void move(Tables tables, ArchivePosition marks) {
         byte[] newest = Rows.version(marks.through());
         if (isKept(newest, marks) && tables.get(Table.SERIES, newest) != null) {
             tables.write(List.of(new Change(Table.GENERAL, Rows.LANDMARK, newest)));
         }
     }
 
-    private static boolean isKept(byte[] version, Marks marks) {
+    private static boolean isKept(byte[] version, ArchivePosition marks) {
         return Rows.longAt(version) > marks.removedThrough();
     }
 }

@@ -29,7 +29,7 @@ public final class OrderStore implements FinishedOrders, AutoCloseable {
     private static final byte[] END = Rows.version(Long.MAX_VALUE);
 
     private final Tables tables;
-    private volatile Marks marks;
+    private volatile ArchivePosition marks;
 
     /** Opens the store in a folder, or a new one if it is empty. */
     public interface Factory {
@@ -41,7 +41,7 @@ public final class OrderStore implements FinishedOrders, AutoCloseable {
         try {
             checkFormat(tables);
             byte[] saved = tables.get(Table.GENERAL, Rows.MARKS);
-            marks = saved == null ? Marks.NEW : Codec.decode(saved, Marks.class);
+            marks = saved == null ? ArchivePosition.NEW : Codec.decode(saved, ArchivePosition.class);
             Landmark.checkAndMove(tables, marks);
             tables.sync(); // A process that was killed leaves writes that can be read, and could still be lost.
         } catch (RuntimeException e) {
@@ -57,11 +57,11 @@ public final class OrderStore implements FinishedOrders, AutoCloseable {
 
     /** Writes the shard's next finished orders, in version order. Those that it already has are passed over. */
     public void append(List<Order> finished) {
-        Batch batch = new Batch(tables);
-        Marks next = marks;
+        ArchiveBatch batch = new ArchiveBatch(tables);
+        ArchivePosition next = marks;
         for (Order order : finished) {
             if (order.version() > next.through()) {
-                batch.add(order, Stamped.row(next.clockMillis(), Codec.encode(order)));
+                batch.add(order, OrderRow.row(next.clockMillis(), Codec.encode(order)));
                 next = next.storedThrough(order.version());
             }
         }
@@ -102,12 +102,12 @@ public final class OrderStore implements FinishedOrders, AutoCloseable {
     @Override
     public List<Order> after(long afterVersion, int limit) {
         byte[] from = Rows.above(Rows.version(Math.max(afterVersion, marks.removedThrough())));
-        return list(Table.SERIES, from, END, limit, Stamped::order);
+        return list(Table.SERIES, from, END, limit, OrderRow::order);
     }
 
     @Override
     public Holding holding(String trader, String contract) {
-        return Batch.stored(tables, Rows.holding(trader, contract));
+        return ArchiveBatch.stored(tables, Rows.holding(trader, contract));
     }
 
     @Override
@@ -115,19 +115,19 @@ public final class OrderStore implements FinishedOrders, AutoCloseable {
         tables.close();
     }
 
-    Marks marks() {
+    ArchivePosition marks() {
         return marks;
     }
 
     /** Moves the store's clock on, and removes one page of the orders that are then too old. Returns how many. */
     int age(long elapsedMillis, long retentionMillis) {
-        Marks now = marks.later(elapsedMillis);
+        ArchivePosition now = marks.later(elapsedMillis);
         List<Order> old = new ArrayList<>();
         tables.scan(Table.SERIES, Rows.above(Rows.version(now.removedThrough())), END, (version, row) -> {
-            boolean expired = now.clockMillis() - Stamped.stampMillis(row) > retentionMillis;
-            return expired && old.add(Stamped.order(row)) && old.size() < PAGE_ROWS;
+            boolean expired = now.clockMillis() - OrderRow.stampMillis(row) > retentionMillis;
+            return expired && old.add(OrderRow.order(row)) && old.size() < PAGE_ROWS;
         });
-        Batch batch = new Batch(tables);
+        ArchiveBatch batch = new ArchiveBatch(tables);
         old.forEach(batch::remove);
         write(
                 batch,
@@ -141,15 +141,16 @@ public final class OrderStore implements FinishedOrders, AutoCloseable {
     }
 
     /** The next orders for a peer that has those through {@code after}. */
-    Message.Orders ordersPage(long after) {
+    ArchiveMessage.Orders ordersPage(long after) {
         while (true) {
-            Marks before = marks;
+            ArchivePosition before = marks;
             long from = Math.max(after, before.wholeAfter());
-            List<Message.Aged> orders = new ArrayList<>();
+            List<ArchiveMessage.Aged> orders = new ArrayList<>();
             long[] through = {Math.max(from, before.through())};
             int[] bytes = {0};
             tables.scan(Table.SERIES, Rows.version(from + 1), Rows.version(through[0] + 1), (version, row) -> {
-                orders.add(new Message.Aged(before.clockMillis() - Stamped.stampMillis(row), Stamped.encoded(row)));
+                orders.add(new ArchiveMessage.Aged(
+                        before.clockMillis() - OrderRow.stampMillis(row), OrderRow.encoded(row)));
                 bytes[0] += row.length;
                 if (bytes[0] >= PAGE_BYTES) {
                     through[0] = Rows.longAt(version);
@@ -157,18 +158,18 @@ public final class OrderStore implements FinishedOrders, AutoCloseable {
                 return bytes[0] < PAGE_BYTES;
             });
             if (marks.removedThrough() <= from) { // Otherwise rows may have been discarded just before the scan.
-                return new Message.Orders(from, through[0], orders);
+                return new ArchiveMessage.Orders(from, through[0], orders);
             }
         }
     }
 
     /** If the page starts beyond this store's end, the holdings must already count the orders in between. */
-    void accept(Message.Orders page) {
-        Batch batch = new Batch(tables);
-        for (Message.Aged aged : page.orders()) {
+    void accept(ArchiveMessage.Orders page) {
+        ArchiveBatch batch = new ArchiveBatch(tables);
+        for (ArchiveMessage.Aged aged : page.orders()) {
             Order order = Codec.decode(aged.order(), Order.class);
             if (order.version() > marks.through()) {
-                batch.add(order, Stamped.row(marks.clockMillis() - aged.millis(), aged.order()));
+                batch.add(order, OrderRow.row(marks.clockMillis() - aged.millis(), aged.order()));
             }
         }
         write(batch, marks.skippedThrough(page.after()).storedThrough(page.through()));
@@ -176,35 +177,35 @@ public final class OrderStore implements FinishedOrders, AutoCloseable {
 
     /** Goes on without the orders from this store's end through the version, and without their part of the holdings. */
     void acceptLoss(long through) {
-        write(new Batch(tables), marks.withLossThrough(through));
+        write(new ArchiveBatch(tables), marks.withLossThrough(through));
     }
 
-    Message.Holdings holdingsPage(byte[] from) {
+    ArchiveMessage.Holdings holdingsPage(byte[] from) {
         long through = marks.through();
-        List<Message.Held> page = new ArrayList<>();
+        List<ArchiveMessage.Held> page = new ArrayList<>();
         tables.scan(Table.GENERAL, from, Rows.HOLDINGS_END, (key, holding) -> {
-            page.add(new Message.Held(key, Codec.decode(holding, Holding.class)));
+            page.add(new ArchiveMessage.Held(key, Codec.decode(holding, Holding.class)));
             return page.size() < PAGE_ROWS;
         });
         byte[] next = page.size() < PAGE_ROWS
                 ? null
                 : Rows.above(page.get(PAGE_ROWS - 1).key());
-        return new Message.Holdings(through, page, next);
+        return new ArchiveMessage.Holdings(through, page, next);
     }
 
-    void accept(Message.Holdings page) {
-        Batch batch = new Batch(tables);
+    void accept(ArchiveMessage.Holdings page) {
+        ArchiveBatch batch = new ArchiveBatch(tables);
         page.holdings().forEach(held -> batch.merge(held.key(), old -> held.holding()));
         write(batch, marks);
     }
 
-    private void write(Batch batch, Marks next) {
+    private void write(ArchiveBatch batch, ArchivePosition next) {
         batch.write(next);
         marks = next;
     }
 
     private List<Order> list(Table table, byte[] from, byte[] to, int limit, Function<byte[], @Nullable Order> read) {
-        Pageful page = new Pageful(limit);
+        OrderPage page = new OrderPage(limit);
         if (limit > 0 && Arrays.compareUnsigned(from, to) < 0) {
             tables.scan(table, from, to, (key, value) -> {
                 Order order = read.apply(value);
@@ -223,7 +224,7 @@ public final class OrderStore implements FinishedOrders, AutoCloseable {
         if (version != null && row == null && Rows.longAt(version) > marks.removedThrough()) {
             throw new Tables.Damaged("the finished order with version " + Rows.longAt(version) + " is missing", null);
         }
-        return row == null ? null : Stamped.order(row);
+        return row == null ? null : OrderRow.order(row);
     }
 
     private static void checkFormat(Tables tables) {

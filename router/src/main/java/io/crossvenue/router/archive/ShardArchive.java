@@ -38,7 +38,7 @@ public final class ShardArchive implements Archive {
     private final OrderStore store;
     private final Executor writer;
     private final Executor reader;
-    private final Fellows fellows;
+    private final ArchivePeers fellows;
     private final Copier copier;
     private final Deque<Order> backlog = new ArrayDeque<>();
     private final List<Waiter> waiters = new ArrayList<>();
@@ -78,7 +78,7 @@ public final class ShardArchive implements Archive {
         reader = storeFolder.newWorker("archive-read-" + shard);
         stored = store.through();
         synced = stored;
-        fellows = new Fellows(standing(), new FromFellows());
+        fellows = new ArchivePeers(standing(), new FromFellows());
         copier = new Copier(host, loop, fellows, this::advance);
         fellows.connect(loop, peers, membership, shard);
         loop.execute(new Retention(host, loop, options.retentionMillis(), this::write, this::announce)::start);
@@ -252,12 +252,12 @@ public final class ShardArchive implements Archive {
         fellows.announce(standing());
     }
 
-    private Message.Standing standing() {
-        Marks marks = store.marks();
-        return new Message.Standing(synced, marks.wholeAfter(), marks.lostThrough());
+    private ArchiveMessage.Standing standing() {
+        ArchivePosition marks = store.marks();
+        return new ArchiveMessage.Standing(synced, marks.wholeAfter(), marks.lostThrough());
     }
 
-    private final class FromFellows implements Fellows.Listener {
+    private final class FromFellows implements ArchivePeers.Listener {
         @Override
         public void standingChanged() {
             advance();
@@ -265,18 +265,18 @@ public final class ShardArchive implements Archive {
 
         /** A peer has one question open on a link, so these need no bound of their own. */
         @Override
-        public void asked(Link link, Message question) {
+        public void asked(Link link, ArchiveMessage question) {
             reader.execute(() -> {
                 byte[] answer = Codec.encode(
-                        question instanceof Message.WantOrders want
+                        question instanceof ArchiveMessage.WantOrders want
                                 ? store.ordersPage(want.after())
-                                : store.holdingsPage(((Message.WantHoldings) question).from()));
+                                : store.holdingsPage(((ArchiveMessage.WantHoldings) question).from()));
                 loop.execute(() -> link.send(answer));
             });
         }
 
         @Override
-        public void answered(Link link, Message answer) {
+        public void answered(Link link, ArchiveMessage answer) {
             Consumer<OrderStore> change = copier.take(link, answer, stored);
             if (change == null) {
                 advance();

@@ -12,7 +12,7 @@ import java.util.List;
 
 /** What a replica tells a front. */
 public sealed interface Notice {
-    /** The id of the {@link Ask} that it answers, or 0. */
+    /** The id of the {@link CallEnvelope} that it answers, or 0. */
     long id();
 
     /**

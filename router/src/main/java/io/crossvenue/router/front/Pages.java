@@ -1,7 +1,7 @@
 package io.crossvenue.router.front;
 
 import io.crossvenue.core.order.Order;
-import io.crossvenue.router.archive.Pageful;
+import io.crossvenue.router.archive.OrderPage;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -30,7 +30,7 @@ final class Pages {
                 positions.set(shard, order.version());
             }
         }
-        boolean more = parts.stream().anyMatch(part -> Pageful.of(part, limit).full());
+        boolean more = parts.stream().anyMatch(part -> OrderPage.of(part, limit).full());
         return new Front.Page(page, more ? new Cursor(positions) : null);
     }
 
@@ -50,7 +50,7 @@ final class Pages {
             page.add(order);
             positions.set(next.get(), order.number());
             List<Order> part = parts.get(next.get());
-            if (taken[next.get()] == part.size() && Pageful.of(part, limit).full()) {
+            if (taken[next.get()] == part.size() && OrderPage.of(part, limit).full()) {
                 break; // That shard may have more, which could come before the others' next.
             }
         }

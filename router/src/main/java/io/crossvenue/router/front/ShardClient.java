@@ -11,8 +11,8 @@ import io.crossvenue.replication.peer.Link;
 import io.crossvenue.replication.peer.Peers;
 import io.crossvenue.router.Codec;
 import io.crossvenue.router.RouterEvent;
-import io.crossvenue.router.call.Ask;
 import io.crossvenue.router.call.Call;
+import io.crossvenue.router.call.CallEnvelope;
 import io.crossvenue.router.call.Inbox;
 import io.crossvenue.router.call.Notice;
 import java.util.ArrayDeque;
@@ -70,7 +70,7 @@ final class ShardClient {
     private record Held(Link link, Notice notice) {}
 
     private static final class Pending {
-        final Ask ask;
+        final CallEnvelope ask;
         final byte[] frame;
         final long sinceNs;
         final CompletableFuture<Notice> answer = new CompletableFuture<>();
@@ -78,9 +78,9 @@ final class ShardClient {
         /** Attempts that a leader may have acted on. */
         int unanswered;
 
-        Pending(Ask ask, long sinceNs) {
+        Pending(CallEnvelope ask, long sinceNs) {
             this.ask = ask;
-            frame = Requests.encode(ask);
+            frame = CallEncoder.encode(ask);
             this.sinceNs = sinceNs;
         }
 
@@ -98,7 +98,7 @@ final class ShardClient {
     }
 
     void link(Peers peers, List<Integer> replicas) {
-        replicas.forEach(router -> peers.keepLinked(router, Ask.service(shard), loop, new Notices()));
+        replicas.forEach(router -> peers.keepLinked(router, CallEnvelope.service(shard), loop, new Notices()));
     }
 
     /** Whether a leader is in reach, and nothing that it says is being held back. */
@@ -128,7 +128,7 @@ final class ShardClient {
     <T extends Notice> CompletableFuture<T> call(String by, DeskVersion checkedAt, Call call, Class<T> answer) {
         Pending sent;
         try {
-            sent = new Pending(new Ask(++lastId, by, checkedAt, call), loop.nowNs());
+            sent = new Pending(new CallEnvelope(++lastId, by, checkedAt, call), loop.nowNs());
         } catch (Refusal refusal) {
             return CompletableFuture.failedFuture(refusal);
         }
@@ -163,7 +163,7 @@ final class ShardClient {
 
     private void tell(long id, Call call) {
         if (leader != null) {
-            leader.send(Codec.encode(new Ask(id, "", DeskVersion.NONE, call)));
+            leader.send(Codec.encode(new CallEnvelope(id, "", DeskVersion.NONE, call)));
         }
     }
 
@@ -273,7 +273,7 @@ final class ShardClient {
             follower.lost();
         } else if (notice instanceof Notice.Changes changes && !changes.orders().isEmpty()) {
             // The stream closed while its catch-up was under way, so its farewell came too early.
-            link.send(Codec.encode(new Ask(
+            link.send(Codec.encode(new CallEnvelope(
                     notice.id(),
                     "",
                     DeskVersion.NONE,

@@ -5,7 +5,7 @@ import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.router.RouterSettings;
 import io.crossvenue.router.front.Front;
-import io.crossvenue.router.shard.Site;
+import io.crossvenue.router.shard.RouterContext;
 import io.crossvenue.router.venues.PullReport;
 import io.crossvenue.router.venues.SessionPull;
 import java.util.List;
@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
 
 /** An operator's way to cancel all of the desk's children from this one router, when no leader can. */
 final class Pull implements Time {
-    private final Site site;
+    private final RouterContext site;
     private final Loop loop;
     private final Supplier<Front> front;
     private final KillRequest killRequest;
@@ -24,7 +24,7 @@ final class Pull implements Time {
     private String unsaved = "";
 
     /** Call it from outside any loop. Everything else is on the loop, to which the front belongs too. */
-    Pull(Site site, Loop loop, Supplier<Front> front) {
+    Pull(RouterContext site, Loop loop, Supplier<Front> front) {
         this.site = site;
         this.loop = loop;
         this.front = front;

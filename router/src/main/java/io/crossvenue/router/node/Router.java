@@ -3,6 +3,7 @@ package io.crossvenue.router.node;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.lead.ShardHealth;
+import io.crossvenue.core.lead.Tactics;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.platform.Host;
@@ -10,7 +11,6 @@ import io.crossvenue.platform.Loop;
 import io.crossvenue.replication.Membership;
 import io.crossvenue.replication.Replica;
 import io.crossvenue.replication.node.Replication;
-import io.crossvenue.router.Policy;
 import io.crossvenue.router.RouterSettings;
 import io.crossvenue.router.archive.Archive;
 import io.crossvenue.router.archive.OrderStore;
@@ -20,8 +20,8 @@ import io.crossvenue.router.call.VenueContact;
 import io.crossvenue.router.clock.ClusterClock;
 import io.crossvenue.router.front.ClusterFront;
 import io.crossvenue.router.front.Front;
+import io.crossvenue.router.shard.RouterContext;
 import io.crossvenue.router.shard.Shard;
-import io.crossvenue.router.shard.Site;
 import io.crossvenue.router.venues.PullReport;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,9 +31,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One router: a thread for each shard that it holds, and a {@link Front} for each thread that serves traders. */
 public final class Router {
-    private static final long LOOK_NS = 100_000_000;
 
-    private final Site site;
+    private final RouterContext site;
     private final Replication replication;
     private final Loop control;
     private final Pull pull;
@@ -63,7 +62,7 @@ public final class Router {
     }
 
     /** Call it from outside any loop. */
-    public Router(Host host, RouterSettings settings, Policy policy, OrderStore.Factory stores) {
+    public Router(Host host, RouterSettings settings, Tactics tactics, OrderStore.Factory stores) {
         Membership membership = settings.membership();
         replication = new Replication(
                 host,
@@ -74,7 +73,8 @@ public final class Router {
                 settings.replication());
         control = host.newLoop("desk");
         desk = new DeskFollower(control, this::revise);
-        site = new Site(host, settings, policy, new ClusterClock(control, membership), this::revise, this::health);
+        site = new RouterContext(
+                host, settings, tactics, new ClusterClock(control, membership), this::revise, this::health);
         pull = new Pull(site, control, this::deskFront);
         whenIdentified(control, cluster -> site.clock().link(replication.peers()));
         for (int number = 0; number < membership.shards(); number++) {
@@ -166,21 +166,6 @@ public final class Router {
                 .toList();
         return CompletableFuture.allOf(views.toArray(CompletableFuture[]::new))
                 .thenApply(none -> views.stream().map(CompletableFuture::join).toList());
-    }
-
-    /** Completes once this router leads a shard that has open orders. It looks ten times a second until cancelled. */
-    public CompletableFuture<Void> whenTrading() {
-        CompletableFuture<Void> trading = new CompletableFuture<>();
-        held.forEach(each -> each.loop.execute(() -> lookForTrading(each, trading)));
-        return trading;
-    }
-
-    private static void lookForTrading(Held each, CompletableFuture<Void> trading) {
-        if (each.shard != null && each.shard.leadsOpenOrders()) {
-            trading.complete(null);
-        } else if (!trading.isDone()) {
-            each.loop.schedule(LOOK_NS, () -> lookForTrading(each, trading));
-        }
     }
 
     /** Closes the logs and frees the data folder. Call it only once the host's threads have stopped. */

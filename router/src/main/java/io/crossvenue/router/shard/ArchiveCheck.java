@@ -15,7 +15,7 @@ final class ArchiveCheck {
 
     private ArchiveCheck() {}
 
-    static void start(Term term, Archive archive, Replica replica) {
+    static void start(LeaderTerm term, Archive archive, Replica replica) {
         declareLoss(term, archive);
         term.after(EVERY_NS, () -> {
             Gap gap = archive.gap(term.leader.ahead().evictedThrough());
@@ -27,7 +27,7 @@ final class ArchiveCheck {
     }
 
     /** The ledger ignores a loss that it already knows of. */
-    static void declareLoss(Term term, Archive archive) {
+    static void declareLoss(LeaderTerm term, Archive archive) {
         if (archive.lostThrough() > 0) {
             term.leader.propose(new Command.ArchiveLost(archive.lostThrough()));
         }

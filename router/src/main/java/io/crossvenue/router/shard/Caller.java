@@ -3,11 +3,11 @@ package io.crossvenue.router.shard;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.replication.peer.Link;
 import io.crossvenue.router.Codec;
-import io.crossvenue.router.call.Ask;
+import io.crossvenue.router.call.CallEnvelope;
 import io.crossvenue.router.call.Notice;
 
 /** Where one call's answer goes. */
-record Caller(Link link, Ask ask) {
+record Caller(Link link, CallEnvelope ask) {
     long id() {
         return ask.id();
     }

@@ -23,13 +23,13 @@ final class DeskKeeper {
     /** A large change keeps others out for this long after each of its slices. */
     private static final long STAGING_HELD_NS = 2_000 * Time.MILLIS;
 
-    private final Site site;
-    private final Term term;
+    private final RouterContext site;
+    private final LeaderTerm term;
     private Desk target = Desk.EMPTY;
     private boolean copying;
     private long stagedAtNs;
 
-    DeskKeeper(Site site, Term term) {
+    DeskKeeper(RouterContext site, LeaderTerm term) {
         this.site = site;
         this.term = term;
         stagedAtNs = term.nowNs() - STAGING_HELD_NS;

@@ -16,11 +16,11 @@ final class EntryDeadline {
     /** A submit whose order was lost may have had an {@code enterBy} up to this long after the loss came to light. */
     private static final long AFTER_LOSS_MICROS = 600_000_000;
 
-    private final Term term;
+    private final LeaderTerm term;
     private final Archive archive;
     private final long retentionMicros;
 
-    EntryDeadline(Term term, Archive archive, long retentionMillis) {
+    EntryDeadline(LeaderTerm term, Archive archive, long retentionMillis) {
         this.term = term;
         this.archive = archive;
         retentionMicros = retentionMillis * 1_000;

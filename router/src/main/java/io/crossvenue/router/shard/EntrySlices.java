@@ -1,7 +1,7 @@
 package io.crossvenue.router.shard;
 
 import io.crossvenue.core.ledger.Command;
-import io.crossvenue.core.ledger.Entry;
+import io.crossvenue.core.ledger.CommandBatch;
 import io.crossvenue.router.Codec;
 import java.util.List;
 import java.util.stream.Stream;
@@ -15,7 +15,7 @@ final class EntrySlices {
 
     private EntrySlices() {}
 
-    static List<byte[]> encode(Entry entry) {
+    static List<byte[]> encode(CommandBatch entry) {
         List<Command> commands = entry.commands();
         int cut = cut(commands);
         boolean divisible = cut < commands.size();
@@ -26,7 +26,7 @@ final class EntrySlices {
             }
         }
         return Stream.of(commands.subList(0, cut), commands.subList(cut, commands.size()))
-                .flatMap(half -> encode(new Entry(entry.atMicros(), half)).stream())
+                .flatMap(half -> encode(new CommandBatch(entry.atMicros(), half)).stream())
                 .toList();
     }
 

@@ -20,15 +20,15 @@ import java.util.Map;
 final class HistoryCheck {
     private static final long SPREAD_EVERY_NS = 250 * Time.MILLIS;
 
-    private final Site site;
-    private final Term term;
+    private final RouterContext site;
+    private final LeaderTerm term;
     private final Ledger committed;
-    private final Lookup lookup;
+    private final ArchiveLookup lookup;
     private final Map<String, VenueAudit> audits = new LinkedHashMap<>();
     private final Reopening reopening;
     private boolean spreading;
 
-    HistoryCheck(Site site, Term term, Ledger committed, Lookup lookup) {
+    HistoryCheck(RouterContext site, LeaderTerm term, Ledger committed, ArchiveLookup lookup) {
         this.site = site;
         this.term = term;
         this.committed = committed;

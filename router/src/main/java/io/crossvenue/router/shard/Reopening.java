@@ -3,7 +3,7 @@ package io.crossvenue.router.shard;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.desk.Kill;
-import io.crossvenue.core.ledger.History;
+import io.crossvenue.core.ledger.HistoryIntegrity;
 import io.crossvenue.core.ledger.Ledger;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -27,8 +27,8 @@ final class Reopening {
     private static final long LOOK_NS = 20 * Time.MILLIS;
     private static final int WAITING_MAX = 5_000;
 
-    private final Site site;
-    private final Term term;
+    private final RouterContext site;
+    private final LeaderTerm term;
     private final Ledger committed;
     private final List<Waiting> waiting = new ArrayList<>();
 
@@ -42,7 +42,7 @@ final class Reopening {
 
     private record Waiting(Caller caller, Runnable task) {}
 
-    Reopening(Site site, Term term, Ledger committed) {
+    Reopening(RouterContext site, LeaderTerm term, Ledger committed) {
         this.site = site;
         this.term = term;
         this.committed = committed;
@@ -138,7 +138,7 @@ final class Reopening {
         return term.nowNs() - restartedNs >= micros * 1_000;
     }
 
-    private History history() {
+    private HistoryIntegrity history() {
         return term.leader.ahead().history();
     }
 }

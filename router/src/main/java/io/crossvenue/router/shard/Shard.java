@@ -6,7 +6,7 @@ import io.crossvenue.core.RoutingEvent;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.ledger.Command;
-import io.crossvenue.core.ledger.Entry;
+import io.crossvenue.core.ledger.CommandBatch;
 import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.ledger.LedgerState;
 import io.crossvenue.core.market.Market;
@@ -21,7 +21,7 @@ import io.crossvenue.router.Codec;
 import io.crossvenue.router.RouterEvent;
 import io.crossvenue.router.archive.Archive;
 import io.crossvenue.router.archive.Gap;
-import io.crossvenue.router.call.Ask;
+import io.crossvenue.router.call.CallEnvelope;
 import io.crossvenue.router.call.DeskNews;
 import io.crossvenue.router.call.Notice;
 import io.crossvenue.router.call.VenueContact;
@@ -37,14 +37,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One replica of one shard, on one thread: the committed ledger, the books, and while it leads a {@link Service}. Only
+ * One replica of one shard, on one thread: the committed ledger, the books, and while it leads a {@link LeaderService}. Only
  * an entry that this process proposed, in the term that it still leads, makes a child leave. Replay sends nothing.
  */
 public final class Shard implements StateMachine {
     private static final Logger LOG = LoggerFactory.getLogger(Shard.class);
     private static final long CLOCK_POLL_NS = 2 * Time.MILLIS;
 
-    private final Site site;
+    private final RouterContext site;
     private final Loop loop;
     private final OrderIds ids;
     private final Archive archive;
@@ -53,20 +53,25 @@ public final class Shard implements StateMachine {
     private final List<FeedReader> feeds;
     private final Effects effects = new Effects();
     private final DeskSource deskSource;
-    private final Fronts fronts;
+    private final FrontLinks fronts;
     private final VenueReach reach;
     private final Replica replica;
     private final StateCheck check;
     private Ledger ledger;
     private Desk newestDesk = Desk.EMPTY;
-    private @Nullable Service service;
+    private @Nullable LeaderService service;
     private long lastEntryMicros;
     private Loop.Timer awaitingClock = () -> {};
 
     /** Call it on the loop. */
     @SuppressWarnings("NullAway") // The replica is joined last, and calls back only later.
     public Shard(
-            Site site, Loop loop, OrderIds ids, Replication replication, Archive archive, Consumer<Order> finished) {
+            RouterContext site,
+            Loop loop,
+            OrderIds ids,
+            Replication replication,
+            Archive archive,
+            Consumer<Order> finished) {
         this.site = site;
         this.loop = loop;
         this.ids = ids;
@@ -78,8 +83,7 @@ public final class Shard implements StateMachine {
                 .map(venue -> new FeedReader(
                         site.host(),
                         loop,
-                        site.networkOf(venue),
-                        venue.feed(),
+                        site.feedDialer(loop, venue),
                         market,
                         venue.terms().name()))
                 .toList();
@@ -92,10 +96,10 @@ public final class Shard implements StateMachine {
                         .toList(),
                 new Reach());
         reach.start(replication.peers(), ids.shard());
-        fronts = new Fronts(loop, this::role, () -> service);
+        fronts = new FrontLinks(loop, this::role, () -> service);
         replica = replication.join(ids.shard(), loop, this);
         check = new StateCheck(site, loop, replica, replication.peers(), ledger);
-        replication.peers().serve(Ask.service(ids.shard()), loop, fronts::accept);
+        replication.peers().serve(CallEnvelope.service(ids.shard()), loop, fronts::accept);
         if (ids.shard() == 0) {
             replication.peers().serve(DeskNews.SERVICE, loop, deskSource::accept);
         }
@@ -109,10 +113,6 @@ public final class Shard implements StateMachine {
         return reach.own();
     }
 
-    public boolean leadsOpenOrders() {
-        return service != null && ledger.orders().openCount() > 0;
-    }
-
     /** The router has heard of a newer desk. */
     public void deskHeard(Desk desk) {
         newestDesk = desk;
@@ -123,13 +123,13 @@ public final class Shard implements StateMachine {
 
     @Override
     public void apply(long term, byte[] bytes) {
-        Entry entry = Codec.decode(bytes, Entry.class);
+        CommandBatch entry = Codec.decode(bytes, CommandBatch.class);
         lastEntryMicros = entry.atMicros();
         entry.commands().forEach(command -> apply(command, entry.atMicros()));
         if (effects.rulesChanged) {
             followDesk();
         }
-        Service leading = service;
+        LeaderService leading = service;
         if (leading != null) {
             Invariant.check(term == leading.term.number, "a leader applied an entry of another term");
             leading.term.send(effects.accepted);
@@ -197,8 +197,8 @@ public final class Shard implements StateMachine {
                 ids.shard(),
                 number,
                 ledger.orders().openCount());
-        Service leading =
-                new Service(site, new Term(site, loop, replica, ledger, market, number), ledger, market, archive);
+        LeaderService leading = new LeaderService(
+                site, new LeaderTerm(site, loop, replica, ledger, market, number), ledger, market, archive);
         service = leading;
         leading.history.start(replica.doubts(), lastEntryMicros);
         ArchiveCheck.start(leading.term, archive, replica);

@@ -39,7 +39,7 @@ final class StateCheck {
     private static final long IDLE_NS = 1_000 * Time.MILLIS;
     private static final int POINTS_KEPT = 32;
 
-    private final Site site;
+    private final RouterContext site;
     private final Loop loop;
     private final Replica replica;
     private final int shard;
@@ -59,7 +59,7 @@ final class StateCheck {
     /** The hash of a replica's ledger once it had applied this index. */
     record Point(long index, long hash) {}
 
-    StateCheck(Site site, Loop loop, Replica replica, Peers peers, Ledger ledger) {
+    StateCheck(RouterContext site, Loop loop, Replica replica, Peers peers, Ledger ledger) {
         this.site = site;
         this.loop = loop;
         this.replica = replica;

@@ -1,6 +1,6 @@
 package io.crossvenue.router.shard;
 
-import io.crossvenue.core.settle.ListedChild;
+import io.crossvenue.core.venue.ListedChild;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;

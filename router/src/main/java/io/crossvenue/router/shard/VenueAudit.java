@@ -2,15 +2,15 @@ package io.crossvenue.router.shard;
 
 import io.crossvenue.core.Time;
 import io.crossvenue.core.ledger.Command;
-import io.crossvenue.core.ledger.History;
+import io.crossvenue.core.ledger.HistoryIntegrity;
 import io.crossvenue.core.ledger.HistoryState;
 import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.core.settle.Gateway;
-import io.crossvenue.core.settle.ListedChild;
 import io.crossvenue.core.settle.MassStatus;
+import io.crossvenue.core.venue.ListedChild;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -39,8 +39,8 @@ final class VenueAudit implements MassStatus.Reader {
     /** No id of ours is this long, and skipping to it would use up the ids. */
     private static final long ORDER_NUMBER_MAX = 1L << 56;
 
-    private final Term term;
-    private final Lookup lookup;
+    private final LeaderTerm term;
+    private final ArchiveLookup lookup;
     private final String venue;
     private final Gateway gateway;
     private final long keptMicros;
@@ -52,7 +52,7 @@ final class VenueAudit implements MassStatus.Reader {
 
     private int pages;
 
-    VenueAudit(Term term, Lookup lookup, String venue, long retentionMillis) {
+    VenueAudit(LeaderTerm term, ArchiveLookup lookup, String venue, long retentionMillis) {
         this.term = term;
         this.lookup = lookup;
         this.venue = venue;
@@ -232,7 +232,7 @@ final class VenueAudit implements MassStatus.Reader {
         return ahead().ids().number(OrderIds.parentOf(listed.childId()));
     }
 
-    private History history() {
+    private HistoryIntegrity history() {
         return ahead().history();
     }
 

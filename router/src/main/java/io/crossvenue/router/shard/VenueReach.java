@@ -1,12 +1,12 @@
 package io.crossvenue.router.shard;
 
 import io.crossvenue.core.Time;
-import io.crossvenue.core.market.Feed;
+import io.crossvenue.core.market.VenueBooks;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.replication.Membership;
 import io.crossvenue.replication.peer.Link;
 import io.crossvenue.replication.peer.Peers;
-import io.crossvenue.router.call.Ask;
+import io.crossvenue.router.call.CallEnvelope;
 import io.crossvenue.router.call.Inbox;
 import io.crossvenue.router.call.Notice;
 import io.crossvenue.router.call.VenueContact;
@@ -64,7 +64,7 @@ final class VenueReach {
         SOME
     }
 
-    VenueReach(Loop loop, Membership membership, List<Feed> feeds, Listener listener) {
+    VenueReach(Loop loop, Membership membership, List<VenueBooks> feeds, Listener listener) {
         this.loop = loop;
         this.membership = membership;
         this.feeds = feeds.stream().map(Heard::new).toList();
@@ -75,7 +75,7 @@ final class VenueReach {
     void start(Peers peers, int shard) {
         membership.replicasOf(shard).stream()
                 .filter(router -> router != membership.self())
-                .forEach(router -> peers.keepLinked(router, Ask.service(shard), loop, new Roles()));
+                .forEach(router -> peers.keepLinked(router, CallEnvelope.service(shard), loop, new Roles()));
         loop.schedule(CHECK_NS, this::check);
     }
 
@@ -123,11 +123,11 @@ final class VenueReach {
 
     /** One feed, and for how long it has been silent. */
     private static final class Heard {
-        final Feed feed;
+        final VenueBooks feed;
         private long caughtUpMicros;
         private int silentChecks = SILENT_CHECKS;
 
-        Heard(Feed feed) {
+        Heard(VenueBooks feed) {
             this.feed = feed;
         }
 

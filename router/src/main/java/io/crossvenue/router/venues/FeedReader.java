@@ -1,27 +1,21 @@
 package io.crossvenue.router.venues;
 
+import io.crossvenue.adapter.FeedSession;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.desk.ListingTerms;
 import io.crossvenue.core.market.Book;
-import io.crossvenue.core.market.Feed;
 import io.crossvenue.core.market.Market;
-import io.crossvenue.core.money.FeeRates;
-import io.crossvenue.core.money.FeeSchedule;
-import io.crossvenue.core.money.Rounding;
-import io.crossvenue.platform.Address;
+import io.crossvenue.core.market.VenueBooks;
 import io.crossvenue.platform.Host;
 import io.crossvenue.platform.Loop;
-import io.crossvenue.platform.Network;
 import io.crossvenue.router.RouterEvent;
-import io.crossvenue.wire.feed.FeedClient;
-import io.crossvenue.wire.feed.FeedSession;
-import io.crossvenue.wire.feed.ListedTerms;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,23 +32,22 @@ public final class FeedReader implements FeedSession.Listener {
 
     private final Host host;
     private final Loop loop;
-    private final Network network;
-    private final Address address;
+    private final Function<FeedSession.Listener, FeedSession> dial;
     private final Market market;
-    private final Feed feed;
+    private final VenueBooks feed;
     private final List<Book> subscribed = new ArrayList<>();
     private FeedSession session;
     private boolean open;
     private int checksLeft = FIRST_BATCH_CHECKS;
 
-    public FeedReader(Host host, Loop loop, Network network, Address address, Market market, String venue) {
+    public FeedReader(
+            Host host, Loop loop, Function<FeedSession.Listener, FeedSession> dial, Market market, String venue) {
         this.host = host;
         this.loop = loop;
-        this.network = network;
-        this.address = address;
+        this.dial = dial;
         this.market = market;
         feed = market.feed(venue);
-        session = FeedClient.connect(network, loop, address, this);
+        session = dial.apply(this);
         loop.schedule(CHECK_NS, this::check);
     }
 
@@ -90,10 +83,10 @@ public final class FeedReader implements FeedSession.Listener {
     }
 
     @Override
-    public void reset(int key, FeedSession.Trading trading) {
+    public void reset(int key, FeedSession.SymbolState state) {
         feed.reset(
                 key,
-                switch (trading) {
+                switch (state) {
                     case OPEN -> Book.State.OPEN;
                     case CLOSED -> Book.State.CLOSED;
                     case UNLISTED -> Book.State.UNLISTED;
@@ -106,9 +99,8 @@ public final class FeedReader implements FeedSession.Listener {
     }
 
     @Override
-    public void terms(int key, ListedTerms terms) {
-        ListedTerms.Fee fee = terms.fee();
-        feed.publish(key, new ListingTerms(terms.tick(), terms.minSize(), fee == null ? null : schedule(fee)));
+    public void terms(int key, ListingTerms terms) {
+        feed.publish(key, terms);
     }
 
     @Override
@@ -132,7 +124,7 @@ public final class FeedReader implements FeedSession.Listener {
         open = false;
         subscribed.clear();
         feed.broke();
-        loop.schedule(REDIAL_NS, () -> session = FeedClient.connect(network, loop, address, this));
+        loop.schedule(REDIAL_NS, () -> session = dial.apply(this));
     }
 
     private void check() {
@@ -146,19 +138,5 @@ public final class FeedReader implements FeedSession.Listener {
     private void close() {
         open = false;
         session.close();
-    }
-
-    private static FeeSchedule schedule(ListedTerms.Fee fee) {
-        Rounding rounding = switch (fee.rounding()) {
-            case FLOOR -> Rounding.DOWN;
-            case HALF_UP -> Rounding.HALF_UP;
-            case HALF_EVEN -> Rounding.HALF_EVEN;
-            default -> Rounding.UP;
-        };
-        return new FeeSchedule(rates(fee.taker()), rates(fee.maker()), fee.roundToMicros(), rounding);
-    }
-
-    private static FeeRates rates(ListedTerms.Rates rates) {
-        return new FeeRates(rates.quadratic(), rates.notional(), rates.flat());
     }
 }

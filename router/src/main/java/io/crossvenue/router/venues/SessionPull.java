@@ -1,18 +1,18 @@
 package io.crossvenue.router.venues;
 
+import io.crossvenue.adapter.OrderSession;
 import io.crossvenue.core.RoutingEvent;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.OrderIds;
-import io.crossvenue.core.settle.Asking;
 import io.crossvenue.core.settle.Gateway;
-import io.crossvenue.core.settle.ListedChild;
 import io.crossvenue.core.settle.MassStatus;
-import io.crossvenue.core.settle.Pace;
-import io.crossvenue.core.settle.VenueReport;
+import io.crossvenue.core.settle.QueryPace;
+import io.crossvenue.core.settle.QueryTiming;
+import io.crossvenue.core.venue.ListedChild;
+import io.crossvenue.core.venue.VenueReport;
 import io.crossvenue.platform.Host;
-import io.crossvenue.wire.orders.OrderSession;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -59,7 +59,7 @@ public final class SessionPull implements MassStatus.Reader {
         this.cluster = cluster;
         this.shard = shard;
         this.shards = shards;
-        gateway = new Gateway(venue, shards, 0, time, new Asking() {}, new Pace(), new NoLedger());
+        gateway = new Gateway(venue, shards, 0, time, new QueryTiming() {}, new QueryPace(), new NoLedger());
         patienceEndsNs = time.nowNs() + LOGON_NS;
         gateway.massStatus().read(this);
         session = new VenueSession(host, time, gateway, dial, this::redial);

@@ -3,7 +3,7 @@ package io.crossvenue.router.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.core.ledger.Command;
-import io.crossvenue.core.ledger.Entry;
+import io.crossvenue.core.ledger.CommandBatch;
 import io.crossvenue.core.order.Arrival;
 import io.crossvenue.core.order.Holding;
 import io.crossvenue.core.order.Intent;
@@ -42,9 +42,9 @@ class EntrySlicesTest {
                 .allMatch(slice -> Codec.encode(slice).length <= EntrySlices.BYTES_MAX);
     }
 
-    private static List<Entry> slices(List<Command> commands) {
-        List<Entry> slices = EntrySlices.encode(new Entry(7, commands)).stream()
-                .map(bytes -> Codec.decode(bytes, Entry.class))
+    private static List<CommandBatch> slices(List<Command> commands) {
+        List<CommandBatch> slices = EntrySlices.encode(new CommandBatch(7, commands)).stream()
+                .map(bytes -> Codec.decode(bytes, CommandBatch.class))
                 .toList();
         assertThat(slices).allMatch(slice -> slice.atMicros() == 7);
         assertThat(slices.stream().flatMap(slice -> slice.commands().stream())).isEqualTo(commands);

@@ -1,6 +1,6 @@
 package io.crossvenue.venue.book;
 
-import io.crossvenue.venue.child.Child;
+import io.crossvenue.venue.child.VenueChild;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -63,20 +63,20 @@ public final class BookSide {
     }
 
     /** Puts an order at the back of its level: a child of the desk's, or another firm's if that is null. */
-    public void add(int price, @Nullable Child child, long size) {
+    public void add(int price, @Nullable VenueChild child, long size) {
         int level = level(price);
         queue(level).add(child, size);
         change(level, size);
     }
 
-    public void remove(Child child) {
+    public void remove(VenueChild child) {
         int level = level(child.order().price());
         queue(level).remove(child);
         change(level, -child.history().left());
     }
 
     /** The child that is first in line, or null if another firm is. */
-    public @Nullable Child frontChild() {
+    public @Nullable VenueChild frontChild() {
         LevelQueue queue = queues[0];
         return queue == null ? null : queue.frontChild();
     }

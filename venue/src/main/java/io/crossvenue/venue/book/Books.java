@@ -1,7 +1,7 @@
 package io.crossvenue.venue.book;
 
 import io.crossvenue.venue.config.VenueConfig;
-import io.crossvenue.wire.feed.FeedSession.Trading;
+import io.crossvenue.venuefix.feed.Trading;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
 

@@ -1,6 +1,6 @@
 package io.crossvenue.venue.book;
 
-import io.crossvenue.venue.child.Child;
+import io.crossvenue.venue.child.VenueChild;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Iterator;
@@ -17,7 +17,7 @@ final class LevelQueue {
 
     /** Null if the oldest order is another firm's. */
     @Nullable
-    Child frontChild() {
+    VenueChild frontChild() {
         return orders.element().child;
     }
 
@@ -25,7 +25,7 @@ final class LevelQueue {
         return orders.element().size;
     }
 
-    void add(@Nullable Child child, long size) {
+    void add(@Nullable VenueChild child, long size) {
         if (size > 0) {
             orders.add(new Order(child, size));
             deskSize += child == null ? 0 : size;
@@ -41,7 +41,7 @@ final class LevelQueue {
         }
     }
 
-    void remove(Child child) {
+    void remove(VenueChild child) {
         orders.removeIf(order -> child.equals(order.child));
         deskSize -= child.history().left();
     }
@@ -68,10 +68,10 @@ final class LevelQueue {
     }
 
     private static final class Order {
-        final @Nullable Child child;
+        final @Nullable VenueChild child;
         long size;
 
-        Order(@Nullable Child child, long size) {
+        Order(@Nullable VenueChild child, long size) {
             this.child = child;
             this.size = size;
         }

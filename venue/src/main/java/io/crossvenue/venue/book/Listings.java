@@ -1,9 +1,9 @@
 package io.crossvenue.venue.book;
 
 import io.crossvenue.venue.config.Fee;
-import io.crossvenue.venue.config.Listing;
+import io.crossvenue.venue.config.ListingSettings;
 import io.crossvenue.venue.config.VenueSettings;
-import io.crossvenue.wire.feed.ListedTerms;
+import io.crossvenue.venuefix.feed.ListedTerms;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.HashMap;
@@ -55,7 +55,7 @@ public final class Listings {
         return usual.tick;
     }
 
-    public Terms change(int contract, Listing change, boolean marketQuotes) {
+    public Terms change(int contract, ListingSettings change, boolean marketQuotes) {
         Terms old = of(contract);
         Terms changed = new Terms(
                 change.tick() == null ? old.tick : tenThousandths(change.tick()),

@@ -1,7 +1,7 @@
 package io.crossvenue.venue.book;
 
-import io.crossvenue.venue.child.Child;
-import io.crossvenue.wire.orders.Request;
+import io.crossvenue.venue.child.VenueChild;
+import io.crossvenue.venuefix.orders.Request;
 import java.util.function.Predicate;
 
 /** Price-time matching. Every trade is at the resting order's price, and only the desk's trades are reported. */
@@ -23,7 +23,7 @@ public final class Matcher {
      * @param makeWay is given each of the desk's own orders that it reaches, and says whether it has removed it
      * @return whether it stopped at one of the desk's own orders
      */
-    public boolean take(Child taker, double realShare, Predicate<Child> makeWay) {
+    public boolean take(VenueChild taker, double realShare, Predicate<VenueChild> makeWay) {
         Request.NewOrder order = taker.order();
         int contract = taker.contract();
         BookSide side = books.side(contract, !order.buy());
@@ -56,7 +56,7 @@ public final class Matcher {
         long left = size;
         while (left > 0 && side.reachedBy(limit)) {
             int price = side.price(0);
-            Child maker = side.frontChild();
+            VenueChild maker = side.frontChild();
             long traded = Math.min(left, side.frontSize());
             side.takeFront(traded);
             left -= traded;
@@ -71,7 +71,7 @@ public final class Matcher {
 
     /** Hears of the desk's fills, and must add each to its child's history. */
     public interface Desk {
-        void filled(Child child, int price, long size, boolean maker);
+        void filled(VenueChild child, int price, long size, boolean maker);
     }
 
     /** The firms behind the rest of the book. */

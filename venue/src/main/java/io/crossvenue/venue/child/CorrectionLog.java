@@ -1,6 +1,6 @@
 package io.crossvenue.venue.child;
 
-import io.crossvenue.wire.orders.Reply;
+import io.crossvenue.venuefix.orders.Reply;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -50,7 +50,7 @@ public final class Endings {
         return found;
     }
 
-    void add(Child child) {
+    void add(VenueChild child) {
         latestMicros = Math.max(latestMicros, child.history().endedMicros());
         newest.add(new Ending(child.id(), child.order().symbol(), child.order().buy(), latestMicros));
         if (newest.size() == PER_BLOCK) {

@@ -1,7 +1,7 @@
 package io.crossvenue.venue.child;
 
 import io.crossvenue.platform.Disk;
-import io.crossvenue.wire.orders.Reply;
+import io.crossvenue.venuefix.orders.Reply;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -31,8 +31,8 @@ public final class FinishedChildren {
     }
 
     /** A rejection never hides an earlier child of the same id. */
-    public void add(Child child) {
-        History history = child.history();
+    public void add(VenueChild child) {
+        ChildHistory history = child.history();
         if (history.state() == Reply.State.REJECTED && find(child.id()) != null) {
             return;
         }
@@ -57,7 +57,7 @@ public final class FinishedChildren {
     }
 
     /** The latest child to finish with this id. */
-    public @Nullable History find(String id) {
+    public @Nullable ChildHistory find(String id) {
         long place = newest[bucket(id)];
         while (place != NONE) {
             ByteBuffer header = file.read(place, HEADER_BYTES);
@@ -65,7 +65,7 @@ public final class FinishedChildren {
             if (header.getInt() == id.hashCode()) {
                 ByteBuffer entry = file.read(place + HEADER_BYTES, header.getInt());
                 if (id.equals(ScratchFile.text(entry))) {
-                    return History.unpack(entry);
+                    return ChildHistory.unpack(entry);
                 }
             }
             place = next;

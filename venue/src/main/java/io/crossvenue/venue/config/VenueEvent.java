@@ -74,7 +74,7 @@ public sealed interface VenueEvent {
     }
 
     /** Changes a contract's terms for good. */
-    record SetListing(String contract, Listing set) implements VenueEvent {
+    record SetListing(String contract, ListingSettings set) implements VenueEvent {
         public SetListing {
             Checks.present("contract", contract);
             Checks.present("set", set);

@@ -31,7 +31,7 @@ public record VenueSettings(
         double clockOffsetMs,
         Faults faults,
         SelfTrade selfTrade,
-        Map<String, Listing> listings) {
+        Map<String, ListingSettings> listings) {
     public VenueSettings {
         finality = Objects.requireNonNullElse(finality, Finality.ORDERED);
         tick = Objects.requireNonNullElse(tick, new BigDecimal("0.01"));

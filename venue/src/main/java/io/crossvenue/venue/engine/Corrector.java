@@ -2,13 +2,13 @@ package io.crossvenue.venue.engine;
 
 import io.crossvenue.venue.book.Books;
 import io.crossvenue.venue.book.Listings;
-import io.crossvenue.venue.child.Child;
 import io.crossvenue.venue.child.CorrectionLog;
-import io.crossvenue.venue.child.Fill;
+import io.crossvenue.venue.child.VenueChild;
+import io.crossvenue.venue.child.VenueFill;
 import io.crossvenue.venue.config.Fault;
 import io.crossvenue.venue.record.Recorder;
 import io.crossvenue.venue.runtime.Context;
-import io.crossvenue.wire.orders.Reply;
+import io.crossvenue.venuefix.orders.Reply;
 import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
 
@@ -25,11 +25,11 @@ final class Corrector {
     private final Context context;
     private final Books books;
     private final Recorder recorder;
-    private final BiConsumer<Child, Reply.Trade> report;
+    private final BiConsumer<VenueChild, Reply.Trade> report;
     private final RandomGenerator draws;
     private CorrectionLog log = new CorrectionLog();
 
-    Corrector(Context context, Books books, Recorder recorder, BiConsumer<Child, Reply.Trade> report) {
+    Corrector(Context context, Books books, Recorder recorder, BiConsumer<VenueChild, Reply.Trade> report) {
         this.context = context;
         this.books = books;
         this.recorder = recorder;
@@ -45,7 +45,7 @@ final class Corrector {
         log = earlier;
     }
 
-    void filled(Child child, Fill fill) {
+    void filled(VenueChild child, VenueFill fill) {
         if (strikes(Fault.BUST)) {
             later(child, fill, true);
         } else if (strikes(Fault.PRICE_CORRECTION)) {
@@ -54,7 +54,7 @@ final class Corrector {
     }
 
     /** By a cent, and only if the desk gains net of the new fee, so that a correction breaks no limit. */
-    private void improve(Child child, Fill fill) {
+    private void improve(VenueChild child, VenueFill fill) {
         int price = fill.price() + (child.order().buy() ? -CENT : CENT);
         Listings.Terms terms = books.listings().of(child.contract());
         if (terms.validPrice(price)) {
@@ -62,7 +62,7 @@ final class Corrector {
             if (feeMicros - fill.feeMicros() <= CENT * MICROS_PER_PRICE_UNIT * fill.size()) {
                 later(
                         child,
-                        new Fill(fill.number(), fill.atMicros(), price, fill.size(), feeMicros, fill.maker()),
+                        new VenueFill(fill.number(), fill.atMicros(), price, fill.size(), feeMicros, fill.maker()),
                         false);
             }
         }
@@ -73,7 +73,7 @@ final class Corrector {
         return share > 0 && draws.nextDouble() < share;
     }
 
-    private void later(Child child, Fill fill, boolean bust) {
+    private void later(VenueChild child, VenueFill fill, boolean bust) {
         long holdNs = Context.nanos(context.inForce().faults().lateMsAt(draws.nextDouble()));
         context.loop().schedule(holdNs, () -> {
             String venue = context.config().name();

@@ -4,23 +4,23 @@ import io.crossvenue.venue.book.BookSide;
 import io.crossvenue.venue.book.Books;
 import io.crossvenue.venue.book.Listings;
 import io.crossvenue.venue.book.Matcher;
-import io.crossvenue.venue.child.Child;
+import io.crossvenue.venue.child.ChildHistory;
 import io.crossvenue.venue.child.CorrectionLog;
 import io.crossvenue.venue.child.Endings;
-import io.crossvenue.venue.child.Fill;
 import io.crossvenue.venue.child.FinishedChildren;
-import io.crossvenue.venue.child.History;
+import io.crossvenue.venue.child.VenueChild;
+import io.crossvenue.venue.child.VenueFill;
 import io.crossvenue.venue.config.VenueSettings;
+import io.crossvenue.venue.record.RecordReplay;
 import io.crossvenue.venue.record.Recorder;
-import io.crossvenue.venue.record.Recovery;
 import io.crossvenue.venue.runtime.Context;
 import io.crossvenue.venue.runtime.VenueBranch;
-import io.crossvenue.wire.feed.FeedSession.Trading;
-import io.crossvenue.wire.orders.Reply;
-import io.crossvenue.wire.orders.Reply.Reason;
-import io.crossvenue.wire.orders.Reply.State;
-import io.crossvenue.wire.orders.ReplyWriter.Terms;
-import io.crossvenue.wire.orders.Request;
+import io.crossvenue.venuefix.feed.Trading;
+import io.crossvenue.venuefix.orders.Reply;
+import io.crossvenue.venuefix.orders.Reply.Reason;
+import io.crossvenue.venuefix.orders.Reply.State;
+import io.crossvenue.venuefix.orders.ReplyWriter.Terms;
+import io.crossvenue.venuefix.orders.Request;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -40,10 +40,10 @@ public final class Engine {
     private final Recorder recorder;
     private final FinishedChildren finished;
     private final Corrector corrector;
-    private final BiConsumer<Child, Report> unasked;
-    private final Map<String, Child> open = new LinkedHashMap<>();
-    private final Map<String, NavigableMap<Long, Child>> openBySession = new HashMap<>();
-    private List<Report> arrivalReports = new ArrayList<>();
+    private final BiConsumer<VenueChild, EngineReport> unasked;
+    private final Map<String, VenueChild> open = new LinkedHashMap<>();
+    private final Map<String, NavigableMap<Long, VenueChild>> openBySession = new HashMap<>();
+    private List<EngineReport> arrivalReports = new ArrayList<>();
     private long lastArrival;
     private long lastFill;
 
@@ -54,7 +54,7 @@ public final class Engine {
             Matcher.OtherFirms others,
             Recorder recorder,
             FinishedChildren finished,
-            BiConsumer<Child, Report> unasked) {
+            BiConsumer<VenueChild, EngineReport> unasked) {
         this.context = context;
         this.books = books;
         this.matcher = new Matcher(books, this::filled, others);
@@ -73,11 +73,11 @@ public final class Engine {
     }
 
     /** Carries on from an earlier run. A child that had not reached the engine never will. */
-    public void resume(Recovery earlier) {
+    public void resume(RecordReplay earlier) {
         lastArrival = earlier.lastArrival();
         lastFill = earlier.lastFill();
         corrector.resume(earlier.corrections());
-        for (Child child : earlier.resting()) {
+        for (VenueChild child : earlier.resting()) {
             boolean trades = books.trading(child.contract()) == Trading.OPEN;
             if (child.history().left() > 0 && trades && !context.settings().cancelOnDisconnect()) {
                 rest(child);
@@ -85,7 +85,7 @@ public final class Engine {
                 endInterrupted(child);
             }
         }
-        for (Child child : earlier.interrupted()) {
+        for (VenueChild child : earlier.interrupted()) {
             if (child.history().filled() > 0) {
                 endInterrupted(child);
             } else {
@@ -95,23 +95,23 @@ public final class Engine {
     }
 
     /** Records a new-order message that has just been read. One of enter, reject and lose must follow. */
-    public Child see(String session, long connection, Request.NewOrder order) {
-        Child child = new Child(++lastArrival, session, connection, order, context.contract(order.symbol()));
+    public VenueChild see(String session, long connection, Request.NewOrder order) {
+        VenueChild child = new VenueChild(++lastArrival, session, connection, order, context.contract(order.symbol()));
         recorder.order(child);
         return child;
     }
 
-    public void lose(Child child) {
+    public void lose(VenueChild child) {
         recorder.lost(child);
     }
 
-    public Report reject(Child child, Reason reason) {
+    public EngineReport reject(VenueChild child, Reason reason) {
         child.history().enter(context.clock().now());
         return end(child, State.REJECTED, reason);
     }
 
     /** Returns all the reports that the child's arrival causes. */
-    public List<Report> enter(Child child, double realShare) {
+    public List<EngineReport> enter(VenueChild child, double realShare) {
         Reason objection = objection(child);
         if (objection != Reason.NONE) {
             return List.of(reject(child, objection));
@@ -131,8 +131,8 @@ public final class Engine {
         return arrivalReports;
     }
 
-    public Report cancel(Request.Cancel cancel) {
-        Child child = open.get(cancel.id());
+    public EngineReport cancel(Request.Cancel cancel) {
+        VenueChild child = open.get(cancel.id());
         if (context.inForce().halted() || child == null) {
             return refuse(cancel, context.inForce().halted() ? Reason.HALTED : Reason.UNKNOWN_ORDER);
         }
@@ -140,32 +140,32 @@ public final class Engine {
         return withdraw(child, Reason.REQUESTED);
     }
 
-    public Report refuse(Request.Cancel cancel, Reason reason) {
-        History history = reason == Reason.UNKNOWN_ORDER ? history(cancel.id()) : null;
+    public EngineReport refuse(Request.Cancel cancel, Reason reason) {
+        ChildHistory history = reason == Reason.UNKNOWN_ORDER ? history(cancel.id()) : null;
         boolean lostToFill = history != null && history.state() == State.FILLED;
         if (lostToFill) {
             context.host().count(VenueBranch.CANCEL_LOST_TO_FILL);
         }
         recorder.cancel(cancel.id(), reason, lostToFill);
         Reply refusal = new Reply.CancelRefused(cancel.id(), context.clock().now(), reason);
-        return new Report(refusal, new Terms(cancel.symbol(), cancel.buy(), 0));
+        return new EngineReport(refusal, new Terms(cancel.symbol(), cancel.buy(), 0));
     }
 
     /** Cancels resting children on the venue's own account. */
-    public void cancelAll(Predicate<Child> which, Reason reason) {
-        for (Child child : open.values().stream().filter(which).toList()) {
+    public void cancelAll(Predicate<VenueChild> which, Reason reason) {
+        for (VenueChild child : open.values().stream().filter(which).toList()) {
             unasked.accept(child, withdraw(child, reason));
         }
     }
 
     @Nullable
-    History history(String id) {
-        Child child = open.get(id);
+    ChildHistory history(String id) {
+        VenueChild child = open.get(id);
         return child == null ? finished.find(id) : child.history();
     }
 
     /** By arrival. */
-    NavigableMap<Long, Child> openOf(String session) {
+    NavigableMap<Long, VenueChild> openOf(String session) {
         return openBySession.computeIfAbsent(session, unused -> new TreeMap<>());
     }
 
@@ -177,7 +177,7 @@ public final class Engine {
         return corrector.log();
     }
 
-    private Reason objection(Child child) {
+    private Reason objection(VenueChild child) {
         Request.NewOrder order = child.order();
         if (context.settings().finality() == VenueSettings.Finality.DEADLINE
                 && order.lastEntryMicros() != 0
@@ -209,7 +209,7 @@ public final class Engine {
     }
 
     /** Returns whether a resting child that another of the desk's has reached is now out of its way. */
-    private boolean makeWay(Child resting) {
+    private boolean makeWay(VenueChild resting) {
         if (context.settings().selfTrade() == VenueSettings.SelfTrade.CANCEL_NEW) {
             return false;
         }
@@ -218,18 +218,18 @@ public final class Engine {
         return true;
     }
 
-    private void filled(Child child, int price, long size, boolean maker) {
+    private void filled(VenueChild child, int price, long size, boolean maker) {
         long feeMicros = books.listings()
                 .of(child.contract())
                 .chargeMicros(context.settings().fee(), price, size, maker);
-        Fill fill = new Fill(++lastFill, context.clock().now(), price, size, feeMicros, maker);
+        VenueFill fill = new VenueFill(++lastFill, context.clock().now(), price, size, feeMicros, maker);
         child.history().add(fill);
         recorder.fill(child, fill);
         corrector.filled(child, fill);
         if (child.history().left() == 0) {
             finish(child, State.FILLED, Reason.NONE, fill.atMicros());
         }
-        Report report = report(
+        EngineReport report = report(
                 child, child.history().state(), fill.asTrade(context.config().name()), Reason.NONE);
         if (maker) {
             unasked.accept(child, report);
@@ -238,33 +238,33 @@ public final class Engine {
         }
     }
 
-    private void corrected(Child child, Reply.Trade trade) {
+    private void corrected(VenueChild child, Reply.Trade trade) {
         unasked.accept(
                 child,
                 report(child, child.history().state(), trade, child.history().reasonAsOf(Long.MAX_VALUE)));
     }
 
-    private void rest(Child child) {
+    private void rest(VenueChild child) {
         open.put(child.id(), child);
         openOf(child.session()).put(child.arrival(), child);
         sideOf(child).add(child.order().price(), child, child.history().left());
     }
 
-    private Report withdraw(Child child, Reason reason) {
+    private EngineReport withdraw(VenueChild child, Reason reason) {
         sideOf(child).remove(child);
         return end(child, State.CANCELLED, reason);
     }
 
-    private void endInterrupted(Child child) {
+    private void endInterrupted(VenueChild child) {
         end(child, child.history().left() == 0 ? State.FILLED : State.CANCELLED, Reason.NONE);
     }
 
-    private Report end(Child child, State state, Reason reason) {
+    private EngineReport end(VenueChild child, State state, Reason reason) {
         finish(child, state, reason, context.clock().now());
         return report(child, state, null, reason);
     }
 
-    private void finish(Child child, State state, Reason reason, long atMicros) {
+    private void finish(VenueChild child, State state, Reason reason, long atMicros) {
         child.history().end(state, reason, atMicros);
         recorder.done(child, reason);
         open.remove(child.id(), child);
@@ -273,9 +273,9 @@ public final class Engine {
     }
 
     /** A report of the child as it stands now. */
-    public Report report(Child child, State state, Reply.@Nullable Trade trade, Reason reason) {
+    public EngineReport report(VenueChild child, State state, Reply.@Nullable Trade trade, Reason reason) {
         Request.NewOrder order = child.order();
-        return new Report(
+        return new EngineReport(
                 new Reply.Execution(
                         order.id(),
                         context.clock().now(),
@@ -286,7 +286,7 @@ public final class Engine {
                 new Terms(order.symbol(), order.buy(), order.size()));
     }
 
-    private BookSide sideOf(Child child) {
+    private BookSide sideOf(VenueChild child) {
         return books.side(child.contract(), child.order().buy());
     }
 }

@@ -1,19 +1,19 @@
 package io.crossvenue.venue.engine;
 
-import io.crossvenue.venue.child.Child;
+import io.crossvenue.venue.child.ChildHistory;
 import io.crossvenue.venue.child.CorrectionLog;
 import io.crossvenue.venue.child.Endings;
-import io.crossvenue.venue.child.Fill;
-import io.crossvenue.venue.child.History;
+import io.crossvenue.venue.child.VenueChild;
+import io.crossvenue.venue.child.VenueFill;
 import io.crossvenue.venue.record.Recorder;
 import io.crossvenue.venue.runtime.Context;
 import io.crossvenue.venue.runtime.VenueBranch;
-import io.crossvenue.wire.orders.Dialect;
-import io.crossvenue.wire.orders.Reply;
-import io.crossvenue.wire.orders.Reply.Reason;
-import io.crossvenue.wire.orders.Reply.State;
-import io.crossvenue.wire.orders.ReplyWriter.Terms;
-import io.crossvenue.wire.orders.Request;
+import io.crossvenue.venuefix.orders.Dialect;
+import io.crossvenue.venuefix.orders.Reply;
+import io.crossvenue.venuefix.orders.Reply.Reason;
+import io.crossvenue.venuefix.orders.Reply.State;
+import io.crossvenue.venuefix.orders.ReplyWriter.Terms;
+import io.crossvenue.venuefix.orders.Request;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -33,22 +33,22 @@ public final class StatusStore {
     }
 
     /** The answer's pages. */
-    public List<Report> answer(Request.Query query) {
+    public List<EngineReport> answer(Request.Query query) {
         recorder.query(query.id(), Reason.NONE);
         long now = context.clock().seal();
         long asOf = asOf(now);
-        History history = engine.history(query.id());
+        ChildHistory history = engine.history(query.id());
         State state = history == null ? State.NOT_FOUND : history.stateAsOf(asOf);
-        List<Fill> fills = history == null ? List.of() : history.fillsAsOf(asOf);
+        List<VenueFill> fills = history == null ? List.of() : history.fillsAsOf(asOf);
         long filled = sizeOf(fills);
         Terms terms = new Terms(query.symbol(), query.buy(), history == null ? 0 : history.size());
 
         Reason reason = history == null ? Reason.NONE : history.reasonAsOf(asOf);
-        List<Report> pages = new ArrayList<>();
+        List<EngineReport> pages = new ArrayList<>();
         List<Reply.Trade> all = trades(after(query.afterSize(), fills), asOf);
         for (int from = 0; from == 0 || from < all.size(); from += Dialect.FILLS_PER_ANSWER) {
             List<Reply.Trade> trades = all.subList(from, Math.min(all.size(), from + Dialect.FILLS_PER_ANSWER));
-            pages.add(new Report(
+            pages.add(new EngineReport(
                     new Reply.Status(query.id(), now, query.queryId(), asOf, state, filled, trades, reason), terms));
         }
         if (pages.size() > 1) {
@@ -57,10 +57,10 @@ public final class StatusStore {
         return pages;
     }
 
-    public Report refuse(Request.Query query, Reason reason) {
+    public EngineReport refuse(Request.Query query, Reason reason) {
         recorder.query(query.id(), reason);
         Reply refusal = new Reply.QueryRefused(query.id(), context.clock().now(), query.queryId(), reason);
-        return new Report(refusal, new Terms(query.symbol(), query.buy(), 0));
+        return new EngineReport(refusal, new Terms(query.symbol(), query.buy(), 0));
     }
 
     /**
@@ -68,7 +68,7 @@ public final class StatusStore {
      * which ends between two pages is not missed. A positive cursor is the last arrival listed. A negative one is the
      * complement of the next finished child's number.
      */
-    public Report list(String session, Request.MassStatus request) {
+    public EngineReport list(String session, Request.MassStatus request) {
         recorder.massStatus(request, Reason.NONE);
         long now = context.clock().seal();
         long asOf = asOf(now);
@@ -77,7 +77,7 @@ public final class StatusStore {
         long cursor = request.cursor();
         int room = Dialect.ORDERS_PER_PAGE;
         if (cursor >= 0) {
-            for (Child child : engine.openOf(session).tailMap(cursor, false).values().stream()
+            for (VenueChild child : engine.openOf(session).tailMap(cursor, false).values().stream()
                     .limit(room)
                     .toList()) {
                 add(page, child.id(), child.order().symbol(), child.order().buy(), asOf);
@@ -93,17 +93,17 @@ public final class StatusStore {
             long next = ~cursor + ended.size();
             cursor = next < endings.count() ? ~next : 0;
         }
-        return new Report(new Reply.MassStatus(request.id(), now, asOf, page, cursor), NO_TERMS);
+        return new EngineReport(new Reply.MassStatus(request.id(), now, asOf, page, cursor), NO_TERMS);
     }
 
-    public Report refuse(Request.MassStatus request, Reason reason) {
+    public EngineReport refuse(Request.MassStatus request, Reason reason) {
         recorder.massStatus(request, reason);
-        return new Report(
+        return new EngineReport(
                 new Reply.MassStatusRefused(request.id(), context.clock().now(), reason), NO_TERMS);
     }
 
     /** One page of a session's corrections. A cursor counts them, and one beyond their end is from another record. */
-    public Report corrections(String session, Request.Corrections request, Reason refusal) {
+    public EngineReport corrections(String session, Request.Corrections request, Reason refusal) {
         recorder.correctionsQuery(request, refusal);
         long now = context.clock().seal();
         List<CorrectionLog.Entry> all = engine.corrections().ofSession(session);
@@ -113,15 +113,15 @@ public final class StatusStore {
                 .takeWhile(entry -> entry.atMicros() <= asOf(now))
                 .map(this::corrected)
                 .toList();
-        return new Report(new Reply.Corrections(request.id(), now, page, from + page.size()), NO_TERMS);
+        return new EngineReport(new Reply.Corrections(request.id(), now, page, from + page.size()), NO_TERMS);
     }
 
     private Reply.Corrected corrected(CorrectionLog.Entry entry) {
-        History history = Objects.requireNonNull(engine.history(entry.childId()));
+        ChildHistory history = Objects.requireNonNull(engine.history(entry.childId()));
         return new Reply.Corrected(entry.childId(), history.filled(), entry.trade());
     }
 
-    private static List<Fill> after(long size, List<Fill> fills) {
+    private static List<VenueFill> after(long size, List<VenueFill> fills) {
         int first = 0;
         for (long left = size; first < fills.size() && left >= fills.get(first).size(); first++) {
             left -= fills.get(first).size();
@@ -130,7 +130,7 @@ public final class StatusStore {
     }
 
     /** The fills, and then their corrections. */
-    private List<Reply.Trade> trades(List<Fill> fills, long asOf) {
+    private List<Reply.Trade> trades(List<VenueFill> fills, long asOf) {
         List<Reply.Trade> trades = new ArrayList<>();
         fills.forEach(fill -> trades.add(fill.asTrade(context.config().name())));
         for (int i = 0; i < fills.size(); i++) {
@@ -144,7 +144,7 @@ public final class StatusStore {
     }
 
     private void add(List<Reply.Listed> page, String id, String symbol, boolean buy, long asOf) {
-        History history = Objects.requireNonNull(engine.history(id));
+        ChildHistory history = Objects.requireNonNull(engine.history(id));
         State state = history.stateAsOf(asOf);
         if (state != State.NOT_FOUND) {
             long filled = sizeOf(history.fillsAsOf(asOf));
@@ -157,7 +157,7 @@ public final class StatusStore {
         return context.ordered() ? now : now - Math.round(context.settings().statusLagMs() * 1000);
     }
 
-    private static long sizeOf(List<Fill> fills) {
-        return fills.stream().mapToLong(Fill::size).sum();
+    private static long sizeOf(List<VenueFill> fills) {
+        return fills.stream().mapToLong(VenueFill::size).sum();
     }
 }

@@ -1,7 +1,7 @@
 package io.crossvenue.venue.feed;
 
-import io.crossvenue.wire.feed.FeedSender;
-import io.crossvenue.wire.feed.FeedSession.Trading;
+import io.crossvenue.venuefix.feed.FeedSender;
+import io.crossvenue.venuefix.feed.Trading;
 import java.util.Arrays;
 
 /** Book changes in order, packed two longs each. The engine's loop fills one, and then only the feed's loop reads it. */

@@ -6,9 +6,9 @@ import io.crossvenue.venue.book.BookSide;
 import io.crossvenue.venue.book.Books;
 import io.crossvenue.venue.config.VenueSettings;
 import io.crossvenue.venue.runtime.Context;
-import io.crossvenue.venue.runtime.Lane;
-import io.crossvenue.wire.feed.FeedSession.Trading;
-import io.crossvenue.wire.feed.ListedTerms;
+import io.crossvenue.venue.runtime.DelayLine;
+import io.crossvenue.venuefix.feed.ListedTerms;
+import io.crossvenue.venuefix.feed.Trading;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -34,7 +34,7 @@ public final class Feed implements BookSide.Watcher {
     private final Books books;
     private final Loop serverLoop;
     private final FeedServer server;
-    private final Lane lag;
+    private final DelayLine lag;
     private final Deque<Wanted> wanted = new ArrayDeque<>();
     private final AtomicLong unpublished = new AtomicLong();
     private Changes changes = new Changes(0);
@@ -49,7 +49,7 @@ public final class Feed implements BookSide.Watcher {
         books = new Books(context.config(), listed, this);
         serverLoop = context.host().newLoop(context.config().name() + "-feed");
         server = new FeedServer(this, context.config().contracts());
-        lag = new Lane(serverLoop, true);
+        lag = new DelayLine(serverLoop, true);
     }
 
     /** The books that it watches. */
@@ -122,7 +122,7 @@ public final class Feed implements BookSide.Watcher {
     }
 
     private void takeSnapshots() {
-        List<Batch.Snapshot> snapshots = new ArrayList<>();
+        List<FeedBatch.Snapshot> snapshots = new ArrayList<>();
         while (snapshots.size() < SNAPSHOTS_PER_BATCH && !wanted.isEmpty()) {
             snapshots.add(snapshot(wanted.remove()));
         }
@@ -133,7 +133,7 @@ public final class Feed implements BookSide.Watcher {
         }
     }
 
-    private Batch.Snapshot snapshot(Wanted want) {
+    private FeedBatch.Snapshot snapshot(Wanted want) {
         Trading trading = books.trading(want.contract);
         Changes levels = new Changes(2 * context.config().market().levels());
         if (trading == Trading.OPEN) {
@@ -144,7 +144,7 @@ public final class Feed implements BookSide.Watcher {
                 }
             }
         }
-        return new Batch.Snapshot(
+        return new FeedBatch.Snapshot(
                 want.subscriber,
                 want.key,
                 want.contract,
@@ -168,12 +168,12 @@ public final class Feed implements BookSide.Watcher {
         }
     }
 
-    private void seal(List<Batch.Snapshot> snapshots, boolean heartbeat) {
+    private void seal(List<FeedBatch.Snapshot> snapshots, boolean heartbeat) {
         seal(snapshots, heartbeat, Map.of());
     }
 
-    private void seal(List<Batch.Snapshot> snapshots, boolean heartbeat, Map<Integer, ListedTerms> terms) {
-        Batch batch = new Batch(changes, snapshots, context.clock().seal(), heartbeat, halted, terms);
+    private void seal(List<FeedBatch.Snapshot> snapshots, boolean heartbeat, Map<Integer, ListedTerms> terms) {
+        FeedBatch batch = new FeedBatch(changes, snapshots, context.clock().seal(), heartbeat, halted, terms);
         int count = changes.count();
         changes = new Changes(count);
         unpublished.addAndGet(count);

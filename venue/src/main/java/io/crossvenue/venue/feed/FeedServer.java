@@ -1,6 +1,6 @@
 package io.crossvenue.venue.feed;
 
-import io.crossvenue.wire.feed.FeedSession.Trading;
+import io.crossvenue.venuefix.feed.Trading;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -46,7 +46,7 @@ final class FeedServer {
         subscribers.forEach(subscriber -> subscriber.skipsNextChanges = true);
     }
 
-    void publish(Batch batch) {
+    void publish(FeedBatch batch) {
         Changes changes = batch.changes();
         for (int change = 0; change < changes.count(); change++) {
             for (Route route = routes[changes.contract(change)]; route != null; route = route.next) {
@@ -72,7 +72,7 @@ final class FeedServer {
         }
     }
 
-    private void publish(Batch.Snapshot snapshot) {
+    private void publish(FeedBatch.Snapshot snapshot) {
         Subscriber subscriber = snapshot.subscriber();
         if (!subscriber.isOpen()) {
             return;

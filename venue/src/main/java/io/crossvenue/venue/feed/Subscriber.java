@@ -1,6 +1,6 @@
 package io.crossvenue.venue.feed;
 
-import io.crossvenue.wire.feed.FeedSender;
+import io.crossvenue.venuefix.feed.FeedSender;
 import org.agrona.collections.IntHashSet;
 
 /** One feed connection, on the feed's loop. */

@@ -1,14 +1,14 @@
 package io.crossvenue.venue.gateway;
 
-import io.crossvenue.venue.engine.Report;
+import io.crossvenue.fix.FixConnection;
+import io.crossvenue.fix.FixFields;
+import io.crossvenue.fix.FixSettings;
+import io.crossvenue.venue.engine.EngineReport;
 import io.crossvenue.venue.runtime.Context;
-import io.crossvenue.venue.runtime.Lane;
-import io.crossvenue.wire.fix.FixConnection;
-import io.crossvenue.wire.fix.FixFields;
-import io.crossvenue.wire.fix.FixSettings;
-import io.crossvenue.wire.orders.Dialect;
-import io.crossvenue.wire.orders.ReplyWriter;
-import io.crossvenue.wire.orders.RequestCodec;
+import io.crossvenue.venue.runtime.DelayLine;
+import io.crossvenue.venuefix.orders.Dialect;
+import io.crossvenue.venuefix.orders.ReplyWriter;
+import io.crossvenue.venuefix.orders.RequestCodec;
 import org.jspecify.annotations.Nullable;
 
 /** The venue's end of one FIX connection. */
@@ -21,18 +21,18 @@ final class OrderLink implements FixConnection.Listener {
     final long number;
     final FixConnection fix;
     private final Context context;
-    private final Gateway gateway;
-    private final Lane outbound;
-    private @Nullable Session session;
+    private final OrderGateway gateway;
+    private final DelayLine outbound;
+    private @Nullable DeskSession session;
     private boolean answered;
     private int onTheWay;
 
-    OrderLink(Context context, Gateway gateway, long number) {
+    OrderLink(Context context, OrderGateway gateway, long number) {
         this.context = context;
         this.gateway = gateway;
         this.number = number;
         fix = new FixConnection(context.loop(), SETTINGS, context.clock()::now, this);
-        outbound = new Lane(context.loop(), context.ordered());
+        outbound = new DelayLine(context.loop(), context.ordered());
     }
 
     @Override
@@ -42,7 +42,7 @@ final class OrderLink implements FixConnection.Listener {
 
     @Override
     public void logon(FixFields logon) {
-        Session joined = gateway.sessions.logOn(this, logon);
+        DeskSession joined = gateway.sessions.logOn(this, logon);
         if (joined != null) {
             session = joined;
             toEngine(
@@ -77,7 +77,7 @@ final class OrderLink implements FixConnection.Listener {
         gateway.closed(this);
     }
 
-    void send(Report report) {
+    void send(EngineReport report) {
         travel(outbound, () -> {
             if (answered && fix.isOpen()) {
                 gateway.recorder.leaving(report.reply());
@@ -94,11 +94,11 @@ final class OrderLink implements FixConnection.Listener {
     }
 
     /** What has been read goes on to the engine even if the connection closes meanwhile. */
-    private void toEngine(Session from, Runnable task) {
+    private void toEngine(DeskSession from, Runnable task) {
         travel(from.inbound, () -> gateway.unlessStalled(task));
     }
 
-    private void travel(Lane lane, Runnable arrival) {
+    private void travel(DelayLine lane, Runnable arrival) {
         if (++onTheWay > ON_THE_WAY_MAX) {
             fix.close("over " + ON_THE_WAY_MAX + " messages are on the way");
         }

@@ -1,13 +1,13 @@
 package io.crossvenue.venue.gateway;
 
+import io.crossvenue.fix.FixFields;
+import io.crossvenue.fix.Tag;
 import io.crossvenue.venue.config.VenueEvent;
 import io.crossvenue.venue.config.VenueSettings;
 import io.crossvenue.venue.runtime.Context;
-import io.crossvenue.venue.runtime.Lane;
+import io.crossvenue.venue.runtime.DelayLine;
 import io.crossvenue.venue.runtime.VenueBranch;
-import io.crossvenue.wire.fix.FixFields;
-import io.crossvenue.wire.fix.Tag;
-import io.crossvenue.wire.orders.Dialect;
+import io.crossvenue.venuefix.orders.Dialect;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -19,7 +19,7 @@ public final class Sessions {
     private static final long OLD_CONNECTION_WINS_NS = TimeUnit.SECONDS.toNanos(2);
 
     private final Context context;
-    private final Map<String, Session> byName = new HashMap<>();
+    private final Map<String, DeskSession> byName = new HashMap<>();
 
     public Sessions(Context context) {
         this.context = context;
@@ -27,7 +27,7 @@ public final class Sessions {
 
     /** Returns the session that the connection has joined, or refuses the logon. */
     @Nullable
-    Session logOn(OrderLink link, FixFields logon) {
+    DeskSession logOn(OrderLink link, FixFields logon) {
         String name = logon.text(Tag.SENDER_COMP_ID);
         OrderLink old = context.ordered() ? current(name) : null;
         String objection = objection(name, logon, old);
@@ -40,15 +40,15 @@ public final class Sessions {
             context.host().count(VenueBranch.CONNECTION_REPLACED);
             old.fix.logout("replaced by a newer logon");
         }
-        Session session =
-                byName.computeIfAbsent(name, unused -> new Session(name, new Lane(context.loop(), context.ordered())));
+        DeskSession session = byName.computeIfAbsent(
+                name, unused -> new DeskSession(name, new DelayLine(context.loop(), context.ordered())));
         session.add(link);
         return session;
     }
 
     @Nullable
     OrderLink current(String name) {
-        Session session = byName.get(name);
+        DeskSession session = byName.get(name);
         return session == null ? null : session.current();
     }
 

@@ -5,7 +5,7 @@ import io.crossvenue.venue.book.Listings;
 import io.crossvenue.venue.book.Matcher;
 import io.crossvenue.venue.config.OtherOrders;
 import io.crossvenue.venue.runtime.Context;
-import io.crossvenue.wire.feed.FeedSession.Trading;
+import io.crossvenue.venuefix.feed.Trading;
 import java.math.BigDecimal;
 import java.util.Map;
 import java.util.TreeMap;

@@ -4,7 +4,7 @@ import io.crossvenue.venue.book.Books;
 import io.crossvenue.venue.book.Matcher;
 import io.crossvenue.venue.random.Streams;
 import io.crossvenue.venue.runtime.Context;
-import io.crossvenue.wire.feed.FeedSession.Trading;
+import io.crossvenue.venuefix.feed.Trading;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -30,9 +30,9 @@ public final class Makers implements Matcher.OtherFirms {
 
     private final @Nullable Quotes[] quotes;
     /** The same ladders, two to a contract. An update is mostly cache misses, and this saves one. */
-    private final @Nullable Ladder[] ladders;
+    private final @Nullable QuoteLadder[] ladders;
 
-    private final Ladder.Poster poster = this::post;
+    private final QuoteLadder.Poster poster = this::post;
     private final PriorityQueue<Due> due = new PriorityQueue<>(Comparator.comparingLong(Due::atNs));
     private final BitSet retired = new BitSet();
 
@@ -46,7 +46,7 @@ public final class Makers implements Matcher.OtherFirms {
         reactions = context.random("reactions");
         shape = new Shape(context.config().market(), books.listings().usualTick(), random, reshapes);
         quotes = new Quotes[context.config().contracts()];
-        ladders = new Ladder[2 * quotes.length];
+        ladders = new QuoteLadder[2 * quotes.length];
     }
 
     /** Stops quoting a contract for good, and takes all other firms' orders out of its book. */
@@ -106,7 +106,7 @@ public final class Makers implements Matcher.OtherFirms {
     }
 
     void churn(int contract) {
-        Ladder ladder = ladders[2 * contract + random.nextInt(2)];
+        QuoteLadder ladder = ladders[2 * contract + random.nextInt(2)];
         if (ladder != null) {
             ladder.churn(random.nextInt(shape.levels), random.nextInt(UPDATES_PER_RENEWAL) == 0);
         }
@@ -123,7 +123,7 @@ public final class Makers implements Matcher.OtherFirms {
     }
 
     /** A quote that crosses a resting child trades with it first. */
-    private void post(Ladder ladder, int price, long size) {
+    private void post(QuoteLadder ladder, int price, long size) {
         long left = matcher.get().take(ladder.contract, ladder.bid, price, size);
         books.side(ladder.contract, ladder.bid).setOthers(price, left);
         lost(ladder.contract, ladder.bid, price, size - left);

@@ -5,22 +5,22 @@ import io.crossvenue.venue.book.Books;
 /** Both ladders of one contract, placed around its fair price. */
 final class Quotes {
     private final Shape shape;
-    private final Ladder bids;
-    private final Ladder asks;
+    private final QuoteLadder bids;
+    private final QuoteLadder asks;
     private double spread;
     private double offset;
 
-    Quotes(int contract, Books books, Shape shape, Ladder.Poster poster) {
+    Quotes(int contract, Books books, Shape shape, QuoteLadder.Poster poster) {
         this.shape = shape;
         reshape();
         int phase = shape.phase();
         int spreadOnTicks = shape.tick * (int) Math.max(1, Math.round(spread / shape.tick));
-        bids = new Ladder(contract, true, books.side(contract, true), phase, shape, poster);
-        asks = new Ladder(
+        bids = new QuoteLadder(contract, true, books.side(contract, true), phase, shape, poster);
+        asks = new QuoteLadder(
                 contract, false, books.side(contract, false), (phase + spreadOnTicks) % shape.step, shape, poster);
     }
 
-    Ladder side(boolean bid) {
+    QuoteLadder side(boolean bid) {
         return bid ? bids : asks;
     }
 

@@ -4,11 +4,11 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.crossvenue.platform.Disk;
 import io.crossvenue.platform.Loop;
-import io.crossvenue.venue.child.Child;
-import io.crossvenue.venue.child.Fill;
-import io.crossvenue.wire.orders.Reply;
-import io.crossvenue.wire.orders.Reply.Reason;
-import io.crossvenue.wire.orders.Request;
+import io.crossvenue.venue.child.VenueChild;
+import io.crossvenue.venue.child.VenueFill;
+import io.crossvenue.venuefix.orders.Reply;
+import io.crossvenue.venuefix.orders.Reply.Reason;
+import io.crossvenue.venuefix.orders.Request;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -52,10 +52,10 @@ public final class Recorder {
     }
 
     public void start() {
-        line("start", () -> json.writeNumberField("version", Words.VERSION));
+        line("start", () -> json.writeNumberField("version", RecordFormat.VERSION));
     }
 
-    public void order(Child child) {
+    public void order(VenueChild child) {
         Request.NewOrder order = child.order();
         if (unanswered.size() == UNANSWERED_MAX) {
             unanswered.remove(unanswered.iterator().next());
@@ -64,7 +64,7 @@ public final class Recorder {
         line("order", child, () -> {
             json.writeStringField("contract", order.symbol());
             json.writeStringField("side", order.buy() ? "buy" : "sell");
-            json.writeStringField("price", Words.dollars(order.price(), 4));
+            json.writeStringField("price", RecordFormat.dollars(order.price(), 4));
             json.writeNumberField("size", order.size());
             json.writeStringField("timeInForce", order.immediate() ? "ioc" : "gtc");
             json.writeStringField("session", child.session());
@@ -78,16 +78,16 @@ public final class Recorder {
         }
     }
 
-    public void rest(Child child) {
+    public void rest(VenueChild child) {
         line("rest", child, () -> {});
     }
 
-    public void fill(Child child, Fill fill) {
+    public void fill(VenueChild child, VenueFill fill) {
         line("fill", child, () -> trade(fill.asTrade(venue)));
     }
 
     /** A bust has the figures that it takes back, and a price correction the new ones. */
-    public void correction(Child child, Reply.Trade trade) {
+    public void correction(VenueChild child, Reply.Trade trade) {
         Reply.Correction correction = Objects.requireNonNull(trade.correction());
         line(correction.bust() ? "bust" : "correct", child, () -> {
             trade(trade);
@@ -97,14 +97,14 @@ public final class Recorder {
         });
     }
 
-    public void done(Child child, Reason reason) {
+    public void done(VenueChild child, Reason reason) {
         line("done", child, () -> {
-            json.writeStringField("status", Words.of(child.history().state()));
+            json.writeStringField("status", RecordFormat.of(child.history().state()));
             reason(reason);
         });
     }
 
-    public void lost(Child child) {
+    public void lost(VenueChild child) {
         line("done", child, () -> json.writeStringField("status", "lost"));
     }
 
@@ -175,19 +175,19 @@ public final class Recorder {
 
     private void trade(Reply.Trade trade) throws IOException {
         json.writeStringField("execId", trade.execId());
-        json.writeStringField("price", Words.dollars(trade.price(), 4));
+        json.writeStringField("price", RecordFormat.dollars(trade.price(), 4));
         json.writeNumberField("size", trade.size());
-        json.writeStringField("fee", Words.dollars(trade.feeMicros(), 6));
+        json.writeStringField("fee", RecordFormat.dollars(trade.feeMicros(), 6));
         json.writeStringField("liquidity", trade.maker() ? "maker" : "taker");
     }
 
     private void reason(Reason reason) throws IOException {
         if (reason != Reason.NONE) {
-            json.writeStringField("reason", Words.of(reason));
+            json.writeStringField("reason", RecordFormat.of(reason));
         }
     }
 
-    private void line(String event, Child child, Fields fields) {
+    private void line(String event, VenueChild child, Fields fields) {
         line(event, () -> {
             json.writeStringField("id", child.id());
             fields.write();

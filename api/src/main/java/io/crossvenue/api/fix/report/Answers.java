@@ -1,13 +1,13 @@
 package io.crossvenue.api.fix.report;
 
+import io.crossvenue.api.fix.request.ApplicationRequest;
+import io.crossvenue.api.fix.request.OrderTarget;
 import io.crossvenue.api.fix.request.Origin;
-import io.crossvenue.api.fix.request.Request;
-import io.crossvenue.api.fix.request.Target;
-import io.crossvenue.api.fix.session.Outbox;
+import io.crossvenue.api.fix.session.MessageSink;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.order.Terms;
-import io.crossvenue.wire.fix.FixWriter;
-import io.crossvenue.wire.fix.Tag;
+import io.crossvenue.fix.FixWriter;
+import io.crossvenue.fix.Tag;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -28,12 +28,12 @@ public final class Answers {
     private static final int OTHER = 99;
     private static final char UNDISCLOSED_SIDE = '7';
 
-    private final Outbox outbox;
+    private final MessageSink outbox;
     private final String execIdPrefix;
     private long execIds;
 
     /** The prefix makes ExecIDs that belong to no order differ from those of every other session. */
-    public Answers(Outbox outbox, String execIdPrefix) {
+    public Answers(MessageSink outbox, String execIdPrefix) {
         this.outbox = outbox;
         this.execIdPrefix = execIdPrefix;
     }
@@ -53,13 +53,13 @@ public final class Answers {
     }
 
     /** Only for a ClOrdID that is known to name no order. */
-    public void rejectOrder(Request.NewOrder request, boolean listed, Refusal refusal) {
+    public void rejectOrder(ApplicationRequest.NewOrder request, boolean listed, Refusal refusal) {
         String execId = nextExecId();
         int reason = refusal.kind() == Refusal.Kind.NEVER_ENTERED ? STALE : listed ? OTHER : UNKNOWN_SYMBOL;
         String account = request.ticket().instructions().account();
         outbox.send(
                 "8",
-                out -> Report.writeAccount(
+                out -> ExecutionReport.writeAccount(
                                 noOrder(out, request, execId, ExecType.REJECTED, OrdStatus.REJECTED, 0), account)
                         .text(Tag.CL_ORD_ID, request.origin().id())
                         .text(Tag.SYMBOL, request.ticket().symbol())
@@ -69,34 +69,34 @@ public final class Answers {
     }
 
     /** FIX's reject of a ClOrdID that is in use. Its OrdStatus is that of the order that has the id, and never Rejected. */
-    public void rejectDuplicate(Request.NewOrder request, Story story) {
-        Report report = story.duplicate(nextExecId(), request.origin().id());
+    public void rejectDuplicate(ApplicationRequest.NewOrder request, ReportedOrder story) {
+        ExecutionReport report = story.duplicate(nextExecId(), request.origin().id());
         outbox.send("8", out -> {
             report.writeBody(request.origin().address().writeTo(out));
             out.number(Tag.ORD_REJ_REASON, DUPLICATE);
         });
     }
 
-    public void pendingNew(Request.NewOrder request, Terms terms) {
+    public void pendingNew(ApplicationRequest.NewOrder request, Terms terms) {
         String execId = nextExecId();
         outbox.send("8", out -> {
             noOrder(out, request, execId, ExecType.PENDING_NEW, OrdStatus.PENDING_NEW, terms.size())
                     .text(Tag.CL_ORD_ID, request.origin().id())
                     .text(Tag.TEXT, "the order may have been saved; its outcome will follow");
-            Report.writeTerms(out, request.ticket().symbol(), terms);
+            ExecutionReport.writeTerms(out, request.ticket().symbol(), terms);
         });
     }
 
-    public void status(Story story, Consumer<FixWriter> reference) {
+    public void status(ReportedOrder story, Consumer<FixWriter> reference) {
         Consumer<FixWriter> report = story.status()::writeTo;
         outbox.send("8", report.andThen(reference));
     }
 
-    public void status(Story story) {
+    public void status(ReportedOrder story) {
         outbox.send("8", story.status()::writeTo);
     }
 
-    public void unknownOrder(Request.Status request, Consumer<FixWriter> reference, String text) {
+    public void unknownOrder(ApplicationRequest.Status request, Consumer<FixWriter> reference, String text) {
         outbox.send(
                 "8",
                 out -> reference.accept(noStatus(out, request, request.target().symbol(), request.side(), text)
@@ -104,11 +104,11 @@ public final class Answers {
     }
 
     /** FIX has no other way to say that a mass status found nothing. */
-    public void noOrders(Request request, Consumer<FixWriter> reference) {
+    public void noOrders(ApplicationRequest request, Consumer<FixWriter> reference) {
         outbox.send(
                 "8",
                 out -> reference.accept(
-                        noStatus(out, request, Request.Filter.NO_SYMBOL, UNDISCLOSED_SIDE, "no orders match")
+                        noStatus(out, request, ApplicationRequest.Filter.NO_SYMBOL, UNDISCLOSED_SIDE, "no orders match")
                                 .number(Tag.TOT_NUM_REPORTS, 0)));
     }
 
@@ -116,14 +116,14 @@ public final class Answers {
      * Refuses a cancel or a replacement. An OrderCancelReject must state the order's status, so without the order's
      * story it is sent only if there is no such order.
      */
-    public void rejectChange(Request.Change request, @Nullable Story story, Refusal refusal) {
+    public void rejectChange(ApplicationRequest.Change request, @Nullable ReportedOrder story, Refusal refusal) {
         if (story != null) {
             rejectChange(request, story, story.order().isFinal() ? TOO_LATE : OTHER, refusal.detail());
         } else if (refusal.kind() == Refusal.Kind.NOT_FOUND || refusal.kind() == Refusal.Kind.INVALID) {
             outbox.send(
                     "9",
                     out -> cancelReject(out, request, request.target().clOrdId())
-                            .text(Tag.ORDER_ID, Target.NO_ORDER)
+                            .text(Tag.ORDER_ID, OrderTarget.NO_ORDER)
                             .character(Tag.ORD_STATUS, OrdStatus.REJECTED.code)
                             .number(Tag.CXL_REJ_REASON, UNKNOWN_ORDER_TO_CHANGE)
                             .text(Tag.TEXT, refusal.detail()));
@@ -132,30 +132,31 @@ public final class Answers {
         }
     }
 
-    void rejectChange(Request.Change request, Story story, int reason, String text) {
+    void rejectChange(ApplicationRequest.Change request, ReportedOrder story, int reason, String text) {
         String orderId = story.order().id();
         String origClOrdId = story.clOrdId();
         OrdStatus status = story.ordStatus();
         String account = story.order().terms().options().account();
         outbox.send(
                 "9",
-                out -> Report.writeAccount(cancelReject(out, request, origClOrdId), account)
+                out -> ExecutionReport.writeAccount(cancelReject(out, request, origClOrdId), account)
                         .text(Tag.ORDER_ID, orderId)
                         .character(Tag.ORD_STATUS, status.code)
                         .number(Tag.CXL_REJ_REASON, reason)
                         .text(Tag.TEXT, text));
     }
 
-    private static FixWriter cancelReject(FixWriter out, Request.Change request, String origClOrdId) {
+    private static FixWriter cancelReject(FixWriter out, ApplicationRequest.Change request, String origClOrdId) {
         return request.origin()
                 .address()
                 .writeTo(out)
                 .text(Tag.CL_ORD_ID, request.origin().id())
                 .text(Tag.ORIG_CL_ORD_ID, origClOrdId)
-                .character(Tag.CXL_REJ_RESPONSE_TO, request instanceof Request.Cancel ? '1' : '2');
+                .character(Tag.CXL_REJ_RESPONSE_TO, request instanceof ApplicationRequest.Cancel ? '1' : '2');
     }
 
-    private static FixWriter noStatus(FixWriter out, Request request, String symbol, char side, String text) {
+    private static FixWriter noStatus(
+            FixWriter out, ApplicationRequest request, String symbol, char side, String text) {
         return noOrder(out, request, "0", ExecType.STATUS, OrdStatus.REJECTED, 0)
                 .text(Tag.SYMBOL, symbol)
                 .character(Tag.SIDE, side)
@@ -164,11 +165,11 @@ public final class Answers {
     }
 
     private static FixWriter noOrder(
-            FixWriter out, Request request, String execId, ExecType type, OrdStatus status, long leaves) {
+            FixWriter out, ApplicationRequest request, String execId, ExecType type, OrdStatus status, long leaves) {
         return request.origin()
                 .address()
                 .writeTo(out)
-                .text(Tag.ORDER_ID, Target.NO_ORDER)
+                .text(Tag.ORDER_ID, OrderTarget.NO_ORDER)
                 .text(Tag.EXEC_ID, execId)
                 .character(Tag.EXEC_TYPE, type.code)
                 .character(Tag.ORD_STATUS, status.code)

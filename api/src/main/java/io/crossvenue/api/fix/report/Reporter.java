@@ -1,14 +1,14 @@
 package io.crossvenue.api.fix.report;
 
-import io.crossvenue.api.fix.request.Request;
-import io.crossvenue.api.fix.session.Outbox;
-import io.crossvenue.api.fix.session.Session;
+import io.crossvenue.api.fix.request.ApplicationRequest;
+import io.crossvenue.api.fix.session.AcceptorSession;
+import io.crossvenue.api.fix.session.MessageSink;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.core.order.Status;
+import io.crossvenue.fix.Tag;
 import io.crossvenue.router.front.Cursor;
-import io.crossvenue.wire.fix.Tag;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -25,16 +25,16 @@ public final class Reporter {
     /** Begins the TestReqID that ends the opening reports. A cursor follows it. */
     public static final String LIVE = "live:";
 
-    private static final int CURSOR_LENGTH_MAX = Session.SETTINGS.fieldBytesMax();
+    private static final int CURSOR_LENGTH_MAX = AcceptorSession.SETTINGS.fieldBytesMax();
 
-    private final Outbox outbox;
+    private final MessageSink outbox;
     private final Answers answers;
-    private final Stories stories;
+    private final ReportedOrders stories;
     private final ToIntFunction<String> shardOf;
     /** The stream began from a cursor, and so passes over open orders that have not changed. */
     private final boolean resumed;
     /** Cancels whose orders have not ended yet. */
-    private final Map<OrderRef, Request.Cancel> cancels = new HashMap<>();
+    private final Map<OrderRef, ApplicationRequest.Cancel> cancels = new HashMap<>();
     /** Orders that this session is submitting for the first time. */
     private final Set<OrderKey> entering = new HashSet<>();
     /** What the trader has been told, in this session or an earlier one. */
@@ -42,7 +42,8 @@ public final class Reporter {
 
     private boolean live;
 
-    public Reporter(Outbox outbox, Answers answers, Stories stories, Cursor from, ToIntFunction<String> shardOf) {
+    public Reporter(
+            MessageSink outbox, Answers answers, ReportedOrders stories, Cursor from, ToIntFunction<String> shardOf) {
         this.outbox = outbox;
         this.answers = answers;
         this.stories = stories;
@@ -87,17 +88,17 @@ public final class Reporter {
     }
 
     /** An order that a request of this session has just created. */
-    public Story created(Order order) {
+    public ReportedOrder created(Order order) {
         return tell(order, false, "");
     }
 
     /** An order in any other answer. */
-    public Story answered(Order order) {
+    public ReportedOrder answered(Order order) {
         return tell(order, true, "");
     }
 
     /** The same, from its beginning unless this session has told of it, because nobody knows what earlier ones told. */
-    public Story retold(Order order) {
+    public ReportedOrder retold(Order order) {
         return tell(order, true, "", stories.toldOf(order.key()) ? told : Cursor.START);
     }
 
@@ -110,9 +111,9 @@ public final class Reporter {
      * Notes a cancel before it is sent, because the stream may tell of the order's end before the answer does. Returns
      * false, having answered it, if another is already pending.
      */
-    public boolean expectCancel(OrderRef ref, Request.Cancel cancel) {
-        Story story = stories.get(ref);
-        Request.Cancel earlier = story == null ? null : firstCancelOf(story.order());
+    public boolean expectCancel(OrderRef ref, ApplicationRequest.Cancel cancel) {
+        ReportedOrder story = stories.get(ref);
+        ApplicationRequest.Cancel earlier = story == null ? null : firstCancelOf(story.order());
         if (story == null || earlier == null) {
             cancels.put(ref, cancel);
             return true;
@@ -126,8 +127,8 @@ public final class Reporter {
     }
 
     public void cancelSaved(OrderRef ref, Order order) {
-        Story story = answered(order);
-        Request.Cancel cancel = cancels.get(ref);
+        ReportedOrder story = answered(order);
+        ApplicationRequest.Cancel cancel = cancels.get(ref);
         if (cancel != null && story.order().isFinal()) {
             cancels.remove(ref);
             tooLate(cancel, story);
@@ -146,22 +147,22 @@ public final class Reporter {
         return !live || (resumed && !entering.contains(order.key()));
     }
 
-    private Story tell(Order order, boolean mayBeKnown, String cursor) {
+    private ReportedOrder tell(Order order, boolean mayBeKnown, String cursor) {
         return tell(order, mayBeKnown, cursor, told);
     }
 
-    private Story tell(Order order, boolean mayBeKnown, String cursor, Cursor known) {
-        Request.Cancel cancel = firstCancelOf(order);
+    private ReportedOrder tell(Order order, boolean mayBeKnown, String cursor, Cursor known) {
+        ApplicationRequest.Cancel cancel = firstCancelOf(order);
         String cancelId = cancel == null ? null : cancel.origin().id();
-        Story story = stories.get(new OrderRef.ById(order.id()));
+        ReportedOrder story = stories.get(new OrderRef.ById(order.id()));
         boolean first = story == null;
         if (story != null && order.version() <= story.order().version()) {
             return story;
         }
-        List<Report> reports;
+        List<ExecutionReport> reports;
         if (story == null) {
             int shard = shardOf.applyAsInt(order.key().contract());
-            story = new Story(order);
+            story = new ReportedOrder(order);
             reports = story.begin(version -> known.covers(shard, version), cancelId);
         } else {
             reports = story.advance(order, cancelId);
@@ -177,23 +178,23 @@ public final class Reporter {
         return story;
     }
 
-    private void closeCancels(Story story, Request.@Nullable Cancel answered) {
-        for (OrderRef ref : Stories.refsOf(story.order())) {
-            Request.Cancel cancel = cancels.remove(ref);
+    private void closeCancels(ReportedOrder story, ApplicationRequest.@Nullable Cancel answered) {
+        for (OrderRef ref : ReportedOrders.refsOf(story.order())) {
+            ApplicationRequest.Cancel cancel = cancels.remove(ref);
             if (cancel != null && !cancel.equals(answered)) {
                 tooLate(cancel, story);
             }
         }
     }
 
-    private void tooLate(Request.Cancel cancel, Story story) {
+    private void tooLate(ApplicationRequest.Cancel cancel, ReportedOrder story) {
         answers.rejectChange(cancel, story, Answers.TOO_LATE, "the order has already ended");
     }
 
-    private Request.@Nullable Cancel firstCancelOf(Order order) {
+    private ApplicationRequest.@Nullable Cancel firstCancelOf(Order order) {
         if (!cancels.isEmpty()) {
-            for (OrderRef ref : Stories.refsOf(order)) {
-                Request.Cancel cancel = cancels.get(ref);
+            for (OrderRef ref : ReportedOrders.refsOf(order)) {
+                ApplicationRequest.Cancel cancel = cancels.get(ref);
                 if (cancel != null) {
                     return cancel;
                 }
@@ -202,7 +203,7 @@ public final class Reporter {
         return null;
     }
 
-    private void send(Report report, boolean possResend, String cursor) {
+    private void send(ExecutionReport report, boolean possResend, String cursor) {
         outbox.send("8", out -> {
             if (possResend) {
                 out.character(Tag.POSS_RESEND, 'Y');

@@ -1,18 +1,18 @@
 package io.crossvenue.api.fix.report;
 
+import io.crossvenue.api.fix.request.ApplicationRequest;
 import io.crossvenue.api.fix.request.Codes;
-import io.crossvenue.api.fix.request.Request;
-import io.crossvenue.api.fix.session.Outbox;
+import io.crossvenue.api.fix.session.MessageSink;
 import io.crossvenue.core.order.Fill;
 import io.crossvenue.core.order.Order;
-import io.crossvenue.wire.fix.FixWriter;
-import io.crossvenue.wire.fix.Tag;
+import io.crossvenue.fix.FixWriter;
+import io.crossvenue.fix.Tag;
 import java.time.LocalDate;
 import java.time.format.DateTimeFormatter;
 import java.util.concurrent.TimeUnit;
 
 /** The answers to one TradeCaptureReportRequest: a report for each fill and correction, between two acknowledgements. */
-public record TradeCapture(Outbox outbox, Request.Trades request) {
+public record TradeCapture(MessageSink outbox, ApplicationRequest.Trades request) {
     private static final int ACCEPTED = 0;
     private static final int COMPLETED = 1;
     private static final int REJECTED = 2;
@@ -62,7 +62,8 @@ public record TradeCapture(Outbox outbox, Request.Trades request) {
                     .text(Tag.ORDER_ID, order.id())
                     .text(Tag.SECONDARY_ORDER_ID, fill.childId())
                     .text(Tag.CL_ORD_ID, order.key().clientOrderId());
-            trade.writeFee(Report.writeAccount(out, order.terms().options().account()));
+            trade.writeFee(
+                    ExecutionReport.writeAccount(out, order.terms().options().account()));
         });
     }
 

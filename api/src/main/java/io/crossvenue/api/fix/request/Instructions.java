@@ -3,7 +3,7 @@ package io.crossvenue.api.fix.request;
 import io.crossvenue.api.fix.session.Inbound;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.order.OrderOptions;
-import io.crossvenue.wire.fix.Tag;
+import io.crossvenue.fix.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -3,7 +3,7 @@ package io.crossvenue.api.fix.request;
 import io.crossvenue.api.fix.session.Header;
 import io.crossvenue.api.fix.session.Inbound;
 import io.crossvenue.api.fix.session.ReturnAddress;
-import io.crossvenue.wire.fix.Tag;
+import io.crossvenue.fix.Tag;
 
 /**
  * The message that a request came in, for its answers to refer to.

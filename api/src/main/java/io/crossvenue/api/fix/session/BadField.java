@@ -1,7 +1,7 @@
 package io.crossvenue.api.fix.session;
 
-import io.crossvenue.wire.fix.FixWriter;
-import io.crossvenue.wire.fix.Tag;
+import io.crossvenue.fix.FixWriter;
+import io.crossvenue.fix.Tag;
 
 /** A field that breaks FIX's own rules. Its message earns a session-level Reject, and the session goes on. */
 public final class BadField extends RuntimeException {

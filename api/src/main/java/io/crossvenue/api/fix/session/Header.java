@@ -1,8 +1,8 @@
 package io.crossvenue.api.fix.session;
 
-import io.crossvenue.wire.fix.Defect;
-import io.crossvenue.wire.fix.FixFields;
-import io.crossvenue.wire.fix.Tag;
+import io.crossvenue.fix.Defect;
+import io.crossvenue.fix.FixFields;
+import io.crossvenue.fix.Tag;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

@@ -1,8 +1,8 @@
 package io.crossvenue.api.fix.session;
 
-import io.crossvenue.wire.MalformedException;
-import io.crossvenue.wire.fix.FixFields;
-import io.crossvenue.wire.fix.Tag;
+import io.crossvenue.fix.FixFields;
+import io.crossvenue.fix.MalformedException;
+import io.crossvenue.fix.Tag;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.function.Supplier;

@@ -1,8 +1,8 @@
 package io.crossvenue.api.fix.session;
 
 import io.crossvenue.core.Refusal;
+import io.crossvenue.fix.Tag;
 import io.crossvenue.router.front.Cursor;
-import io.crossvenue.wire.fix.Tag;
 
 /**
  * What a Logon says.
@@ -24,11 +24,12 @@ public record Logon(
     private static final int HEARTBEAT_SEC_MAX = 120;
 
     static Logon read(Inbound logon) {
-        long sequence = logon.number(Tag.MSG_SEQ_NUM, 1, Numbering.SEQUENCE_MAX);
+        long sequence = logon.number(Tag.MSG_SEQ_NUM, 1, SequenceNumbers.SEQUENCE_MAX);
         boolean reset = logon.flag(Tag.RESET_SEQ_NUM_FLAG);
         Refusal.require(
-                reset || sequence <= Numbering.LOGON_SEQUENCE_MAX,
-                "MsgSeqNum(34) is above " + Numbering.LOGON_SEQUENCE_MAX + "; log on with ResetSeqNumFlag(141)=Y");
+                reset || sequence <= SequenceNumbers.LOGON_SEQUENCE_MAX,
+                "MsgSeqNum(34) is above " + SequenceNumbers.LOGON_SEQUENCE_MAX
+                        + "; log on with ResetSeqNumFlag(141)=Y");
         Refusal.require(logon.number(Tag.ENCRYPT_METHOD) == 0, "EncryptMethod(98) must be 0; use TLS");
         int heartbeatSec = heartbeatSec(logon);
         Refusal.require(logon.has(Tag.PASSWORD), "Password(554) must be the trader's key");
@@ -40,7 +41,7 @@ public record Logon(
                 sequence,
                 reset,
                 logon.has(Tag.NEXT_EXPECTED_MSG_SEQ_NUM)
-                        ? logon.number(Tag.NEXT_EXPECTED_MSG_SEQ_NUM, 1, Numbering.SEQUENCE_MAX)
+                        ? logon.number(Tag.NEXT_EXPECTED_MSG_SEQ_NUM, 1, SequenceNumbers.SEQUENCE_MAX)
                         : 0,
                 heartbeatSec);
     }

@@ -2,8 +2,8 @@ package io.crossvenue.api.fix.session;
 
 import io.crossvenue.core.order.FixOrigin;
 import io.crossvenue.core.order.Terms;
-import io.crossvenue.wire.fix.FixWriter;
-import io.crossvenue.wire.fix.Tag;
+import io.crossvenue.fix.FixWriter;
+import io.crossvenue.fix.Tag;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -1,7 +1,0 @@
-package io.crossvenue.api;
-
-import io.crossvenue.platform.Loop;
-import io.crossvenue.router.front.Front;
-
-/** One API thread and its view of the cluster. A request or session stays on the lane that accepted it. */
-public record Lane(Loop loop, Front front) {}

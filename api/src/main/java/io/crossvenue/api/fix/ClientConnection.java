@@ -1,0 +1,163 @@
+package io.crossvenue.api.fix;
+
+import io.crossvenue.api.ApiThread;
+import io.crossvenue.api.fix.request.ApplicationRequest;
+import io.crossvenue.api.fix.session.AcceptorSession;
+import io.crossvenue.api.fix.session.Inbound;
+import io.crossvenue.api.fix.session.Logon;
+import io.crossvenue.config.Keys;
+import io.crossvenue.core.Refusal;
+import io.crossvenue.core.desk.Trader;
+import io.crossvenue.core.session.FixSession;
+import io.crossvenue.platform.Host;
+import io.crossvenue.router.front.Front;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One connection, and whose key it showed. Nothing that the other end wrote is logged, so no key can be. */
+final class ClientConnection implements AcceptorSession.Application {
+    private static final Logger LOG = LoggerFactory.getLogger(ClientConnection.class);
+
+    private final Host host;
+    private final Front front;
+    private final ConnectionCounts census;
+    private final SessionSaver saver;
+    private final long id;
+    private final Consumer<ClientConnection> left;
+    private final AcceptorSession session;
+    private final SessionTasks tasks;
+    private final Runnable evict;
+    private String trader = "";
+    private String keyHash = "";
+    /** Starts trading, given the first of our numbers that the trader has not read. */
+    private LongUnaryOperator start = nextExpected -> 0;
+
+    private @Nullable Checkpoints checkpoints;
+    private @Nullable TradingSession trading;
+
+    ClientConnection(
+            Host host,
+            ApiThread lane,
+            ConnectionCounts census,
+            SessionSaver saver,
+            long id,
+            Consumer<ClientConnection> left) {
+        this.host = host;
+        this.front = lane.front();
+        this.census = census;
+        this.saver = saver;
+        this.id = id;
+        this.left = left;
+        session = new AcceptorSession(lane.loop(), front::clockMicros, this);
+        tasks = new SessionTasks(host, lane.loop(), session);
+        evict = () -> lane.loop().execute(() -> session.close("it had not logged on, and its place was needed"));
+    }
+
+    /** Closes the connection. Any thread may run it. */
+    Runnable evict() {
+        return evict;
+    }
+
+    AcceptorSession session() {
+        return session;
+    }
+
+    @Override
+    @SuppressWarnings("FutureReturnValueIgnored")
+    public void logon(Logon logon) {
+        String hash = Keys.hash(logon.key());
+        Trader known = front.desk().traderWithKeyHash(hash);
+        Refusal.require(known != null || front.ready(), "this router is not ready; try another");
+        if (known == null || !known.name().equals(logon.trader())) {
+            throw new Refusal(
+                    Refusal.Kind.NOT_ALLOWED,
+                    "Password(554) is not a key of the trader named in Username(553), or else in SenderCompID(49)");
+        }
+        census.addSession(known.name(), evict);
+        trader = known.name();
+        keyHash = hash;
+        front.openSession(new FixSession.Id(trader, logon.senderCompId()), id, logon.restarts())
+                .whenComplete((was, failure) -> tasks.run(() -> {
+                    if (failure == null) {
+                        start = nextExpected -> startTrading(known, logon, was, nextExpected);
+                        session.accept(logon);
+                    } else {
+                        session.end("this router cannot open the session; try another: "
+                                + ClusterRequests.refusalIn(failure).detail());
+                    }
+                }));
+    }
+
+    @Override
+    public long resume(long nextExpected) {
+        return start.applyAsLong(nextExpected);
+    }
+
+    private long startTrading(Trader known, Logon logon, FixSession was, long nextExpected) {
+        Checkpoints resumed = new Checkpoints(tasks, saver, was, id, logon, nextExpected);
+        trading = new TradingSession(tasks, front, known, resumed, logon.cursor(), id);
+        checkpoints = resumed;
+        saver.saveNow(resumed, saved -> {});
+        LOG.debug("{} logged on over FIX", trader);
+        return resumed.firstWanted();
+    }
+
+    @Override
+    public void reported() {
+        Objects.requireNonNull(checkpoints).changed();
+    }
+
+    @Override
+    public void read() {
+        Objects.requireNonNull(checkpoints).read();
+    }
+
+    @Override
+    public void renumbered() {
+        Objects.requireNonNull(checkpoints).renumbered();
+    }
+
+    @Override
+    public void logonRefused(String why) {
+        host.count(FixEvent.LOGON_REFUSED);
+        LOG.debug("A FIX logon was refused: {}", why);
+    }
+
+    @Override
+    public void message(Inbound message) {
+        ApplicationRequest request = ApplicationRequest.read(message);
+        TradingSession loggedOn = trading;
+        if (loggedOn != null) {
+            tasks.run(() -> loggedOn.handle(request));
+        }
+    }
+
+    void checkKey() {
+        Trader holder = front.desk().traderWithKeyHash(keyHash);
+        if (!trader.isEmpty()
+                && session.active()
+                && (holder == null || !holder.name().equals(trader))) {
+            host.count(FixEvent.KEY_REVOKED);
+            session.end("the key has been revoked");
+        }
+    }
+
+    @Override
+    public void closed(String why) {
+        if (trading != null) {
+            trading.close();
+        }
+        if (checkpoints != null) {
+            saver.saveNow(checkpoints, saved -> {});
+        }
+        if (!trader.isEmpty()) {
+            census.removeSession(trader);
+            LOG.debug("A FIX session of {} ended: {}", trader, why);
+        }
+        left.accept(this);
+    }
+}

@@ -1,0 +1,68 @@
+package io.crossvenue.api.fix;
+
+import io.crossvenue.api.fix.report.ReportedOrders;
+import io.crossvenue.api.fix.report.Reporter;
+import io.crossvenue.core.Refusal;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** A session's calls to the cluster. */
+record ClusterRequests(SessionTasks tasks, ReportedOrders stories, Reporter reporter) {
+    private static final long RETRY_NS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    /** Whether asking again later could give another answer. */
+    static boolean passing(Refusal refusal) {
+        return switch (refusal.kind()) {
+            case TOO_FAST, UNAVAILABLE, OUTCOME_UNKNOWN -> true;
+            case INVALID, NOT_FOUND, CONFLICT, NOT_ALLOWED, NEVER_ENTERED, FORGOTTEN -> false;
+        };
+    }
+
+    static Refusal refusalIn(Throwable failure) {
+        if ((failure instanceof CompletionException ? failure.getCause() : failure) instanceof Refusal refusal) {
+            return refusal;
+        }
+        throw new IllegalStateException(failure);
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored")
+    <T> void call(Supplier<CompletableFuture<T>> request, Consumer<T> answered, Consumer<Refusal> refused) {
+        long call = stories.callBegan();
+        request.get()
+                .whenComplete((answer, failure) -> tasks.run(() -> {
+                    if (failure == null) {
+                        answered.accept(answer);
+                    } else {
+                        refused.accept(refusalIn(failure));
+                    }
+                    stories.callEnded(call);
+                    reporter.forget();
+                }));
+    }
+
+    /**
+     * Makes a change that is safe to repeat. Once any attempt may have been saved, here or on another router, a passing
+     * refusal proves nothing, so the change is repeated until a leader answers.
+     */
+    <T> void change(
+            Supplier<CompletableFuture<T>> request, boolean inDoubt, Consumer<T> saved, Consumer<Refusal> refused) {
+        call(request, saved, refusal -> {
+            if (leavesDoubt(refusal, inDoubt)) {
+                retry(() -> change(request, true, saved, refused));
+            } else {
+                refused.accept(refusal);
+            }
+        });
+    }
+
+    static boolean leavesDoubt(Refusal refusal, boolean inDoubt) {
+        return inDoubt ? passing(refusal) : refusal.kind() == Refusal.Kind.OUTCOME_UNKNOWN;
+    }
+
+    void retry(Runnable attempt) {
+        tasks.later(RETRY_NS, attempt);
+    }
+}

@@ -1,0 +1,181 @@
+package io.crossvenue.api.fix;
+
+import io.crossvenue.api.fix.report.Answers;
+import io.crossvenue.api.fix.report.ReportedOrder;
+import io.crossvenue.api.fix.request.ApplicationRequest;
+import io.crossvenue.api.fix.request.Origin;
+import io.crossvenue.core.Refusal;
+import io.crossvenue.core.order.FixOrigin;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderKey;
+import io.crossvenue.core.order.OrderRef;
+import io.crossvenue.core.order.Terms;
+import io.crossvenue.router.front.Front;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
+
+/**
+ * One NewOrderSingle, until its outcome is known. A trader takes "rejected" to mean that its ClOrdID is dead, so that
+ * is said only once a leader has confirmed that the id names no order. Other refusals reject the message alone.
+ */
+final class OrderEntry {
+    /** By then the order is stale by any router's idea of the majority's time. */
+    private static final long CLOCKS_APART_MICROS = TimeUnit.SECONDS.toMicros(5);
+
+    private final SessionContext seat;
+    private final ApplicationRequest.NewOrder request;
+    private final Origin origin;
+    private final OrderKey key;
+    private final FixOrigin message;
+    private final Runnable done;
+    private boolean inDoubt;
+    private boolean toldPending;
+
+    /** The token differs from that of every other message. */
+    OrderEntry(SessionContext seat, ApplicationRequest.NewOrder request, OrderKey key, long token, Runnable done) {
+        this.seat = seat;
+        this.request = request;
+        this.key = key;
+        this.done = () -> {
+            seat.reporter().entering(key, false);
+            done.run();
+        };
+        origin = request.origin();
+        message = new FixOrigin(token, origin.staleAtMicros(), origin.address().fields());
+        inDoubt = origin.resent();
+    }
+
+    static void reject(SessionContext seat, ApplicationRequest.NewOrder request, Refusal refusal) {
+        boolean listed = seat.front().desk().contract(request.ticket().symbol()) != null;
+        seat.answers().rejectOrder(request, listed, refusal);
+    }
+
+    /** {@code startAgain} has the request started afresh after so many nanoseconds. */
+    void start(LongConsumer startAgain) {
+        Terms terms;
+        try {
+            Terms stated = request.ticket().terms();
+            terms = stated.with(stated.options().withFix(message));
+        } catch (Refusal refusal) {
+            lookUp(refusal, () -> reject(refusal), () -> rejectMessage(Answers.NOT_ACCEPTED, refusal));
+            return;
+        }
+        long freshMicros = terms.options().deadlineMicros()
+                + CLOCKS_APART_MICROS
+                - seat.front().clockMicros();
+        if (freshMicros > 0 && seat.checkpoints().mayHaveRefused(origin.sequence())) {
+            awaitStale(() -> startAgain.accept(TimeUnit.MICROSECONDS.toNanos(freshMicros + 1)));
+        } else {
+            seat.reporter().entering(key, !inDoubt);
+            submit(terms);
+        }
+    }
+
+    /** The trader may think this order dead, so it is not entered. Nor is it rejected while an earlier copy could be. */
+    private void awaitStale(Runnable startWhenStale) {
+        seat.calls().change(this::named, true, order -> found(order, "its terms differ"), unknown -> {
+            startWhenStale.run();
+            done.run();
+        });
+    }
+
+    private void submit(Terms terms) {
+        seat.calls().call(() -> seat.front().submit(key, terms), this::accepted, refusal -> {
+            Runnable rejectMessage = () -> refuse(
+                    terms,
+                    () -> rejectMessage(
+                            ClusterRequests.passing(refusal) ? Answers.NOT_AVAILABLE : Answers.NOT_ACCEPTED, refusal));
+            if (refusal.kind() == Refusal.Kind.NEVER_ENTERED) {
+                seat.host().count(FixEvent.STALE_REQUEST);
+                reject(new Refusal(refusal.kind(), "stale: " + lateness(terms) + "; the order was never entered"));
+            } else if (refusal.kind() == Refusal.Kind.FORGOTTEN) {
+                String why =
+                        "stale: it was first sent so long ago that its order, if it had one, may no longer be kept";
+                rejectMessage(Answers.NOT_ACCEPTED, new Refusal(refusal.kind(), why));
+            } else if (ClusterRequests.leavesDoubt(refusal, inDoubt)) {
+                keepTrying(terms);
+            } else if (ClusterRequests.passing(refusal)) {
+                rejectMessage.run();
+            } else {
+                lookUp(
+                        refusal,
+                        () -> refuse(terms, () -> reject(refusal)),
+                        inDoubt ? () -> keepTrying(terms) : rejectMessage);
+            }
+        });
+    }
+
+    private String lateness(Terms terms) {
+        return terms.options().deadlineMicros() == origin.staleAtMicros()
+                ? "the message was first sent over 2 minutes ago"
+                : "ValidUntilTime(62) has passed";
+    }
+
+    /** A replay could still enter the order unless the refusal is saved, so then the truth is that it is pending. */
+    private void refuse(Terms terms, Runnable refusal) {
+        seat.checkpoints().refuse(origin.sequence(), refusal, () -> keepTrying(terms));
+    }
+
+    private void accepted(Front.Accepted accepted) {
+        if (accepted.changed()) {
+            seat.reporter().created(accepted.order());
+            done.run();
+        } else {
+            found(accepted.order(), "its terms differ");
+        }
+    }
+
+    private void keepTrying(Terms terms) {
+        if (!toldPending) {
+            seat.host().count(FixEvent.OUTCOME_UNKNOWN);
+            if (!seat.stories().toldOf(key)) {
+                seat.answers().pendingNew(request, terms);
+            }
+        }
+        toldPending = true;
+        inDoubt = true;
+        seat.calls().retry(() -> submit(terms));
+    }
+
+    private CompletableFuture<Order> named() {
+        return seat.front().order(seat.trader(), new OrderRef.ByKey(key));
+    }
+
+    private void lookUp(Refusal refusal, Runnable unknown, Runnable unanswered) {
+        seat.calls()
+                .call(
+                        this::named,
+                        order -> found(order, refusal.detail()),
+                        failure -> (ClusterRequests.passing(failure) ? unanswered : unknown).run());
+    }
+
+    /** The ClOrdID names an order, which an earlier attempt with this very message may have made. */
+    private void found(Order order, String whyNot) {
+        boolean noCheckpoint = origin.replayed() && seat.checkpoints().firstWanted() == 1;
+        ReportedOrder story =
+                noCheckpoint ? seat.reporter().retold(order) : seat.reporter().answered(order);
+        if (!origin.resent() && !message.equals(order.submitted().options().fix())) {
+            seat.host().count(FixEvent.CLIENT_ID_REUSED);
+            seat.answers().rejectDuplicate(request, story);
+        } else {
+            if (!request.ticket().states(order.submitted()) || !order.key().equals(key)) {
+                seat.host().count(FixEvent.CLIENT_ID_REUSED);
+                String text = "ClOrdID(11) already names order " + order.id() + ", which is unchanged: " + whyNot;
+                seat.answers().rejectMessage(origin, Answers.NOT_ACCEPTED, text);
+            }
+            seat.answers().status(story);
+        }
+        done.run();
+    }
+
+    private void reject(Refusal refusal) {
+        reject(seat, request, refusal);
+        done.run();
+    }
+
+    private void rejectMessage(int reason, Refusal refusal) {
+        seat.answers().rejectMessage(origin, reason, refusal.detail());
+        done.run();
+    }
+}

@@ -1,0 +1,25 @@
+package io.crossvenue.api.fix;
+
+import io.crossvenue.api.fix.report.Answers;
+import io.crossvenue.api.fix.report.ReportedOrders;
+import io.crossvenue.api.fix.report.Reporter;
+import io.crossvenue.api.fix.session.MessageSink;
+import io.crossvenue.core.desk.Trader;
+import io.crossvenue.platform.Host;
+import io.crossvenue.router.front.Front;
+
+/**
+ * What a request needs of the session that it came in on.
+ *
+ * @param trader never an operator: over FIX, everyone sees only their own orders
+ */
+record SessionContext(
+        Trader trader,
+        Host host,
+        Front front,
+        ClusterRequests calls,
+        MessageSink outbox,
+        Answers answers,
+        ReportedOrders stories,
+        Reporter reporter,
+        Checkpoints checkpoints) {}

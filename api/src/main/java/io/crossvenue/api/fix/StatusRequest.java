@@ -1,0 +1,129 @@
+package io.crossvenue.api.fix;
+
+import io.crossvenue.api.fix.report.Answers;
+import io.crossvenue.api.fix.report.ReportedOrder;
+import io.crossvenue.api.fix.report.Trade;
+import io.crossvenue.api.fix.report.TradeCapture;
+import io.crossvenue.api.fix.request.ApplicationRequest;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderRef;
+import io.crossvenue.fix.FixWriter;
+import io.crossvenue.fix.Tag;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** One question about orders or fills. Anything that it finds and the session has not yet told is told first. */
+record StatusRequest(SessionContext seat, Runnable done) {
+    private static final long RECENT_MICROS = TimeUnit.HOURS.toMicros(24);
+    private static final int FOR_A_SECURITY = 1;
+    private static final int FOR_ALL_ORDERS = 7;
+    private static final int MATCHED_TRADES = 1;
+
+    void status(ApplicationRequest.Status request, OrderRef ref) {
+        seat.calls()
+                .call(
+                        () -> seat.front().order(seat.trader(), ref),
+                        order -> {
+                            seat.answers().status(seat.reporter().answered(order), reference(request));
+                            done.run();
+                        },
+                        refusal -> {
+                            if (ClusterRequests.passing(refusal)) {
+                                seat.answers().rejectMessage(request.origin(), Answers.NOT_AVAILABLE, refusal.detail());
+                            } else {
+                                seat.answers().unknownOrder(request, reference(request), refusal.detail());
+                            }
+                            done.run();
+                        });
+    }
+
+    /** Every open order, then the others that were entered in the last 24 hours. */
+    void massStatus(ApplicationRequest.MassStatus request) {
+        if (request.type() != FOR_ALL_ORDERS
+                && (request.type() != FOR_A_SECURITY || request.filter().symbol() == null)) {
+            refuse(request, Answers.NOT_ACCEPTED, "MassStatusReqType(585) must be 7, or 1 with a Symbol(55)");
+            return;
+        }
+        PagedAnswer listing =
+                new PagedAnswer(seat, refusal -> refuse(request, Answers.NOT_AVAILABLE, refusal.detail()));
+        Consumer<Order> report = order -> {
+            if (request.filter().wants(order)) {
+                ReportedOrder story = seat.reporter().answered(order);
+                listing.add(last -> seat.answers().status(story, reference(request, last)));
+            }
+        };
+        Runnable end = () -> {
+            if (listing.end() == 0) {
+                seat.answers().noOrders(request, reference(request, true));
+            }
+            done.run();
+        };
+        Set<String> open = new HashSet<>();
+        long sinceMicros = seat.front().clockMicros() - RECENT_MICROS;
+        listing.walk(
+                true,
+                order -> {
+                    open.add(order.id());
+                    report.accept(order);
+                    return true;
+                },
+                () -> listing.walk(
+                        false,
+                        order -> {
+                            boolean recent = order.createdAtMicros() >= sinceMicros;
+                            if (recent && !open.contains(order.id())) {
+                                report.accept(order);
+                            }
+                            return recent;
+                        },
+                        end));
+    }
+
+    void trades(ApplicationRequest.Trades request) {
+        TradeCapture capture = new TradeCapture(seat.outbox(), request);
+        Consumer<String> refuse = why -> {
+            capture.rejected(why);
+            done.run();
+        };
+        if (request.type() > MATCHED_TRADES || request.subscribes()) {
+            refuse.accept("TradeRequestType(569) must be 0 or 1, and SubscriptionRequestType(263) 0 (snapshot)");
+            return;
+        }
+        capture.accepted();
+        PagedAnswer listing = new PagedAnswer(seat, refusal -> refuse.accept(refusal.detail()));
+        listing.walk(
+                false,
+                order -> {
+                    if (request.filter().wants(order)) {
+                        for (Trade trade :
+                                Trade.allOf(seat.reporter().answered(order).order())) {
+                            if (request.wants(trade.figures())) {
+                                listing.add(last -> capture.report(order, trade, last));
+                            }
+                        }
+                    }
+                    return true;
+                },
+                () -> {
+                    capture.completed(listing.end());
+                    done.run();
+                });
+    }
+
+    private void refuse(ApplicationRequest request, int reason, String why) {
+        seat.answers().rejectMessage(request.origin(), reason, why);
+        done.run();
+    }
+
+    private static Consumer<FixWriter> reference(ApplicationRequest.Status request) {
+        String id = request.requestId();
+        return id == null ? out -> {} : out -> out.text(Tag.ORD_STATUS_REQ_ID, id);
+    }
+
+    private static Consumer<FixWriter> reference(ApplicationRequest.MassStatus request, boolean last) {
+        return out -> out.text(Tag.MASS_STATUS_REQ_ID, request.origin().id())
+                .character(Tag.LAST_RPT_REQUESTED, last ? 'Y' : 'N');
+    }
+}

@@ -1,0 +1,228 @@
+package io.crossvenue.api.fix;
+
+import io.crossvenue.api.fix.report.Answers;
+import io.crossvenue.api.fix.report.ReportedOrders;
+import io.crossvenue.api.fix.report.Reporter;
+import io.crossvenue.api.fix.request.ApplicationRequest;
+import io.crossvenue.api.fix.request.OrderTarget;
+import io.crossvenue.api.fix.request.Origin;
+import io.crossvenue.core.Refusal;
+import io.crossvenue.core.desk.Trader;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderKey;
+import io.crossvenue.core.order.OrderRef;
+import io.crossvenue.router.front.Cursor;
+import io.crossvenue.router.front.Front;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** A session that has logged on: it follows its trader's orders, and starts each request in its turn. */
+final class TradingSession implements Front.StreamListener {
+    static final int REQUESTS_MAX = 2_000;
+    /** Higher, so that a trader who has been told to wait can still cancel. */
+    private static final int REQUESTS_AND_CANCELS_MAX = 10_000;
+    /** Finished orders whose stories one logon keeps in memory until its replay ends. */
+    static final int OPENING_ORDERS_MAX = 20_000;
+    /** Far longer than any call takes. */
+    private static final long LONG_AGO_MICROS = TimeUnit.MINUTES.toMicros(1);
+
+    private static final long WAIT_NS = TimeUnit.MILLISECONDS.toNanos(10);
+    /** The name under which long answers take turns. */
+    private static final String LISTING = "listing";
+
+    private final SessionTasks tasks;
+    private final RequestSequencer turns;
+    private final SessionContext seat;
+    /** The cursor in the Logon, if it had one. */
+    private final Cursor claimed;
+
+    private final Front.Subscription subscription;
+    private long lastToken;
+    private boolean paused;
+    private boolean live;
+    private int openingOrders;
+
+    /** Throws a {@link Refusal} for a cursor that does not fit this cluster. */
+    TradingSession(
+            SessionTasks tasks, Front front, Trader trader, Checkpoints checkpoints, Cursor claimed, long connection) {
+        this.tasks = tasks;
+        this.claimed = claimed;
+        lastToken = connection;
+        Cursor from = checkpoints.from();
+        turns = new RequestSequencer(tasks::soon);
+        Answers answers = new Answers(tasks.session(), Long.toUnsignedString(connection, Character.MAX_RADIX));
+        ReportedOrders stories = new ReportedOrders();
+        Reporter reporter = new Reporter(tasks.session(), answers, stories, from, front::shardOf);
+        seat = new SessionContext(
+                new Trader(trader.name(), false, List.of(), trader.limits()),
+                tasks.host(),
+                front,
+                new ClusterRequests(tasks, stories, reporter),
+                tasks.session(),
+                answers,
+                stories,
+                reporter,
+                checkpoints);
+        subscription = front.stream(trader.name(), from, this);
+    }
+
+    @Override
+    public void changed(Order order, Cursor after) {
+        tasks.run(() -> {
+            if (!live
+                    && order.isFinal()
+                    && ++openingOrders > OPENING_ORDERS_MAX
+                    && order.updatedAtMicros() < seat.front().clockMicros() - LONG_AGO_MICROS) {
+                seat.reporter().streamedLongAfterItsEnd(order, after);
+            } else {
+                seat.reporter().streamed(order, after);
+            }
+            if (live) {
+                seat.checkpoints().reached(after);
+            }
+        });
+    }
+
+    @Override
+    public void whenReady(Runnable nextPage) {
+        if (seat.outbox().crowded()) {
+            tasks.later(WAIT_NS, () -> whenReady(nextPage));
+        } else {
+            nextPage.run();
+        }
+    }
+
+    @Override
+    public void live(Cursor at) {
+        live = true;
+        // A cursor from the future has made us hold back reports that the trader never had.
+        if (IntStream.range(0, claimed.positions().size())
+                .allMatch(shard -> at.covers(shard, claimed.positions().get(shard)))) {
+            tasks.run(() -> {
+                seat.reporter().live(at);
+                seat.checkpoints().reached(at);
+            });
+        } else {
+            tasks.session().end("the cursor in RawData(96) is not from this cluster");
+        }
+    }
+
+    void close() {
+        subscription.close();
+    }
+
+    void handle(ApplicationRequest request) {
+        if (request.origin().replayed()) {
+            // An engine replays a whole gap at once, and its trader could do nothing about a refusal.
+            if (!paused) {
+                pauseWhileBusy();
+            }
+        } else if (turns.unfinished()
+                >= (request instanceof ApplicationRequest.Cancel ? REQUESTS_AND_CANCELS_MAX : REQUESTS_MAX)) {
+            refuseAsTooMany(request.origin());
+            return;
+        }
+        try {
+            start(request);
+        } catch (Refusal impossibleName) {
+            refuse(request, impossibleName);
+        }
+    }
+
+    private void start(ApplicationRequest request) {
+        String trader = seat.trader().name();
+        if (request instanceof ApplicationRequest.NewOrder order) {
+            OrderKey key = order.target().key(trader);
+            take(
+                    request,
+                    List.of(key),
+                    done -> new OrderEntry(seat, order, key, ++lastToken, done)
+                            .start(delayNs -> startLater(order, delayNs)));
+        } else if (request instanceof ApplicationRequest.Cancel cancel) {
+            OrderRef ref = cancel.target().ref(trader);
+            take(request, namesOf(cancel.target()), done -> new CancelReplace(seat, ref, done).cancel(cancel));
+        } else if (request instanceof ApplicationRequest.Replace replace) {
+            OrderRef ref = replace.target().ref(trader);
+            OrderTarget renamed =
+                    new OrderTarget(replace.target().symbol(), replace.origin().id(), null);
+            take(
+                    request,
+                    namesOf(replace.target(), renamed),
+                    done -> new CancelReplace(seat, ref, done).replace(replace));
+        } else if (request instanceof ApplicationRequest.Status status) {
+            OrderRef ref = status.target().ref(trader);
+            take(request, namesOf(status.target()), done -> new StatusRequest(seat, done).status(status, ref));
+        } else if (request instanceof ApplicationRequest.MassStatus mass) {
+            take(request, List.of(LISTING), done -> new StatusRequest(seat, done).massStatus(mass));
+        } else if (request instanceof ApplicationRequest.Trades trades) {
+            take(request, List.of(LISTING), done -> new StatusRequest(seat, done).trades(trades));
+        } else if (!request.origin().type().equals("j")) {
+            seat.answers()
+                    .rejectMessage(
+                            request.origin(), Answers.UNSUPPORTED_TYPE, "MsgType(35) must be D, F, G, H, AF or AD");
+        }
+    }
+
+    private void take(ApplicationRequest request, List<?> names, Consumer<Runnable> work) {
+        Runnable answered = seat.checkpoints().began(request.origin().sequence());
+        turns.take(
+                names,
+                done -> work.accept(() -> {
+                    answered.run();
+                    done.run();
+                }));
+    }
+
+    /** Others may take the request's turn meanwhile. */
+    private void startLater(ApplicationRequest request, long delayNs) {
+        Runnable started = seat.checkpoints().began(request.origin().sequence());
+        tasks.later(delayNs, () -> {
+            start(request);
+            started.run();
+        });
+    }
+
+    private void pauseWhileBusy() {
+        boolean busy = turns.unfinished() >= REQUESTS_MAX / 2
+                || seat.checkpoints().unanswered() >= REQUESTS_AND_CANCELS_MAX
+                || seat.outbox().crowded();
+        if (busy != paused) {
+            paused = busy;
+            tasks.session().pause(busy);
+        }
+        if (busy) {
+            tasks.later(WAIT_NS, this::pauseWhileBusy);
+        }
+    }
+
+    private void refuseAsTooMany(Origin origin) {
+        seat.host().count(FixEvent.TOO_MANY_REQUESTS);
+        String why = turns.unfinished() + " requests of this session await an answer";
+        Runnable answered = seat.checkpoints().began(origin.sequence());
+        seat.checkpoints()
+                .refuse(
+                        origin.sequence(),
+                        () -> {
+                            seat.answers().rejectMessage(origin, Answers.NOT_AVAILABLE, why + "; send this one later");
+                            answered.run();
+                        },
+                        () -> tasks.session().end(why + "; connect to another router"));
+    }
+
+    private List<OrderKey> namesOf(OrderTarget... targets) {
+        return Stream.of(targets)
+                .map(target -> target.key(seat.trader().name()))
+                .toList();
+    }
+
+    private void refuse(ApplicationRequest request, Refusal refusal) {
+        if (request instanceof ApplicationRequest.NewOrder order) {
+            OrderEntry.reject(seat, order, refusal);
+        } else {
+            seat.answers().rejectMessage(request.origin(), Answers.NOT_ACCEPTED, refusal.detail());
+        }
+    }
+}

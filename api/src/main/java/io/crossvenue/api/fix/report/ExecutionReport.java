@@ -1,0 +1,89 @@
+package io.crossvenue.api.fix.report;
+
+import io.crossvenue.api.fix.request.Codes;
+import io.crossvenue.api.fix.request.Instructions;
+import io.crossvenue.api.fix.session.ReturnAddress;
+import io.crossvenue.core.money.Dollars;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.Terms;
+import io.crossvenue.fix.FixWriter;
+import io.crossvenue.fix.Tag;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One execution report about an order that exists.
+ *
+ * @param terms those in force at this point of the order's life
+ * @param filled net of busts, which are not routed again and so do not add to {@code leaves}
+ * @param grossMicros what the {@code filled} contracts cost or brought, before fees
+ */
+public record ExecutionReport(
+        Order order,
+        ExecType type,
+        String execId,
+        OrdStatus status,
+        String clOrdId,
+        @Nullable String origClOrdId,
+        Terms terms,
+        long filled,
+        long leaves,
+        long grossMicros,
+        @Nullable Trade trade,
+        @Nullable String text) {
+
+    public void writeTo(FixWriter out) {
+        writeBody(ReturnAddress.of(terms).writeTo(out));
+    }
+
+    void writeBody(FixWriter out) {
+        out.text(Tag.ORDER_ID, order.id()).text(Tag.CL_ORD_ID, clOrdId);
+        if (origClOrdId != null) {
+            out.text(Tag.ORIG_CL_ORD_ID, origClOrdId);
+        }
+        out.text(Tag.EXEC_ID, execId).character(Tag.EXEC_TYPE, type.code).character(Tag.ORD_STATUS, status.code);
+        writeTerms(out, order.key().contract(), terms);
+        if (trade != null) {
+            Trade corrected = trade.corrected();
+            if (corrected != null) {
+                out.text(Tag.EXEC_REF_ID, corrected.execId());
+            }
+            trade.writeFee(trade.writeFigures(out)
+                    .text(Tag.SECONDARY_ORDER_ID, trade.figures().childId()));
+        }
+        out.number(Tag.LEAVES_QTY, leaves)
+                .number(Tag.CUM_QTY, filled)
+                .text(Tag.AVG_PX, Dollars.moneyText(filled == 0 ? 0 : (grossMicros + filled / 2) / filled))
+                .micros(Tag.TRANSACT_TIME, atMicros());
+        if (text != null) {
+            out.text(Tag.TEXT, text);
+        }
+    }
+
+    private long atMicros() {
+        if (trade != null) {
+            return trade.figures().tradedAtMicros();
+        }
+        return type == ExecType.NEW ? order.createdAtMicros() : order.updatedAtMicros();
+    }
+
+    static void writeTerms(FixWriter out, String contract, Terms terms) {
+        out.text(Tag.SYMBOL, contract)
+                .text(Tag.SECURITY_SUB_TYPE, terms.outcome().name())
+                .character(Tag.SIDE, Codes.of(terms.side()))
+                .number(Tag.ORDER_QTY, terms.size())
+                .character(Tag.ORD_TYPE, Codes.LIMIT)
+                .text(Tag.PRICE, Dollars.priceText(terms.limit()))
+                .character(Tag.TIME_IN_FORCE, Codes.of(terms.timeInForce()));
+        if (terms.expireAtMicros() != 0) {
+            out.micros(Tag.EXPIRE_TIME, terms.expireAtMicros());
+        }
+        writeAccount(out, terms.options().account());
+        if (terms.options().postOnly()) {
+            out.text(Tag.EXEC_INST, Instructions.POST_ONLY);
+        }
+    }
+
+    static FixWriter writeAccount(FixWriter out, @Nullable String account) {
+        return account == null || account.isEmpty() ? out : out.text(Tag.ACCOUNT, account);
+    }
+}

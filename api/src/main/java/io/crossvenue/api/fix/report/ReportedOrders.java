@@ -1,0 +1,92 @@
+package io.crossvenue.api.fix.report;
+
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderKey;
+import io.crossvenue.core.order.OrderRef;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A session's stories, by any of their orders' names. A finished one is kept while an older state of its order may
+ * still arrive, from the stream or in the answer to a call that began before it finished.
+ */
+public final class ReportedOrders {
+    private static final int KEYS_REMEMBERED = 64;
+
+    private final Map<OrderRef, ReportedOrder> byRef = new HashMap<>();
+    private final Deque<Finished> finished = new ArrayDeque<>();
+    private final Deque<OrderKey> forgotten = new ArrayDeque<>();
+    /** Oldest first. */
+    private final Set<Long> callsInFlight = new LinkedHashSet<>();
+
+    private long calls;
+
+    static List<OrderRef> refsOf(Order order) {
+        List<OrderRef> refs = new ArrayList<>();
+        refs.add(new OrderRef.ById(order.id()));
+        order.keys().forEach(key -> refs.add(new OrderRef.ByKey(key)));
+        return refs;
+    }
+
+    public @Nullable ReportedOrder get(OrderRef ref) {
+        return byRef.get(ref);
+    }
+
+    /** Whether this session has told of the order, as far as it remembers. */
+    public boolean toldOf(OrderKey key) {
+        return byRef.containsKey(new OrderRef.ByKey(key)) || forgotten.contains(key);
+    }
+
+    /** Returns a number for {@link #callEnded}. */
+    public long callBegan() {
+        callsInFlight.add(++calls);
+        return calls;
+    }
+
+    public void callEnded(long call) {
+        callsInFlight.remove(call);
+    }
+
+    /** Call it after each change to the story. */
+    void put(ReportedOrder story) {
+        refsOf(story.order()).forEach(ref -> byRef.put(ref, story));
+        if (story.order().isFinal()) {
+            finished.add(new Finished(story.order(), calls));
+        }
+    }
+
+    /** Forgets the finished story that was put last. */
+    void forgetNewest() {
+        refsOf(finished.removeLast().order()).forEach(byRef::remove);
+    }
+
+    void forget(Predicate<Order> streamedPast) {
+        long oldestCall = callsInFlight.isEmpty()
+                ? Long.MAX_VALUE
+                : callsInFlight.iterator().next();
+        while (!finished.isEmpty()
+                && finished.getFirst().lastCall() < oldestCall
+                && streamedPast.test(finished.getFirst().order())) {
+            Order order = finished.removeFirst().order();
+            ReportedOrder story = byRef.get(new OrderRef.ById(order.id()));
+            // If it has been corrected since, it is in the queue again.
+            if (story != null && story.order().version() == order.version()) {
+                refsOf(order).forEach(byRef::remove);
+            }
+            forgotten.add(order.key());
+            if (forgotten.size() > KEYS_REMEMBERED) {
+                forgotten.removeFirst();
+            }
+        }
+    }
+
+    private record Finished(Order order, long lastCall) {}
+}

@@ -1,0 +1,123 @@
+package io.crossvenue.api.fix.request;
+
+import io.crossvenue.api.fix.session.Inbound;
+import io.crossvenue.core.order.Fill;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.fix.Tag;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What a trader's application message asks for. */
+public sealed interface ApplicationRequest {
+    Origin origin();
+
+    /** Throws {@code BadField} for a message that breaks FIX's own rules. */
+    static ApplicationRequest read(Inbound message) {
+        return switch (message.type()) {
+            case "D" -> new NewOrder(Origin.of(message, Tag.CL_ORD_ID), OrderFields.read(message));
+            case "F" -> new Cancel(Origin.of(message, Tag.CL_ORD_ID), OrderTarget.read(message, Tag.ORIG_CL_ORD_ID));
+            case "G" ->
+                new Replace(
+                        Origin.of(message, Tag.CL_ORD_ID),
+                        OrderTarget.read(message, Tag.ORIG_CL_ORD_ID),
+                        OrderFields.read(message));
+            case "H" ->
+                new Status(
+                        Origin.of(message, Tag.CL_ORD_ID),
+                        OrderTarget.read(message, Tag.CL_ORD_ID),
+                        message.oneOf(Tag.SIDE, Codes.SIDES),
+                        message.optionalText(Tag.ORD_STATUS_REQ_ID));
+            case "AF" ->
+                new MassStatus(
+                        Origin.of(message, Tag.MASS_STATUS_REQ_ID),
+                        message.number(Tag.MASS_STATUS_REQ_TYPE, 1, 8),
+                        Filter.read(message));
+            case "AD" ->
+                new Trades(
+                        Origin.of(message, Tag.TRADE_REQUEST_ID),
+                        message.number(Tag.TRADE_REQUEST_TYPE, 0, 4),
+                        message.has(Tag.SUBSCRIPTION_REQUEST_TYPE)
+                                && message.oneOf(Tag.SUBSCRIPTION_REQUEST_TYPE, "012") != '0',
+                        Filter.read(message),
+                        message.has(Tag.TRANSACT_TIME) ? message.times(Tag.NO_DATES, Tag.TRANSACT_TIME) : List.of());
+            default -> new Other(Origin.named(message, ""));
+        };
+    }
+
+    /** NewOrderSingle. */
+    record NewOrder(Origin origin, OrderFields ticket) implements ApplicationRequest {
+        public OrderTarget target() {
+            return new OrderTarget(ticket.symbol(), origin.id(), null);
+        }
+    }
+
+    /** A request to change an order. An OrderCancelReject refuses it. */
+    sealed interface Change extends ApplicationRequest {
+        OrderTarget target();
+    }
+
+    /** OrderCancelRequest. */
+    record Cancel(Origin origin, OrderTarget target) implements Change {}
+
+    /** OrderCancelReplaceRequest. */
+    record Replace(Origin origin, OrderTarget target, OrderFields ticket) implements Change {}
+
+    /** OrderStatusRequest. */
+    record Status(
+            Origin origin,
+            OrderTarget target,
+            char side,
+            @Nullable String requestId) implements ApplicationRequest {}
+
+    /** OrderMassStatusRequest. */
+    record MassStatus(Origin origin, long type, Filter filter) implements ApplicationRequest {}
+
+    /**
+     * TradeCaptureReportRequest.
+     *
+     * @param period nothing, the first time wanted, or the first and the last
+     */
+    record Trades(Origin origin, long type, boolean subscribes, Filter filter, List<Long> period)
+            implements ApplicationRequest {
+        public boolean wants(Fill fill) {
+            long millis = fill.tradedAtMicros() / 1_000;
+            return (period.isEmpty() || millis >= period.get(0) / 1_000)
+                    && (period.size() < 2 || millis <= period.get(1) / 1_000);
+        }
+    }
+
+    /** A type of message that we do not take. */
+    record Other(Origin origin) implements ApplicationRequest {}
+
+    /**
+     * Narrows a list of orders.
+     *
+     * @param side 0 for both
+     */
+    record Filter(
+            @Nullable String symbol,
+            char side,
+            @Nullable String orderId,
+            @Nullable String clOrdId) {
+        /** FIX's Symbol for a message about no instrument. */
+        public static final String NO_SYMBOL = "[N/A]";
+
+        static Filter read(Inbound message) {
+            String symbol = message.optionalText(Tag.SYMBOL);
+            return new Filter(
+                    NO_SYMBOL.equals(symbol) ? null : symbol,
+                    message.has(Tag.SIDE) ? message.oneOf(Tag.SIDE, Codes.SIDES) : 0,
+                    message.optionalText(Tag.ORDER_ID),
+                    message.optionalText(Tag.CL_ORD_ID));
+        }
+
+        public boolean wants(Order order) {
+            return (symbol == null || symbol.equals(order.key().contract()))
+                    && (side == 0 || side == Codes.of(order.terms().side()))
+                    && (orderId == null || orderId.equals(order.id()))
+                    && (clOrdId == null
+                            || order.keys().stream()
+                                    .anyMatch(key -> key.clientOrderId().equals(clOrdId)));
+        }
+    }
+}

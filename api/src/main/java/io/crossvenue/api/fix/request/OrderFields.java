@@ -1,0 +1,146 @@
+package io.crossvenue.api.fix.request;
+
+import io.crossvenue.api.fix.session.Inbound;
+import io.crossvenue.core.Refusal;
+import io.crossvenue.core.money.Dollars;
+import io.crossvenue.core.order.Amendment;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderOptions;
+import io.crossvenue.core.order.Outcome;
+import io.crossvenue.core.order.Side;
+import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.order.TimeInForce;
+import io.crossvenue.fix.Tag;
+import java.math.BigDecimal;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An order's terms as a NewOrderSingle or a cancel/replace states them: good FIX, but not yet checked against what we
+ * offer.
+ *
+ * @param timeInForce 0 if not stated
+ * @param expireAtMicros 0 if not stated
+ * @param unsupported the name of an instruction that we would not obey, if there is one
+ */
+public record OrderFields(
+        String symbol,
+        char side,
+        char orderType,
+        char timeInForce,
+        @Nullable String outcome,
+        @Nullable BigDecimal size,
+        @Nullable BigDecimal limit,
+        long expireAtMicros,
+        Instructions instructions,
+        @Nullable String unsupported) {
+
+    static OrderFields read(Inbound message) {
+        return new OrderFields(
+                message.text(Tag.SYMBOL),
+                message.oneOf(Tag.SIDE, Codes.SIDES),
+                message.oneOf(Tag.ORD_TYPE, Codes.ORDER_TYPES),
+                message.has(Tag.TIME_IN_FORCE) ? message.oneOf(Tag.TIME_IN_FORCE, Codes.TIMES_IN_FORCE) : 0,
+                message.optionalText(Tag.SECURITY_SUB_TYPE),
+                message.has(Tag.ORDER_QTY) ? message.decimal(Tag.ORDER_QTY) : null,
+                message.has(Tag.PRICE) ? message.decimal(Tag.PRICE) : null,
+                message.has(Tag.EXPIRE_TIME) ? message.micros(Tag.EXPIRE_TIME) : 0,
+                Instructions.read(message),
+                Unsupported.firstIn(message));
+    }
+
+    /** The terms of a new order, or a {@link Refusal}. */
+    public Terms terms() {
+        checkKind();
+        Refusal.require(size != null, "OrderQty(38) is required");
+        Refusal.require(limit != null, "Price(44) is required");
+        TimeInForce lasting = lasting();
+        Refusal.require(
+                (lasting == TimeInForce.GTD) == (expireAtMicros != 0),
+                "ExpireTime(126) is required when TimeInForce(59) is 6, and not allowed otherwise");
+        return new Terms(
+                        buyOrSell(),
+                        yesOrNo(),
+                        wholeSize(),
+                        limitPrice(),
+                        lasting,
+                        expireAtMicros,
+                        instructions.over(OrderOptions.NONE))
+                .checked();
+    }
+
+    /** An order that an earlier release took has no account, whatever its message said. */
+    public boolean states(Terms terms) {
+        try {
+            Terms stated = terms();
+            String account = stated.options().account();
+            boolean unlabelled = terms.options().account().isEmpty() && !account.isEmpty();
+            return stated.sameAs(unlabelled ? terms.with(terms.options().withAccount(account)) : terms);
+        } catch (Refusal refusal) {
+            return false;
+        }
+    }
+
+    /** The change that this asks of an order, or a {@link Refusal} if it would change more than size and limit. */
+    public Amendment amendmentOf(Order order, String id) {
+        checkKind();
+        Terms terms = order.terms();
+        keep("Symbol(55)", symbol.equals(order.key().contract()));
+        keep("Side(54)", buyOrSell() == terms.side());
+        keep("SecuritySubType(762)", yesOrNo() == terms.outcome());
+        keep("TimeInForce(59)", timeInForce == 0 || lasting() == terms.timeInForce());
+        keep("ExpireTime(126)", expireAtMicros == 0 || expireAtMicros / 1_000 == terms.expireAtMicros() / 1_000);
+        OrderOptions options = terms.options();
+        OrderOptions stated = instructions.over(options);
+        keep("Account(1)", options.account().isEmpty() || stated.account().equals(options.account()));
+        keep("ExecInst(18)", stated.postOnly() == options.postOnly());
+        keep("ExDestination(100)", stated.venues().equals(options.venues()));
+        keep("WorkForMs(" + Tag.WORK_FOR_MS + ")", stated.workForMillis() == options.workForMillis());
+        return new Amendment(id, wholeSize(), limitPrice(), limit != null).checked();
+    }
+
+    private static void keep(String field, boolean same) {
+        Refusal.require(same, field + " differs from the order's; only OrderQty(38) and Price(44) can be replaced");
+    }
+
+    private void checkKind() {
+        Refusal.require(orderType == Codes.LIMIT, "OrdType(40) must be 2 (limit)");
+        Refusal.require(unsupported == null, unsupported + " is not supported");
+    }
+
+    private Side buyOrSell() {
+        Refusal.require(side == Codes.of(Side.BUY) || side == Codes.of(Side.SELL), "Side(54) must be 1 or 2");
+        return side == Codes.of(Side.BUY) ? Side.BUY : Side.SELL;
+    }
+
+    private Outcome yesOrNo() {
+        boolean no = "NO".equalsIgnoreCase(outcome);
+        Refusal.require(
+                no || outcome == null || outcome.equalsIgnoreCase("YES"), "SecuritySubType(762) must be YES or NO");
+        return no ? Outcome.NO : Outcome.YES;
+    }
+
+    private TimeInForce lasting() {
+        for (TimeInForce candidate : TimeInForce.values()) {
+            if (Codes.of(candidate) == timeInForce) {
+                return candidate;
+            }
+        }
+        throw new Refusal(Refusal.Kind.INVALID, "TimeInForce(59) must be 1 (GTC), 3 (IOC) or 6 (GTD)");
+    }
+
+    private long wholeSize() {
+        if (size == null) {
+            return 0;
+        }
+        Refusal.require(
+                size.signum() > 0
+                        && size.stripTrailingZeros().scale() <= 0
+                        && size.compareTo(BigDecimal.valueOf(Terms.SIZE_MAX)) <= 0,
+                "OrderQty(38) must be a whole number from 1 to " + Terms.SIZE_MAX);
+        return size.longValueExact();
+    }
+
+    private int limitPrice() {
+        return limit == null ? 0 : Dollars.limit("Price(44)", limit);
+    }
+}

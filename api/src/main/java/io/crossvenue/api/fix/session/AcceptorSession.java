@@ -1,0 +1,492 @@
+package io.crossvenue.api.fix.session;
+
+import io.crossvenue.core.Refusal;
+import io.crossvenue.fix.FixFields;
+import io.crossvenue.fix.FixLink;
+import io.crossvenue.fix.FixSettings;
+import io.crossvenue.fix.FixWriter;
+import io.crossvenue.fix.Tag;
+import io.crossvenue.platform.Loop;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+
+/**
+ * The acceptor's side of the FIX 4.4 session layer, for one connection. No router stores a session's messages. After a
+ * Logon, the application says from which number the trader must send again, and reports what was missed under new numbers.
+ */
+public final class AcceptorSession extends FixLink implements MessageSink {
+    public static final String COMP_ID = "CROSSVENUE";
+    public static final FixSettings SETTINGS = new FixSettings("FIX.4.4", 3, 4_096, 256, 16 << 20, 5_000, 2);
+
+    private static final int CROWDED_BYTES = 256 << 10;
+    private static final long LINGER_NS = TimeUnit.SECONDS.toNanos(5);
+    private static final long ASK_WAIT_NS = TimeUnit.SECONDS.toNanos(1);
+    private static final int RESEND_WAIT_SEC = 10;
+    private static final String READ_THROUGH = "read:";
+
+    private final Loop loop;
+    private final LongSupplier clockMicros;
+    private final Application application;
+    private SequenceNumbers numbering = new SequenceNumbers();
+    private InboundQueue inbound = new InboundQueue();
+    private SentMessages sent = new SentMessages();
+    private Stage stage = Stage.CONNECTED;
+    private long logonIn;
+    private long logonOut;
+    /** The trader has read all that we sent before this number. */
+    private long readThrough;
+
+    private long askedIfRead;
+    private boolean ending;
+    private boolean paused;
+    private Loop.Timer gapTimer = () -> {};
+
+    private enum Stage {
+        CONNECTED,
+        /** The application has yet to accept the Logon. */
+        OPENING,
+        /** Our Logon has left a gap, and the trader's ResendRequest will show how far it has read. */
+        ANSWERED,
+        RUNNING
+    }
+
+    public AcceptorSession(Loop loop, LongSupplier clockMicros, Application application) {
+        super(loop, SETTINGS, clockMicros);
+        this.loop = loop;
+        this.clockMicros = clockMicros;
+        this.application = application;
+    }
+
+    @Override
+    public void send(String type, Consumer<FixWriter> body) {
+        if (ending) {
+            return;
+        }
+        if (numbering.needsTestRequest(nextOut())) {
+            begin('1').text(Tag.TEST_REQ_ID, "numbering").send();
+        }
+        long sequence = nextOut();
+        FixWriter message = begin(type);
+        byte[] fields = message.record(body);
+        message.send();
+        if (!type.equals("1")) {
+            sent.add(new SentMessages.Sent(sequence, type, sendingMicros(), fields));
+            application.reported();
+        }
+    }
+
+    @Override
+    public boolean crowded() {
+        return backlogBytes() > CROWDED_BYTES;
+    }
+
+    /** Whether the session is open and has not begun to end. */
+    public boolean active() {
+        return isOpen() && !ending;
+    }
+
+    /** The first of the trader's numbers whose message has not been handled. */
+    public long nextIn() {
+        return inbound.next();
+    }
+
+    public long nextSequence() {
+        return nextOut();
+    }
+
+    /** The number of this connection's last report or reject, or 0. */
+    public long lastReport() {
+        return sent.last();
+    }
+
+    /** Sends a TestRequest. An engine takes messages in order, so its answer shows that it has taken all before it. */
+    public void askIfRead() {
+        askedIfRead = nextOut();
+        String id = READ_THROUGH + askedIfRead;
+        send("1", out -> out.text(Tag.TEST_REQ_ID, id));
+    }
+
+    /** Stops or resumes reading. */
+    public void pause(boolean now) {
+        paused = now;
+        pauseReading(now);
+    }
+
+    /** Answers the Logon that the application was given. */
+    public void accept(Logon logon) {
+        orEnd(() -> {
+            pause(false);
+            if (logon.restarts() || logon.nextExpected() != 0) {
+                inbound.expect(application.resume(logon.nextExpected()));
+                continueFrom(logon.reset() ? 1 : Math.max(1, logon.nextExpected()));
+                answer(logon.heartbeatSec(), logon.reset(), logon.nextExpected() != 0);
+                stage = Stage.RUNNING;
+                // An engine that sends NextExpectedMsgSeqNum reads ours as a ResendRequest.
+                if (inbound.next() < logonIn && inbound.takeGap()) {
+                    watchGap(ASK_WAIT_NS, this::askForResend);
+                }
+                drain();
+            } else {
+                answer(logon.heartbeatSec(), false, false);
+                stage = Stage.ANSWERED;
+                loop.schedule(ASK_WAIT_NS, () -> orEnd(() -> resume(0)));
+            }
+        });
+    }
+
+    /** Sends a Logout and takes nothing more. A trader who is behind gets a few seconds to read as far as the reason. */
+    public void end(String why) {
+        if (active()) {
+            if (!heardLogon()) {
+                application.logonRefused(why);
+            }
+            ending = true;
+            begin('5').text(Tag.TEXT, why).send();
+            closeOnceRead(why, loop.nowNs() + LINGER_NS);
+        }
+    }
+
+    @Override
+    protected boolean heardLogon() {
+        return stage == Stage.ANSWERED || stage == Stage.RUNNING;
+    }
+
+    @Override
+    protected void started() {}
+
+    @Override
+    protected void stopped(String why) {
+        gapTimer.cancel();
+        application.closed(why);
+    }
+
+    @Override
+    protected void unreadable(String why) {
+        end(why);
+        close(why);
+    }
+
+    /** After the Logon it is ignored, as the standard says. The next message shows a gap, and the gap is asked for. */
+    @Override
+    protected void garbled(String why) {
+        if (stage == Stage.CONNECTED) {
+            super.garbled(why);
+        }
+    }
+
+    @Override
+    protected void heard(FixFields fields) {
+        Inbound message = new Inbound(fields);
+        orEnd(() -> {
+            if (stage == Stage.CONNECTED) {
+                logon(message);
+            } else if (!Header.garbled(message)) {
+                arrived(message);
+            }
+        });
+    }
+
+    private void orEnd(Runnable step) {
+        try {
+            if (active()) {
+                step.run();
+            }
+        } catch (BadField e) {
+            end(e.text());
+        } catch (Refusal e) {
+            end(e.detail());
+        }
+    }
+
+    private void closeOnceRead(String why, long deadlineNs) {
+        flush();
+        if (backlogBytes() == 0 || loop.nowNs() - deadlineNs >= 0) {
+            close(why);
+        } else {
+            loop.schedule(LINGER_NS / 100, () -> closeOnceRead(why, deadlineNs));
+        }
+    }
+
+    private void logon(Inbound message) {
+        identify(message.text(Tag.TARGET_COMP_ID), message.text(Tag.SENDER_COMP_ID));
+        logonIn = message.number(Tag.MSG_SEQ_NUM, 1, SequenceNumbers.SEQUENCE_MAX);
+        // A refusal is numbered beyond a gap, so that it does not move the number that shows what the trader has read.
+        continueFrom(message.flag(Tag.RESET_SEQ_NUM_FLAG) ? 1 : SequenceNumbers.firstAnswering(logonIn));
+        Refusal.require(message.type().equals("A"), "the first message must be a Logon");
+        Refusal.require(senderCompId().equals(COMP_ID), "TargetCompID(56) must be " + COMP_ID);
+        Header.checkForm(message);
+        Header.checkSender(message, targetCompId(), COMP_ID, clockMicros.getAsLong());
+        Logon logon = Logon.read(message);
+        numbering.heard(logonIn);
+        inbound.handled(logonIn);
+        stage = Stage.OPENING;
+        pause(true);
+        application.logon(logon);
+    }
+
+    private void answer(int heartbeatSec, boolean reset, boolean withNextExpected) {
+        logonOut = nextOut();
+        FixWriter answer = beginLogon(heartbeatSec, reset);
+        if (withNextExpected) {
+            answer.number(Tag.NEXT_EXPECTED_MSG_SEQ_NUM, inbound.next() == logonIn ? logonIn + 1 : inbound.next());
+        }
+        answer.send();
+    }
+
+    private void resume(long nextExpected) {
+        if (stage == Stage.ANSWERED) {
+            inbound.expect(application.resume(nextExpected));
+            stage = Stage.RUNNING;
+            if (nextExpected != 0) {
+                fillGap(nextExpected, 0);
+            }
+            drain();
+        }
+    }
+
+    private void arrived(Inbound message) {
+        String type = message.type();
+        boolean unnumbered = type.equals("4") && !message.flag(Tag.GAP_FILL_FLAG);
+        long sequence = message.number(Tag.MSG_SEQ_NUM, unnumbered ? 0 : 1, SequenceNumbers.SEQUENCE_MAX);
+        if (!fromTheTrader(message, sequence)) {
+            return;
+        }
+        // QuickFIX/J can end a replay with a gap fill of nothing, and then uses its number again.
+        if (type.equals("4")
+                && !unnumbered
+                && message.has(Tag.NEW_SEQ_NO)
+                && message.number(Tag.NEW_SEQ_NO) == sequence) {
+            return;
+        }
+        numbering.heard(sequence);
+        if (stage == Stage.ANSWERED && type.equals("2")) {
+            inbound.handled(sequence);
+            resume(message.number(Tag.BEGIN_SEQ_NO, 1, nextOut() - 1));
+        } else if (stage != Stage.RUNNING) {
+            inbound.hold(sequence, message);
+        } else {
+            sequence(message, sequence, unnumbered);
+            drain();
+        }
+    }
+
+    private boolean fromTheTrader(Inbound message, long sequence) {
+        try {
+            Header.checkSender(message, targetCompId(), COMP_ID, clockMicros.getAsLong());
+            return true;
+        } catch (BadField e) {
+            if (stage == Stage.RUNNING) {
+                passIfNext(sequence);
+                reject(message, e);
+            }
+            end(e.text());
+            return false;
+        }
+    }
+
+    private boolean passIfNext(long sequence) {
+        boolean next = sequence == inbound.next();
+        if (next) {
+            inbound.expect(sequence + 1);
+        }
+        return next;
+    }
+
+    private void sequence(Inbound message, long sequence, boolean unnumbered) {
+        String type = message.type();
+        if (unnumbered || type.equals("A") || passIfNext(sequence) || type.equals("5")) {
+            handle(message);
+        } else if (sequence < inbound.next()) {
+            Refusal.require(
+                    message.flag(Tag.POSS_DUP_FLAG),
+                    "MsgSeqNum too low, expecting " + inbound.next() + " but received " + sequence);
+            orReject(message, message::firstSentMicros);
+        } else if (type.equals("2")) {
+            // Were both ends to wait for their own gap first, neither would be filled.
+            inbound.handled(sequence);
+            handle(message);
+        } else {
+            inbound.hold(sequence, message);
+        }
+    }
+
+    private void drain() {
+        while (active()) {
+            Inbound message = inbound.poll();
+            if (message == null) {
+                break;
+            }
+            handle(message);
+        }
+        if (active() && inbound.takeGap()) {
+            askForResend();
+        }
+    }
+
+    private void askForResend() {
+        begin('2')
+                .number(Tag.BEGIN_SEQ_NO, inbound.next())
+                .number(Tag.END_SEQ_NO, 0)
+                .send();
+        awaitResend();
+    }
+
+    /** Everything behind a gap waits, cancels included, so a trader who does not fill it must be told. */
+    private void awaitResend() {
+        watchGap(
+                TimeUnit.SECONDS.toNanos(RESEND_WAIT_SEC),
+                () -> end("the ResendRequest from " + inbound.next() + " was not answered in " + RESEND_WAIT_SEC
+                        + " s; resend or gap fill, or log on with ResetSeqNumFlag(141)=Y"));
+    }
+
+    private void watchGap(long delayNs, Runnable ifStuck) {
+        long next = inbound.next();
+        gapTimer.cancel();
+        gapTimer = loop.schedule(delayNs, () -> {
+            if (active() && inbound.hasGap()) {
+                if (inbound.next() == next && !paused) {
+                    ifStuck.run();
+                } else {
+                    awaitResend();
+                }
+            }
+        });
+    }
+
+    private void handle(Inbound message) {
+        orReject(message, () -> {
+            Header.checkForm(message);
+            switch (message.type()) {
+                case "0" -> heartbeat(message);
+                case "1" -> {
+                    String id = message.text(Tag.TEST_REQ_ID);
+                    begin('0').text(Tag.TEST_REQ_ID, id).send();
+                }
+                case "2" -> {
+                    long first = message.number(Tag.BEGIN_SEQ_NO, 1, nextOut() - 1);
+                    long last = message.number(Tag.END_SEQ_NO);
+                    resend(first, last < first ? nextOut() - 1 : Math.max(logonOut, Math.min(last, nextOut() - 1)));
+                }
+                case "3" -> {}
+                case "4" -> skipTo(message);
+                case "5" -> end("logged out");
+                case "A" -> reset(message);
+                default -> application.message(message);
+            }
+        });
+    }
+
+    private void orReject(Inbound message, Runnable step) {
+        try {
+            step.run();
+        } catch (BadField e) {
+            reject(message, e);
+        }
+    }
+
+    private void reject(Inbound message, BadField why) {
+        long sequence = message.sequence();
+        String type = message.type();
+        ReturnAddress address = ReturnAddress.orNone(message);
+        send(
+                "3",
+                out -> why.writeTo(
+                        address.writeTo(out).number(Tag.REF_SEQ_NUM, sequence).text(Tag.REF_MSG_TYPE, type)));
+    }
+
+    private void heartbeat(Inbound heartbeat) {
+        if (askedIfRead != 0 && (READ_THROUGH + askedIfRead).equals(heartbeat.optionalText(Tag.TEST_REQ_ID))) {
+            readThrough = askedIfRead;
+            askedIfRead = 0;
+            application.read();
+        }
+    }
+
+    private void skipTo(Inbound reset) {
+        long least = reset.flag(Tag.GAP_FILL_FLAG) ? reset.sequence() + 1 : inbound.next();
+        inbound.expect(Math.max(inbound.next(), reset.number(Tag.NEW_SEQ_NO, least, SequenceNumbers.SEQUENCE_MAX)));
+    }
+
+    private void resend(long first, long last) {
+        Refusal.require(
+                sent.hasAllFrom(first), "reports from " + first + " are no longer kept; log on again to recover them");
+        long next = first;
+        for (SentMessages.Sent message : sent.between(first, last)) {
+            if (message.sequence() > next) {
+                fillGap(next, message.sequence() - 1);
+            }
+            beginAgain(message.type(), message.sequence())
+                    .micros(Tag.ORIG_SENDING_TIME, Math.min(message.sendingMicros(), sendingMicros()))
+                    .recorded(message.fields())
+                    .send();
+            next = message.sequence() + 1;
+        }
+        if (next <= last) {
+            fillGap(next, last);
+        }
+    }
+
+    /** A Logon during the session. Reports that crossed it are lost to the trader, so all that may have are repeated. */
+    private void reset(Inbound logon) {
+        Refusal.require(
+                logon.flag(Tag.RESET_SEQ_NUM_FLAG) && logon.sequence() == 1,
+                "already logged on; a second Logon must have ResetSeqNumFlag(141)=Y and MsgSeqNum(34) 1");
+        Refusal.require(
+                sent.hasAllFrom(Math.max(1, readThrough)), "too many reports are on their way to reset; log on again");
+        int heartbeatSec = Logon.heartbeatSec(logon);
+        List<SentMessages.Sent> unread = sent.between(readThrough, Long.MAX_VALUE);
+        numbering = new SequenceNumbers();
+        inbound = new InboundQueue();
+        sent = new SentMessages();
+        readThrough = 0;
+        askedIfRead = 0;
+        logonIn = 1;
+        numbering.heard(1);
+        inbound.expect(2);
+        continueFrom(1);
+        answer(heartbeatSec, true, false);
+        application.renumbered();
+        for (SentMessages.Sent message : unread) {
+            boolean marked =
+                    new String(message.fields(), StandardCharsets.ISO_8859_1).startsWith(Tag.POSS_RESEND + "=");
+            if (!message.type().equals("3")) {
+                send(
+                        message.type(),
+                        out -> (marked ? out : out.character(Tag.POSS_RESEND, 'Y')).recorded(message.fields()));
+            }
+        }
+    }
+
+    /** What lies above the session layer. */
+    public interface Application {
+        /** Throws a {@link Refusal}, or later calls {@link #accept} or {@link #end}. */
+        void logon(Logon logon);
+
+        void logonRefused(String why);
+
+        /**
+         * Starts the session, but sends nothing before it returns. Gives the first of the trader's numbers that it wants,
+         * which is the Logon's if it wants none again.
+         *
+         * @param nextExpected the first of our numbers that the trader has not read; 0 if it did not say
+         */
+        long resume(long nextExpected);
+
+        /** An application message. It may throw {@link BadField}, before it has acted. */
+        void message(Inbound message);
+
+        /** A report or a reject has been sent. */
+        void reported();
+
+        /** The trader has answered the last {@link #askIfRead}. */
+        void read();
+
+        /** Both ends' numbers have begun again from 1. */
+        void renumbered();
+
+        void closed(String why);
+    }
+}

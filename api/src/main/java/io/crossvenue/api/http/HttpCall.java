@@ -1,0 +1,76 @@
+package io.crossvenue.api.http;
+
+import io.crossvenue.api.json.JsonFields;
+import io.crossvenue.core.desk.Desk;
+import io.crossvenue.core.desk.Trader;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpServerRequest;
+import io.vertx.ext.web.RoutingContext;
+import io.vertx.ext.web.handler.HttpException;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One request that has passed the {@link RequestGate}. */
+final class HttpCall {
+    private final RoutingContext context;
+    private final String keyHash;
+    private final @Nullable Trader trader;
+    private final Buffer body;
+
+    HttpCall(RoutingContext context, String keyHash, @Nullable Trader trader, Buffer body) {
+        this.context = context;
+        this.keyHash = keyHash;
+        this.trader = trader;
+        this.body = body;
+    }
+
+    HttpServerRequest request() {
+        return context.request();
+    }
+
+    Trader trader() {
+        return Objects.requireNonNull(trader, "a public call has no trader");
+    }
+
+    /** For a call that goes on for long: whether the key that it came with is still its trader's. */
+    boolean keyValidIn(Desk desk) {
+        Trader owner = desk.traderWithKeyHash(keyHash);
+        return owner != null && owner.name().equals(trader().name()) && (owner.operator() || !trader().operator());
+    }
+
+    String path(String name) {
+        return Objects.requireNonNull(context.pathParam(name));
+    }
+
+    String normalizedPath() {
+        return context.normalizedPath();
+    }
+
+    byte[] bytes() {
+        return body.getBytes();
+    }
+
+    JsonFields body(List<String> known) {
+        return JsonFields.parse(bytes(), known);
+    }
+
+    JsonFields body(String... known) {
+        return body(List.of(known));
+    }
+
+    Query query(String... known) {
+        try {
+            return new Query(context.queryParams(), List.of(known));
+        } catch (HttpException e) {
+            throw new Problem(400, "the query has a % that is not an escape");
+        }
+    }
+
+    /** Runs work that would hold up the loop on another thread. The result comes back on the loop. */
+    <T> CompletableFuture<T> offLoop(Callable<T> work) {
+        return context.vertx().executeBlocking(work, false).toCompletionStage().toCompletableFuture();
+    }
+}

@@ -1,0 +1,232 @@
+package io.crossvenue.api.http;
+
+import io.crossvenue.api.ApiThread;
+import io.crossvenue.api.metrics.Metrics;
+import io.crossvenue.config.Keys;
+import io.crossvenue.core.Refusal;
+import io.crossvenue.core.desk.Desk;
+import io.crossvenue.core.desk.Limits;
+import io.crossvenue.core.desk.Trader;
+import io.micrometer.core.instrument.Timer;
+import io.vertx.core.Handler;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpMethod;
+import io.vertx.core.http.HttpServerRequest;
+import io.vertx.ext.web.RoutingContext;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What every request passes, in order: its key, its role, the size of its body, and the router's capacity. */
+final class RequestGate implements Handler<RoutingContext> {
+    private static final Logger LOG = LoggerFactory.getLogger(RequestGate.class);
+
+    private static final int MIB = 1 << 20;
+
+    private final Operation operation;
+    private final ApiThread lane;
+    private final LocalRouter local;
+    private final Metrics metrics;
+    private final Map<Integer, Timer> timers = new HashMap<>();
+
+    RequestGate(Operation operation, ApiThread lane, LocalRouter local, Metrics metrics) {
+        this.local = local;
+        this.operation = operation;
+        this.lane = lane;
+        this.metrics = metrics;
+    }
+
+    @Override
+    public void handle(RoutingContext context) {
+        Passage passage = new Passage(context);
+        try {
+            passage.begin();
+        } catch (RuntimeException e) {
+            passage.fail(e);
+        }
+    }
+
+    /** One request on its way through. */
+    private final class Passage {
+        private final RoutingContext context;
+        private final ConnectionWatch watch;
+        private final long startNs = lane.loop().nowNs();
+        private final Buffer body = Buffer.buffer(0);
+        private String keyHash = "";
+        private Runnable giveBack = () -> {};
+        private boolean working;
+        private boolean answered;
+
+        Passage(RoutingContext context) {
+            this.context = context;
+            watch = ConnectionWatch.of(context.request());
+        }
+
+        void begin() {
+            HttpServerRequest request = context.request();
+            if (operation.access() != Operation.Access.ANYONE) {
+                keyHash = Keys.hash(BearerKey.of(request));
+                seat(Objects.requireNonNull(authorize()));
+            }
+            // A WebSocket's upgrade needs a request that has not been read yet, and no GET has a use for a body.
+            if (request.method().equals(HttpMethod.GET)) {
+                work();
+            } else {
+                watch.reading();
+                request.handler(this::read).endHandler(unused -> work());
+            }
+        }
+
+        /** A call that is never turned away is served from the lobby. Any other is refused, and its connection closed. */
+        @SuppressWarnings("FutureReturnValueIgnored")
+        private void seat(Trader trader) {
+            try {
+                watch.seat(trader);
+            } catch (Refusal full) {
+                if (operation.pool() != null && !trader.operator()) {
+                    context.response().putHeader(HttpHeaders.CONNECTION, HttpHeaders.CLOSE);
+                    throw full;
+                }
+            }
+        }
+
+        private @Nullable Trader authorize() {
+            if (operation.access() == Operation.Access.ANYONE) {
+                return null;
+            }
+            Desk desk = lane.front().desk();
+            Trader trader = desk.traderWithKeyHash(keyHash);
+            // A desk from a backup may not have the operator's key, and no leader can be asked.
+            boolean cannotJudge =
+                    desk.revision() == 0 || (trader == null && !lane.front().ready());
+            if (cannotJudge && operation.access() == Operation.Access.RESCUER) {
+                return rescuer();
+            } else if (desk.revision() == 0) {
+                throw new Problem(
+                        503,
+                        "this router has not reached a leader yet, so it cannot check keys; GET /v1/status says what it waits for");
+            } else if (trader == null && !lane.front().ready()) {
+                throw new Problem(503, "this router does not know the key, but may be behind the others; try another");
+            } else if (trader == null) {
+                throw new Problem(401, "the key is unknown, or has been revoked");
+            } else if (operation.access() != Operation.Access.TRADER && !trader.operator()) {
+                throw new Problem(403, "this call needs an operator's key");
+            }
+            return trader;
+        }
+
+        private Trader rescuer() {
+            if (!keyHash.equals(local.rescueKeyHash())) {
+                throw new Problem(
+                        401,
+                        "with no leader, operators' keys cannot be checked: use the key that this router has just written to "
+                                + LocalRouter.RESCUE_KEY_FILE + " in its data folder");
+            }
+            return new Trader(LocalRouter.RESCUE_KEY_FILE, true, List.of(keyHash), Limits.UNSET);
+        }
+
+        /** The rest of a body that is too large is read and dropped: closing now could lose the client our answer. */
+        private void read(Buffer chunk) {
+            if (answered) {
+                return;
+            }
+            if (body.length() + chunk.length() > operation.bodyBytesMax()) {
+                fail(new Problem(413, "the body is too large: the limit is " + operation.bodyBytesMax() + " bytes"));
+            } else {
+                if (body.length() / MIB != (body.length() + chunk.length()) / MIB) {
+                    watch.reading();
+                }
+                body.appendBuffer(chunk);
+            }
+        }
+
+        @SuppressWarnings("FutureReturnValueIgnored")
+        private void work() {
+            if (answered) {
+                return;
+            }
+            working = true;
+            watch.working();
+            try {
+                // Again, since the key may have been revoked while a slow body arrived.
+                Trader trader = authorize();
+                Capacity.Pool pool = operation.pool();
+                if (pool != null) {
+                    giveBack = pool.take(trader == null ? "" : trader.name());
+                }
+                (operation.confirmsKey() ? confirmThenAnswer() : answer(trader)).whenComplete((answer, failure) -> {
+                    if (failure == null) {
+                        finish(answer, trader);
+                    } else {
+                        finish(Problem.of(failure).answer(), trader);
+                    }
+                });
+            } catch (RuntimeException e) {
+                fail(e);
+            }
+        }
+
+        private CompletableFuture<HttpAnswer> confirmThenAnswer() {
+            HttpServerRequest request = context.request();
+            boolean upgrade = request.canUpgradeToWebSocket();
+            if (upgrade) {
+                request.pause(); // Or it would have been read by the time of its upgrade.
+            }
+            return lane.front()
+                    .confirmDesk()
+                    .thenCompose(desk -> {
+                        if (context.response().closed()) {
+                            throw new Problem(503, "the client has gone");
+                        }
+                        return answer(authorize());
+                    })
+                    .whenComplete((answer, failure) -> {
+                        if (upgrade && (failure != null || answer.status() != OrderStreams.UPGRADED)) {
+                            request.resume();
+                        }
+                    });
+        }
+
+        private CompletableFuture<HttpAnswer> answer(@Nullable Trader trader) {
+            return operation.work().answer(new HttpCall(context, keyHash, trader, body));
+        }
+
+        void fail(RuntimeException failure) {
+            finish(Problem.of(failure).answer(), null);
+        }
+
+        private void finish(HttpAnswer answer, @Nullable Trader trader) {
+            answered = true;
+            giveBack.run();
+            if (working) {
+                watch.answered();
+            } else {
+                watch.requested();
+            }
+            // An upgraded connection has no response left, and its length is no latency.
+            if (answer.status() == OrderStreams.UPGRADED) {
+                return;
+            }
+            answer.send(context.response());
+            timers.computeIfAbsent(answer.status(), status -> metrics.requests(operation.id(), status))
+                    .record(lane.loop().nowNs() - startNs, TimeUnit.NANOSECONDS);
+            if (trader != null
+                    && operation.access() != Operation.Access.TRADER
+                    && !context.request().method().equals(HttpMethod.GET)) {
+                LOG.info(
+                        "Operator {} called {} from {}: {}",
+                        trader.name(),
+                        operation.id(),
+                        context.request().remoteAddress(),
+                        answer.status());
+            }
+        }
+    }
+}

@@ -1,0 +1,165 @@
+package io.crossvenue.api.fix;
+
+import static io.crossvenue.api.fix.Bench.BUY_100;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossvenue.core.Refusal;
+import io.crossvenue.core.ledger.Command;
+import io.crossvenue.core.order.Outcome;
+import io.crossvenue.core.order.Side;
+import io.crossvenue.core.order.Stop;
+import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.order.TimeInForce;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class FixRecoveryTest {
+    private final Bench bench = new Bench();
+    private final LedgerFront cluster = bench.cluster;
+    private String cursor;
+
+    @BeforeEach
+    void missSomeFills() {
+        RawTrader alice = bench.logOn("alice");
+        alice.send("D", "11=open|" + BUY_100);
+        alice.send("D", "11=done|" + BUY_100);
+        alice.send("D", "11=quiet|" + BUY_100.replace("RAIN", "SNOW"));
+        cluster.fill("open", "alder", 5_000, 10, 0);
+        bench.pass(10);
+        alice.hangUp();
+        cursor = alice.cursor;
+        cluster.fill("open", "alder", 5_000, 20, 0);
+        cluster.fill("done", "birch", 5_100, 100, 70_000);
+    }
+
+    @Test
+    void aCursorBringsEveryMissedFillAndNoOther() {
+        RawTrader alice = bench.logOn("alice", cursor);
+
+        assertThat(alice.heard(97, 17, 39, 14))
+                .containsExactly(
+                        "97=Y 17=K001-2:e2 39=1 14=30", "97=Y 17=K002:new 39=0 14=0", "97=Y 17=K002-1:e3 39=2 14=100");
+        assertThat(bench.logOn("alice", alice.cursor).take()).isEmpty();
+    }
+
+    @Test
+    void afterAResetOpenOrdersAreToldAgainWithThoseThatEndedUnseen() {
+        assertThat(bench.logOn("alice").heard(97, 17))
+                .containsExactly(
+                        "97=Y 17=K003:new",
+                        "97=Y 17=K001:new",
+                        "97=Y 17=K001-1:e1",
+                        "97=Y 17=K001-2:e2",
+                        "97=Y 17=K002:new",
+                        "97=Y 17=K002-1:e3");
+    }
+
+    @Test
+    void aCursorFromAnotherClusterEndsTheSession() {
+        assertThat(bench.logOn("alice", "zzz").heard(35, 58))
+                .containsExactly("35=5 58=the cursor in RawData(96) is not from this cluster");
+        assertThat(bench.logOn("alice", "1.2.3").heard(35)).containsExactly("35=5");
+        assertThat(bench.acceptor.sessions()).isZero();
+    }
+
+    @Test
+    void aCursorIsReplayedHoweverManyOrdersHaveEndedSince() {
+        int orders = TradingSession.OPENING_ORDERS_MAX + 10;
+        for (int i = 0; i < orders; i++) {
+            cluster.enter("n" + i, new Terms(Side.BUY, Outcome.YES, 1, 5_000, TimeInForce.GTC, 0));
+            cluster.apply(new Command.StopOrder(4 + i, Stop.EXPIRY, ""));
+        }
+        bench.pass(120);
+
+        RawTrader alice = bench.logOn("alice", cursor);
+        bench.pass(1);
+
+        assertThat(alice.heard(150)).filteredOn("150=C"::equals).hasSize(orders);
+        assertThat(alice.closed).isFalse();
+    }
+
+    @Test
+    void aTradeCaptureRequestListsEveryFill() {
+        RawTrader alice = caughtUp();
+
+        alice.send("AD", "568=t|569=0");
+
+        assertThat(alice.heard(35, 568, 750, 748, 17, 11, 32, 31, 30, 12, 912))
+                .containsExactly(
+                        "35=AQ 568=t 750=0",
+                        "35=AE 568=t 17=K002-1:e3 11=done 32=100 31=0.51 30=birch 12=0.07 912=N",
+                        "35=AE 568=t 17=K001-1:e1 11=open 32=10 31=0.50 30=alder 12=0.00 912=N",
+                        "35=AE 568=t 17=K001-2:e2 11=open 32=20 31=0.50 30=alder 12=0.00 912=Y",
+                        "35=AQ 568=t 750=1 748=3");
+    }
+
+    @Test
+    void aTradeCaptureRequestCanNameAnOrderAndATime() {
+        RawTrader alice = caughtUp();
+
+        alice.send("AD", "568=t|569=1|11=open|580=1|75=20300101|60=20300101-00:00:05");
+
+        assertThat(alice.heard(17, 748)).containsExactly("", "17=K001-2:e2", "748=1");
+    }
+
+    @Test
+    void aMassStatusGivesOpenOrdersAndThenRecentOnes() {
+        RawTrader alice = caughtUp();
+
+        alice.send("AF", "584=m|585=7");
+        assertThat(alice.heard(584, 11, 150, 39, 14, 912))
+                .containsExactly(
+                        "584=m 11=quiet 150=I 39=0 14=0 912=N",
+                        "584=m 11=open 150=I 39=1 14=30 912=N",
+                        "584=m 11=done 150=I 39=2 14=100 912=Y");
+
+        bench.pass(25 * 3_600);
+        alice.send("AF", "584=m|585=1|55=RAIN");
+        alice.send("AF", "584=n|585=1|55=HAIL");
+        assertThat(alice.heard(584, 11, 911, 912)).containsExactly("584=m 11=open 912=Y", "584=n 911=0 912=Y");
+    }
+
+    @Test
+    void aLongListWaitsForATraderWhoIsNotReading() {
+        for (int i = 0; i < 12_000; i++) {
+            cluster.enter("n" + i, new Terms(Side.BUY, Outcome.YES, 1, 5_000, TimeInForce.GTC, 0));
+        }
+        cluster.all().stream()
+                .limit(500)
+                .forEach(order -> cluster.stop(order.key().clientOrderId(), Stop.EXPIRY));
+        RawTrader alice = caughtUp();
+
+        alice.stopReading(true);
+        alice.send("AF", "584=m|585=7");
+        bench.pass(5);
+        cluster.fill("n500", "alder", 5_000, 1, 0);
+        alice.stopReading(false);
+        bench.pass(5);
+
+        List<Map<Integer, String>> reports = alice.take();
+        assertThat(reports).filteredOn(report -> report.containsKey(584)).hasSize(12_003);
+        assertThat(reports)
+                .filteredOn(report -> report.get(11).equals("n500"))
+                .extracting(report -> RawTrader.show(report, 150, 39))
+                .containsExactly("150=F 39=2", "150=I 39=2");
+    }
+
+    @Test
+    void aListThatCannotBeFinishedSaysSo() {
+        RawTrader alice = caughtUp();
+        bench.failNext(2, Refusal.Kind.UNAVAILABLE, false);
+
+        alice.send("AF", "584=m|585=7");
+        alice.send("AD", "568=t|569=0");
+
+        assertThat(alice.heard(35, 379, 750)).containsExactly("35=j 379=m", "35=AQ 750=0", "35=AQ 750=2");
+    }
+
+    private RawTrader caughtUp() {
+        RawTrader alice = bench.logOn("alice");
+        alice.take();
+        return alice;
+    }
+}

@@ -1,0 +1,152 @@
+package io.crossvenue.api.http;
+
+import static io.crossvenue.api.http.ScriptedFront.ALICE;
+import static io.crossvenue.api.http.ScriptedFront.order;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.crossvenue.router.front.Cursor;
+import io.crossvenue.router.front.Front;
+import java.net.Socket;
+import java.net.URI;
+import java.net.http.WebSocket;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class OrderWebSocketTest {
+    @AutoClose
+    private final TestServer server = new TestServer();
+
+    private final BlockingQueue<String> heard = new LinkedBlockingQueue<>();
+
+    @Test
+    void aClientThatAskedForNothingElseHearsOnlyOrders() throws Exception {
+        WebSocket socket = open(server, "", builder -> builder.header("Authorization", "Bearer " + ALICE));
+        socket.request(Long.MAX_VALUE);
+        Front.StreamListener stream = server.front.streams.take();
+        server.onLoop(() -> {
+            stream.live(cursor(1));
+            stream.changed(order(7, "a", 1), cursor(2));
+        });
+
+        JsonNode first = TestServer.JSON.readTree(heard.take());
+        assertThat(first.path("orderId").asText()).isEqualTo("K7");
+        assertThat(first.path("cursor").asText()).isEqualTo("2");
+
+        socket.abort();
+        assertThat(server.front.closedStreams.take()).isSameAs(stream);
+    }
+
+    @Test
+    void aBrowserSendsItsKeyAsASubprotocolAndRevokingItEndsTheStream() throws Exception {
+        String offer = "bearer."
+                + Base64.getUrlEncoder().withoutPadding().encodeToString(ALICE.getBytes(StandardCharsets.UTF_8));
+        WebSocket socket = open(server, "?live=true", builder -> builder.subprotocols("crossvenue", offer));
+        socket.request(Long.MAX_VALUE);
+        Front.StreamListener stream = server.front.streams.take();
+        server.onLoop(() -> stream.live(cursor(1)));
+        assertThat(socket.getSubprotocol()).isEqualTo("crossvenue");
+        assertThat(heard.take()).isEqualTo("{\"live\":true,\"cursor\":\"1\"}");
+
+        server.call("DELETE", "/v1/admin/traders/alice/keys", ScriptedFront.OPERATOR, "");
+
+        assertThat(heard.take()).isEqualTo("closed 4401");
+        assertThat(server.front.closedStreams.take()).isSameAs(stream);
+    }
+
+    @Test
+    void aRouterThatStopsSaysSo() throws Exception {
+        try (TestServer stopping = new TestServer()) {
+            open(stopping, "", builder -> builder.header("Authorization", "Bearer " + ALICE))
+                    .request(Long.MAX_VALUE);
+        }
+
+        assertThat(heard.take()).isEqualTo("closed 1000");
+    }
+
+    @Test
+    void aReaderThatLagsSkipsStatesButEndsWithTheNewestAndNoCursorGoesBack() throws Exception {
+        int updates = 100_000;
+        WebSocket socket = open(server, "", builder -> builder.header("Authorization", "Bearer " + ALICE));
+        Front.StreamListener stream = server.front.streams.take();
+        server.onLoop(() ->
+                IntStream.rangeClosed(1, updates).forEach(n -> stream.changed(order(n % 3, "a", 1), cursor(n))));
+        socket.request(Long.MAX_VALUE);
+
+        List<Long> cursors = new ArrayList<>(List.of(0L));
+        while (cursors.get(cursors.size() - 1) < updates) {
+            cursors.add(Cursor.parse(TestServer.JSON
+                            .readTree(heard.take())
+                            .path("cursor")
+                            .asText())
+                    .positions()
+                    .get(0));
+        }
+        assertThat(cursors).isSorted().hasSizeLessThan(updates).endsWith(updates - 2L, updates - 1L, (long) updates);
+    }
+
+    @Test
+    void aReaderThatStopsIsCutOffAndHoldsUpNobody() throws Exception {
+        try (Socket stuck = server.raw(
+                "GET /v1/stream HTTP/1.1\r\nHost: a\r\nConnection: Upgrade\r\nUpgrade: websocket\r\nSec-WebSocket-Version: 13\r\n"
+                        + "Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\nAuthorization: Bearer " + ALICE
+                        + "\r\n\r\n")) {
+            assertThat(stuck.getInputStream().readNBytes(12)).asString().isEqualTo("HTTP/1.1 101");
+            Front.StreamListener stream = server.front.streams.take();
+            server.onLoop(() -> IntStream.range(0, 100_000).forEach(n -> stream.changed(order(n, "a", 1), cursor(n))));
+
+            assertThat(server.front.closedStreams.take()).isSameAs(stream);
+            assertThat(server.call("POST", "/v1/orders", ALICE, TestServer.ORDER)
+                            .statusCode())
+                    .isEqualTo(201);
+            while (!server.get("/metrics", null).body().contains("crossvenue_http_streams 0.0")) {
+                Thread.sleep(100);
+            }
+            assertThat(server.get("/metrics", null).body()).contains("crossvenue_http_connections 1.0");
+        }
+    }
+
+    private static Cursor cursor(long position) {
+        return new Cursor(List.of(position));
+    }
+
+    /** It reads nothing until the test asks it to. */
+    private WebSocket open(TestServer router, String query, Function<WebSocket.Builder, WebSocket.Builder> key) {
+        return key.apply(router.client.newWebSocketBuilder())
+                .buildAsync(
+                        URI.create("ws://127.0.0.1:" + router.port() + "/v1/stream" + query), new WebSocket.Listener() {
+                            private final StringBuilder parts = new StringBuilder();
+
+                            @Override
+                            public void onOpen(WebSocket socket) {}
+
+                            @Override
+                            public CompletionStage<?> onText(WebSocket socket, CharSequence part, boolean last) {
+                                parts.append(part);
+                                if (last) {
+                                    heard.add(parts.toString());
+                                    parts.setLength(0);
+                                }
+                                return null;
+                            }
+
+                            @Override
+                            public CompletionStage<?> onClose(WebSocket socket, int code, String reason) {
+                                heard.add("closed " + code);
+                                return null;
+                            }
+                        })
+                .join();
+    }
+}

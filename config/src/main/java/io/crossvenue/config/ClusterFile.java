@@ -1,0 +1,113 @@
+package io.crossvenue.config;
+
+import io.crossvenue.core.Refusal;
+import io.crossvenue.core.desk.Limits;
+import io.crossvenue.replication.Membership;
+import io.crossvenue.replication.Options;
+import io.crossvenue.router.ArchiveOptions;
+import java.math.BigDecimal;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The keys of the cluster's file, checked and with their defaults. docs/configuration.md says what each means. */
+record ClusterFile(
+        @Nullable Integer id,
+        List<RouterEntry> routers,
+        Integer shards,
+        Integer replicas,
+        Map<String, VenueEntry> venues,
+        List<ContractEntry> contracts,
+        @Nullable String contractsFile,
+        List<TraderEntry> traders,
+        @Nullable String tradersFile,
+        @Nullable LimitsEntry limits,
+        @Nullable Boolean tls,
+        String credentialsDir,
+        String witnessDir,
+        BigDecimal retentionDays,
+        Integer electionTimeoutMs,
+        Integer snapshotEntries,
+        boolean faultHooks,
+        boolean unsafeNoSync) {
+    private static final int SHARDS_MAX = 256;
+
+    /** The entries since a snapshot stay in memory. */
+    private static final int SNAPSHOT_ENTRIES_MAX = 1_000_000;
+
+    private static final BigDecimal DAY_MILLIS = BigDecimal.valueOf(86_400_000);
+
+    ClusterFile {
+        Refusal.require(!Values.required("routers", routers).isEmpty(), "routers is empty");
+        Values.distinct("routers", routers.stream().map(RouterEntry::peer));
+        shards = Objects.requireNonNullElse(shards, 1);
+        Refusal.require(shards >= 1 && shards <= SHARDS_MAX, "shards must be from 1 to " + SHARDS_MAX);
+        Refusal.require(
+                replicas != null || routers.size() != 2,
+                "routers: two cannot outvote a failure; list three, or say 'replicas: 1'");
+        replicas = Objects.requireNonNullElse(replicas, Math.min(3, routers.size()));
+        membership(0, routers, shards, replicas);
+        Refusal.require(id == null || (id >= 0 && id < routers.size()), "id must be from 0 to " + (routers.size() - 1));
+
+        Refusal.require(!Values.required("venues", venues).isEmpty(), "venues is empty");
+        venues.forEach((name, venue) -> under("venues." + name, () -> venue.terms(name)));
+        contracts = Objects.requireNonNullElse(contracts, List.of());
+        traders = Objects.requireNonNullElse(traders, List.of());
+        Values.distinct("contracts", contracts.stream().map(ContractEntry::name));
+        Values.distinct("traders", traders.stream().map(TraderEntry::name));
+        under("limits", () -> deskLimits(limits));
+
+        credentialsDir = Objects.requireNonNullElse(credentialsDir, "credentials");
+        witnessDir = Objects.requireNonNullElse(witnessDir, "/dev/shm");
+        retentionDays = Objects.requireNonNullElse(
+                retentionDays,
+                BigDecimal.valueOf(ArchiveOptions.DEFAULT.retentionMillis()).divide(DAY_MILLIS));
+        Refusal.require(
+                retentionDays.doubleValue() >= 0.001 && retentionDays.doubleValue() <= 36_500,
+                "retentionDays must be from 0.001 to 36500");
+        electionTimeoutMs = Objects.requireNonNullElse(
+                electionTimeoutMs, (int) Options.DEFAULT.electionTimeout().toMillis());
+        Refusal.require(electionTimeoutMs >= 20, "electionTimeoutMs must be at least 20");
+        snapshotEntries = Objects.requireNonNullElse(snapshotEntries, Options.DEFAULT.snapshotEntries());
+        Refusal.require(
+                snapshotEntries >= 10 && snapshotEntries <= SNAPSHOT_ENTRIES_MAX,
+                "snapshotEntries must be from 10 to " + SNAPSHOT_ENTRIES_MAX);
+    }
+
+    Membership membership(int self) {
+        return membership(self, routers, shards, replicas);
+    }
+
+    Options replication() {
+        return Options.DEFAULT
+                .withElectionTimeout(Duration.ofMillis(electionTimeoutMs))
+                .withSnapshotEntries(snapshotEntries)
+                .withSync(!unsafeNoSync);
+    }
+
+    long retentionMillis() {
+        return retentionDays.multiply(DAY_MILLIS).longValue();
+    }
+
+    Limits deskLimits() {
+        return deskLimits(limits);
+    }
+
+    private static Limits deskLimits(@Nullable LimitsEntry limits) {
+        return limits == null ? Limits.DEFAULT : limits.over(Limits.DEFAULT);
+    }
+
+    private static Membership membership(int self, List<RouterEntry> routers, int shards, int replicas) {
+        return new Membership(self, routers.stream().map(RouterEntry::peer).toList(), shards, replicas);
+    }
+
+    private static void under(String key, Runnable check) {
+        try {
+            check.run();
+        } catch (Refusal e) {
+            throw new Refusal(Refusal.Kind.INVALID, key + ": " + e.detail());
+        }
+    }
+}

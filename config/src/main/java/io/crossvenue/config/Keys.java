@@ -1,0 +1,48 @@
+package io.crossvenue.config;
+
+import io.crossvenue.core.Refusal;
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.security.SecureRandom;
+import java.util.HexFormat;
+import java.util.Locale;
+
+/** Traders' and operators' keys. Only their hashes are stored. */
+public final class Keys {
+    private static final int RANDOM_BYTES = 24;
+    static final int LENGTH_MIN = 16;
+    private static final int LENGTH_MAX = 128;
+
+    private Keys() {}
+
+    /** 192 random bits, in characters that need no quoting in a header, a FIX field, a shell or a spreadsheet. */
+    public static String newKey() {
+        byte[] bytes = new byte[RANDOM_BYTES];
+        new SecureRandom().nextBytes(bytes);
+        return "cv_" + HexFormat.of().formatHex(bytes);
+    }
+
+    /** SHA-256 in hex. It needs no salt or stretching, because keys are long and random. */
+    public static String hash(String key) {
+        try {
+            return HexFormat.of()
+                    .formatHex(MessageDigest.getInstance("SHA-256").digest(key.getBytes(StandardCharsets.UTF_8)));
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    /** The hash of a key that someone else chose, or a {@link Refusal} that does not show it. */
+    public static String hashOfChosen(String key) {
+        Refusal.require(
+                key.length() >= LENGTH_MIN && key.length() <= LENGTH_MAX && key.matches("[!-~]+"),
+                "key must be " + LENGTH_MIN + " to " + LENGTH_MAX + " ASCII characters without spaces");
+        return hash(key);
+    }
+
+    public static String checkedHash(String hash) {
+        Refusal.require(hash.matches("[0-9a-fA-F]{64}"), "keyHash must be a key's SHA-256, as 64 hex digits");
+        return hash.toLowerCase(Locale.ROOT);
+    }
+}

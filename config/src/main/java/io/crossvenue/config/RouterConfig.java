@@ -1,0 +1,187 @@
+package io.crossvenue.config;
+
+import io.crossvenue.core.Refusal;
+import io.crossvenue.platform.Address;
+import io.crossvenue.platform.Tls;
+import io.crossvenue.replication.Membership;
+import io.crossvenue.router.ArchiveOptions;
+import io.crossvenue.router.RouterSettings;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One file that describes a whole cluster, the same on every machine. Paths in it are relative to its folder. A mistake
+ * in it is an {@link IllegalArgumentException} that says where.
+ */
+public final class RouterConfig {
+    private final Path path;
+    private final ClusterFile file;
+
+    private RouterConfig(Path path) {
+        this.file = YamlFile.read(path, ClusterFile.class);
+        this.path = path.toAbsolutePath().normalize();
+        checkHostsUnderTls();
+        venues().forEach((name, venue) -> endpoint(name, venue, null));
+    }
+
+    public static RouterConfig read(Path path) {
+        return new RouterConfig(path);
+    }
+
+    /** Writes a file with these keys, and reads it back. Values may be maps, lists, addresses, paths or records. */
+    public static RouterConfig write(Path path, Map<String, ?> keys) {
+        YamlFile.write(path, keys);
+        return read(path);
+    }
+
+    public List<RouterEntry> routers() {
+        return file.routers();
+    }
+
+    public Map<String, VenueEntry> venues() {
+        return file.venues();
+    }
+
+    /** Which router this is: by the flag, else by the file's {@code id}, else the only one. */
+    public int self(@Nullable Integer flag) {
+        Integer id = flag != null ? flag : file.id();
+        if (id == null && routers().size() > 1) {
+            throw new IllegalArgumentException(
+                    "say which of the " + routers().size() + " routers this is, with --id or with 'id' in " + path);
+        }
+        return membership(Objects.requireNonNullElse(id, 0)).self();
+    }
+
+    public Membership membership(int id) {
+        return file.membership(id);
+    }
+
+    public Path dataDir(int id) {
+        return resolve(routers().get(id).dataDir());
+    }
+
+    public Path witnessDir() {
+        return resolve(file.witnessDir());
+    }
+
+    public Credentials credentials() {
+        return new Credentials(resolve(file.credentialsDir()));
+    }
+
+    /** Whether the routers serve the calls by which tests cut them off. */
+    public boolean faultHooks() {
+        return file.faultHooks();
+    }
+
+    /** Where traders reach a router's HTTP API. */
+    public String httpUrl(int id) {
+        RouterEntry router = routers().get(id);
+        boolean https = router.certificate() != null || secured(router.http());
+        return (https ? "https://" : "http://") + router.publicHost() + ":"
+                + router.http().port();
+    }
+
+    public @Nullable Tls httpTls(int id) {
+        return tradersTls(id, routers().get(id).http());
+    }
+
+    public @Nullable Tls fixTls(int id) {
+        return tradersTls(id, routers().get(id).fix());
+    }
+
+    /** Whether anything that the routers serve or dial is inside TLS. */
+    public boolean usesTls() {
+        return routers().stream()
+                        .flatMap(router -> Stream.of(router.peer(), router.http(), router.fix()))
+                        .anyMatch(this::secured)
+                || venues().values().stream().anyMatch(venue -> venue.secured(file.tls()));
+    }
+
+    public RouterSettings settings(int id) {
+        Membership membership = membership(id);
+        Tls own = credentials().router(id, true);
+        List<RouterSettings.VenueEndpoint> venues = new ArrayList<>();
+        venues().forEach((name, venue) -> {
+            Path authority = venue.authority() == null ? own.authority() : resolve(venue.authority());
+            Tls tls = venue.secured(file.tls())
+                    ? readable(new Tls(authority, own.certificate(), own.key(), false))
+                    : null;
+            venues.add(endpoint(name, venue, tls));
+        });
+        return new RouterSettings(
+                membership,
+                dataDir(id),
+                witnessDir(),
+                membership.routers().stream().anyMatch(this::secured) ? readable(own) : null,
+                file.replication(),
+                List.copyOf(venues),
+                () -> FirstDesk.read(dataDir(id)),
+                RouterSettings.KEEP_IN_MEMORY_MILLIS,
+                ArchiveOptions.DEFAULT.withRetentionMillis(file.retentionMillis()));
+    }
+
+    /** Refuses what the venue's adapter cannot work with. */
+    RouterSettings.VenueEndpoint endpoint(String name, VenueEntry venue, @Nullable Tls tls) {
+        try {
+            return venue.endpoint(name, venue.jar() == null ? null : resolve(venue.jar()), tls);
+        } catch (Refusal | IllegalArgumentException e) {
+            throw new IllegalArgumentException(path + ": venues." + name + ": " + e.getMessage(), e);
+        }
+    }
+
+    ClusterFile file() {
+        return file;
+    }
+
+    private @Nullable Tls tradersTls(int id, Address address) {
+        RouterEntry router = routers().get(id);
+        if (router.certificate() != null && router.key() != null) {
+            Path certificate = resolve(router.certificate());
+            return readable(new Tls(certificate, certificate, resolve(router.key()), false));
+        }
+        return secured(address) ? readable(credentials().router(id, false)) : null;
+    }
+
+    /** TLS has no host names with an underscore, and would fail only at the first handshake. */
+    private void checkHostsUnderTls() {
+        Stream<String> routers = routers().stream()
+                .filter(router ->
+                        Stream.of(router.peer(), router.http(), router.fix()).anyMatch(this::secured))
+                .flatMap(router -> router.hosts().stream());
+        Stream<String> venues = venues().values().stream()
+                .filter(venue -> venue.secured(file.tls()))
+                .flatMap(venue -> venue.addresses().map(Address::host));
+        Stream.concat(routers, venues)
+                .filter(host -> host.contains("_"))
+                .findFirst()
+                .ifPresent(host -> {
+                    throw new IllegalArgumentException(path + ": TLS allows no '_' in the host name " + host
+                            + "; use another name, or its IP address");
+                });
+    }
+
+    private boolean secured(Address address) {
+        return Objects.requireNonNullElse(file.tls(), !Values.loopback(address));
+    }
+
+    private static Tls readable(Tls tls) {
+        for (Path needed : Arrays.asList(tls.authority(), tls.certificate(), tls.key())) {
+            if (!Files.isReadable(needed)) {
+                throw new IllegalArgumentException("TLS needs " + needed
+                        + ", which is missing or unreadable; copy this router's credentials from where init made them");
+            }
+        }
+        return tls;
+    }
+
+    Path resolve(String name) {
+        return path.resolveSibling(name).normalize();
+    }
+}

@@ -1,0 +1,224 @@
+package io.crossvenue.config;
+
+import io.crossvenue.core.Refusal;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.apache.commons.csv.CSVFormat;
+import org.apache.commons.csv.CSVParser;
+import org.apache.commons.csv.CSVRecord;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A table as a spreadsheet saves it: any common encoding, separator and line ending, with stray spaces, blank rows and
+ * blank columns. Headings are matched without regard to case, spaces or punctuation.
+ */
+final class Sheet {
+    private static final String SEPARATORS = ",;\t|";
+    /** The first line with a cell "name". A title above it, or Excel's "sep=" line, is passed over. */
+    private static final Pattern HEADING = Pattern.compile(
+            "^(.*[,;\t|])?[\" \u00A0]*+name[\" \u00A0]*+([,;\t|].*)?$", Pattern.CASE_INSENSITIVE | Pattern.MULTILINE);
+
+    private final List<String> headings = new ArrayList<>();
+    private final List<Row> rows = new ArrayList<>();
+    private final char separator;
+    private final long headingLine;
+
+    /** Refuses a column that is neither given here nor for notes: a misspelt limit must not pass for no limit. */
+    Sheet(byte[] bytes, List<String> columns) {
+        String text = Text.decode(bytes);
+        Refusal.require(!text.isBlank(), "the file is empty; its first line must name the columns");
+        Matcher heading = HEADING.matcher(text);
+        Refusal.require(heading.find(), "line 1: there is no column 'name'; the first row must name the columns");
+        headingLine = text.substring(0, heading.start() + 1).lines().count();
+        separator = (char) heading.group()
+                .chars()
+                .filter(c -> SEPARATORS.indexOf(c) >= 0)
+                .findFirst()
+                .orElse(',');
+        read(text.substring(heading.start()), columns);
+        checkTitle(text.substring(0, heading.start()));
+        Refusal.require(!rows.isEmpty(), "there are no rows under the headings");
+        checkWidths();
+        Row last = rows.get(rows.size() - 1);
+        if (rows.size() > 1 && String.valueOf(last.text("name")).matches("(?i)totals?|sum")) {
+            throw at(last.line, "this looks like a row of totals; delete it, or move it up if that is its name");
+        }
+    }
+
+    private boolean has(String column) {
+        return headings.contains(column);
+    }
+
+    /** One value for each row. Names must differ. A {@link Refusal} gains the row's line. */
+    <T> List<T> map(Function<Row, T> reader) {
+        Map<String, Long> lines = new HashMap<>();
+        List<T> values = new ArrayList<>();
+        for (Row row : rows) {
+            try {
+                Long earlier = lines.put(Values.required("name", row.text("name")), row.line);
+                Refusal.require(earlier == null, row.text("name") + " is also on line " + earlier);
+                values.add(reader.apply(row));
+            } catch (Refusal e) {
+                throw at(row.line, e.detail());
+            }
+        }
+        return List.copyOf(values);
+    }
+
+    private void read(String text, List<String> columns) {
+        CSVFormat format = CSVFormat.EXCEL
+                .builder()
+                .setDelimiter(separator)
+                .setIgnoreSurroundingSpaces(true)
+                .setLenientEof(false)
+                .setTrailingData(false)
+                .get();
+        long line = headingLine;
+        try (CSVParser parser = CSVParser.parse(text, format)) {
+            for (CSVRecord record : parser) {
+                List<String> cells = record.stream().map(Sheet::trimmed).toList();
+                if (line == headingLine) {
+                    cells.forEach(cell -> addHeading(cell, columns));
+                } else if (!cells.stream().allMatch(String::isEmpty)) {
+                    addRow(line, cells);
+                }
+                line = headingLine + parser.getCurrentLineNumber();
+            }
+        } catch (IOException | UncheckedIOException e) {
+            throw at(line, "a quoted cell is not closed properly");
+        }
+    }
+
+    /** Sorting a sheet can leave its headings among the rows, and those above would pass for a title. */
+    private void checkTitle(String above) {
+        int nameAt = headings.indexOf("name");
+        long cellsMin = Math.min(
+                2, headings.stream().filter(heading -> !heading.isEmpty()).count());
+        long line = 0;
+        for (String title : above.lines().toList()) {
+            line++;
+            List<String> cells = Stream.of(title.replace("\"", "").split(Pattern.quote(String.valueOf(separator))))
+                    .map(Sheet::trimmed)
+                    .toList();
+            if (nameAt >= 0
+                    && nameAt < cells.size()
+                    && cells.get(nameAt).matches("[\\w.:@+-]+")
+                    && cells.stream().filter(cell -> !cell.isEmpty()).count() >= cellsMin) {
+                throw at(
+                        line,
+                        "this looks like a row, but the headings are on line " + headingLine
+                                + "; move it or delete it");
+            }
+        }
+    }
+
+    /** A separator in a cell without quotes moves the cells after it, which shows only in the row's width. */
+    private void checkWidths() {
+        int usual = Math.max(
+                headings.size(),
+                rows.stream().mapToInt(row -> row.cells.size()).min().orElse(0));
+        for (Row row : rows) {
+            if (row.cells.size() > usual) {
+                throw at(
+                        row.line,
+                        "this row has more cells than the others; quote a cell that holds a '" + separator + "'");
+            }
+        }
+    }
+
+    private void addHeading(String cell, List<String> columns) {
+        String column = columns.stream()
+                .filter(known -> known.equals(cell))
+                .findFirst()
+                .or(() -> columns.stream()
+                        .filter(known -> folded(known).equals(folded(cell)))
+                        .findFirst())
+                .orElse("");
+        if (column.isEmpty() && cell.matches("(?i)(note|remark|comment)s?")) {
+            column = folded(cell);
+        } else if (column.isEmpty() && !cell.isEmpty()) {
+            throw at(headingLine, "unknown column '" + cell + "'; the columns are " + String.join(", ", columns));
+        }
+        if (!column.isEmpty() && has(column)) {
+            throw at(headingLine, "there are two columns '" + column + "'");
+        }
+        headings.add(column);
+    }
+
+    private void addRow(long line, List<String> cells) {
+        for (int i = 0; i < cells.size(); i++) {
+            if (!cells.get(i).isEmpty()
+                    && (i >= headings.size() || headings.get(i).isEmpty())) {
+                throw at(line, "cell " + (i + 1) + " has no heading; quote a cell that holds a '" + separator + "'");
+            }
+        }
+        Row row = new Row(line, cells);
+        if ("name".equalsIgnoreCase(row.text("name"))) {
+            throw at(line, "the headings come again; delete this row");
+        }
+        rows.add(row);
+    }
+
+    private static Refusal at(long line, String complaint) {
+        return new Refusal(Refusal.Kind.INVALID, "line " + line + ": " + complaint);
+    }
+
+    private static String folded(String heading) {
+        return heading.replaceAll("[\\s\\h_.-]", "").toLowerCase(Locale.ROOT);
+    }
+
+    private static String trimmed(String cell) {
+        int from = 0;
+        int to = cell.length();
+        while (from < to && invisible(cell.charAt(from))) {
+            from++;
+        }
+        while (to > from && invisible(cell.charAt(to - 1))) {
+            to--;
+        }
+        return cell.substring(from, to);
+    }
+
+    private static boolean invisible(char c) {
+        return Character.isWhitespace(c) || Character.isSpaceChar(c) || c == '\u200B' || c == '\uFEFF' || c == '\u001A';
+    }
+
+    /** One row. An empty cell and a missing column are both null. */
+    final class Row {
+        private final long line;
+        private final List<String> cells;
+
+        private Row(long line, List<String> cells) {
+            this.line = line;
+            this.cells = cells;
+        }
+
+        /** Whether it has a cell in this column, if only an empty one. */
+        boolean has(String column) {
+            int index = headings.indexOf(column);
+            return index >= 0 && index < cells.size();
+        }
+
+        @Nullable
+        String text(String column) {
+            String cell = has(column) ? cells.get(headings.indexOf(column)) : "";
+            return cell.isEmpty() ? null : cell;
+        }
+
+        @Nullable
+        BigDecimal number(String column) {
+            String cell = text(column);
+            return cell == null ? null : SheetNumbers.read(column, cell, separator == ',');
+        }
+    }
+}

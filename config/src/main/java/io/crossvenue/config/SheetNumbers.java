@@ -1,0 +1,42 @@
+package io.crossvenue.config;
+
+import io.crossvenue.core.Refusal;
+import java.math.BigDecimal;
+import java.util.regex.Pattern;
+
+/** Numbers as spreadsheets show them. One that could be read in two ways is refused: a limit must not be a guess. */
+final class SheetNumbers {
+    private static final int LENGTH_MAX = 40;
+    private static final Pattern DECORATION = Pattern.compile("^\\$\\h*|\\h*\\$$|(?<=\\d)[\\h'’](?=\\d{3})");
+    private static final Pattern WITH_POINT =
+            Pattern.compile("(\\d*|[1-9]\\d{0,2}(,\\d{3})+)(\\.\\d+)?([eE][+-]?\\d{1,2})?");
+    private static final Pattern WITH_COMMA =
+            Pattern.compile("(\\d+|[1-9]\\d{0,2}(\\.\\d{3})+)(,\\d+)?([eE][+-]?\\d{1,2})?");
+
+    private SheetNumbers() {}
+
+    /** @param commaSeparated spreadsheets save such files only where the decimal mark is a point */
+    static BigDecimal read(String column, String cell, boolean commaSeparated) {
+        String text = cell.length() <= LENGTH_MAX ? DECORATION.matcher(cell).replaceAll("") : "";
+        boolean plausible = text.matches("\\.?\\d.*");
+        BigDecimal point =
+                plausible && WITH_POINT.matcher(text).matches() ? new BigDecimal(text.replace(",", "")) : null;
+        BigDecimal comma = plausible && WITH_COMMA.matcher(text).matches()
+                ? new BigDecimal(text.replace(".", "").replace(',', '.'))
+                : null;
+        if (point != null && comma != null && !commaSeparated && point.compareTo(comma) != 0) {
+            throw new Refusal(
+                    Refusal.Kind.INVALID,
+                    column + " '" + cell + "' could be "
+                            + point.stripTrailingZeros().toPlainString() + " or "
+                            + comma.stripTrailingZeros().toPlainString() + "; save it without thousands separators");
+        }
+        BigDecimal number = point != null ? point : comma;
+        if (number == null) {
+            // A long cell may be someone's key, in the wrong column.
+            String shown = cell.length() < Keys.LENGTH_MIN ? ", not '" + cell + "'" : "";
+            throw new Refusal(Refusal.Kind.INVALID, column + " must be a number of 0 or more" + shown);
+        }
+        return number;
+    }
+}

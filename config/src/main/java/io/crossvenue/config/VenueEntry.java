@@ -1,0 +1,102 @@
+package io.crossvenue.config;
+
+import io.crossvenue.adapter.VenueAdapter;
+import io.crossvenue.adapter.VenueAddress;
+import io.crossvenue.core.Refusal;
+import io.crossvenue.core.desk.Finality;
+import io.crossvenue.core.desk.SelfTrade;
+import io.crossvenue.core.desk.VenueTerms;
+import io.crossvenue.core.money.Dollars;
+import io.crossvenue.core.venue.Guarantees;
+import io.crossvenue.platform.Address;
+import io.crossvenue.platform.Tls;
+import io.crossvenue.router.RouterSettings;
+import java.math.BigDecimal;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A venue in the file. Its finality and fee have no defaults, because a wrong guess at either breaks a promise.
+ *
+ * @param tls by default, on unless both addresses are loopback
+ * @param authority the certificate that signed the venue's; by default the cluster's own
+ * @param jar where the adapter is, unless it is built in
+ */
+public record VenueEntry(
+        @Nullable Address orders,
+        @Nullable Address feed,
+        String finality,
+        BigDecimal tick,
+        FeeEntry fee,
+        @Nullable Integer messagesPerSec,
+        @Nullable Integer queriesPerSec,
+        @Nullable Boolean tls,
+        @Nullable String authority,
+        @Nullable String selfTrade,
+        @Nullable String adapter,
+        @Nullable String jar,
+        @Nullable Map<String, String> settings) {
+    private static final String DEFAULT_ADAPTER = "fix";
+    private static final int UNLIMITED_PER_SEC = 1_000_000;
+
+    public VenueEntry {
+        // The built-in adapter's keys are checked here, where a complaint can name its line.
+        if (adapter == null) {
+            Values.required("orders", orders);
+            Values.required("feed", feed);
+        }
+        Values.choice("finality", Values.required("finality", finality), Finality.class);
+        tick = Objects.requireNonNullElse(tick, new BigDecimal("0.01"));
+        Dollars.price("tick", tick);
+        Values.required("fee", fee);
+        handling(selfTrade);
+    }
+
+    public VenueTerms terms(String name) {
+        return new VenueTerms(
+                        name,
+                        Values.choice("finality", finality, Finality.class),
+                        Dollars.price("tick", tick),
+                        Objects.requireNonNullElse(messagesPerSec, UNLIMITED_PER_SEC),
+                        Objects.requireNonNullElse(queriesPerSec, 0),
+                        fee.schedule())
+                .checked()
+                .with(handling(selfTrade));
+    }
+
+    private static SelfTrade handling(@Nullable String word) {
+        return word == null ? SelfTrade.CANCEL_NEW : Values.choice("selfTrade", word, SelfTrade.class);
+    }
+
+    boolean secured(@Nullable Boolean everywhere) {
+        if (tls != null) {
+            return tls;
+        }
+        return everywhere != null
+                ? everywhere
+                : authority != null || !addresses().allMatch(Values::loopback);
+    }
+
+    Stream<Address> addresses() {
+        return Stream.of(orders, feed).filter(Objects::nonNull);
+    }
+
+    /** Loads the adapter, and refuses terms that it does not guarantee. */
+    RouterSettings.VenueEndpoint endpoint(String name, @Nullable Path jarFile, @Nullable Tls secured) {
+        VenueAdapter loaded = Adapters.load(Objects.requireNonNullElse(adapter, DEFAULT_ADAPTER), jarFile);
+        VenueAddress address = new VenueAddress(name, orders, feed, settings == null ? Map.of() : Map.copyOf(settings));
+        loaded.check(address);
+        VenueTerms terms = terms(name);
+        Guarantees guarantees = loaded.guarantees();
+        Refusal.require(
+                guarantees.keeps(terms.finality()),
+                "the adapter '" + loaded.name() + "' cannot keep the finality " + finality);
+        Refusal.require(
+                selfTrade == null || guarantees.selfTrades().contains(terms.selfTrade()),
+                "the adapter '" + loaded.name() + "' does not offer the selfTrade " + selfTrade);
+        return new RouterSettings.VenueEndpoint(terms, loaded, address, secured);
+    }
+}

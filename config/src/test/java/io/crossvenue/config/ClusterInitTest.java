@@ -1,0 +1,185 @@
+package io.crossvenue.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.crossvenue.core.desk.Contract;
+import io.crossvenue.core.desk.Desk;
+import io.crossvenue.core.desk.Limits;
+import io.crossvenue.core.desk.Revision;
+import io.crossvenue.core.order.Listing;
+import io.crossvenue.core.order.Outcome;
+import io.crossvenue.platform.Address;
+import io.crossvenue.platform.Connection;
+import io.crossvenue.platform.Host;
+import io.crossvenue.platform.Loop;
+import io.crossvenue.platform.Tls;
+import io.crossvenue.platform.real.RealHost;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ClusterInitTest {
+    private static final String SEPARATE =
+            RouterConfigTest.LOCAL.replaceAll("dataDir: r.", "dataDir: data") + "tls: true\n";
+
+    @TempDir
+    Path folder;
+
+    @Test
+    void theFirstDeskHasTheFilesContractsAndAnOperatorWhoseKeyIsStoredNowhere() throws IOException {
+        Files.writeString(folder.resolve("more.csv"), "name\nSNOW\n");
+        RouterConfig config = config(RouterConfigTest.LOCAL + "contractsFile: more.csv\n");
+        String key = ClusterInit.inPlace(config).operatorKey();
+        Files.delete(folder.resolve("more.csv"));
+
+        Desk desk = Desk.EMPTY.after(
+                new Revision(1, 0, "", 0, config.settings(2).firstDesk().get()));
+        assertThat(desk.contracts()).extracting(Contract::name).containsExactly("007", "RAIN", "SNOW");
+        assertThat(desk.contract("RAIN").on("alder")).isEqualTo(new Listing("alder", "DRY", Outcome.NO));
+        assertThat(desk.limitsOf("no")).isEqualTo(new Limits(0, 2_500_500_000L, 500, 0, 2_000, 500));
+        assertThat(desk.traderWithKeyHash(Keys.hash(key)).operator()).isTrue();
+        for (Path file : files()) {
+            assertThat(Files.readString(file, StandardCharsets.ISO_8859_1)).doesNotContain(key);
+        }
+    }
+
+    @Test
+    void twoClustersFromOneFileGetDifferentIdentitiesAndSoDifferentChildIds() throws IOException {
+        String first = ClusterInit.inPlace(config(RouterConfigTest.LOCAL)).identity();
+        String elsewhere = RouterConfigTest.LOCAL.replace("dataDir: r", "dataDir: again");
+
+        assertThat(ClusterInit.inPlace(config(elsewhere)).identity()).isNotEqualTo(first);
+    }
+
+    @Test
+    void oneFolderInUseStopsItBeforeAnythingIsWritten() throws IOException {
+        RouterConfig config = config(RouterConfigTest.LOCAL + "tls: true\n");
+        Files.createFile(Files.createDirectory(folder.resolve("r2")).resolve("log"));
+
+        assertThatThrownBy(() -> ClusterInit.inPlace(config)).hasMessageContaining("r2 is in use");
+        assertThat(files()).hasSize(2);
+    }
+
+    @Test
+    void aBadSheetStopsItBeforeAnythingIsWritten() throws IOException {
+        Files.writeString(folder.resolve("traders.csv"), "name,role\nann,boss\n");
+        RouterConfig config = config(RouterConfigTest.LOCAL + "tradersFile: traders.csv\n");
+
+        assertThatThrownBy(() -> ClusterInit.inPlace(config)).hasMessageStartingWith("traders.csv line 2: role");
+        assertThat(files()).hasSize(2);
+    }
+
+    @Test
+    void aMachinesFolderHasTheSamePartsWithoutTls() throws IOException {
+        new ClusterInit(config(RouterConfigTest.LOCAL), folder.resolve("out")).create();
+
+        assertThat(folder.resolve("out/router-1").toFile().list()).containsExactlyInAnyOrder("data", "credentials");
+    }
+
+    @Test
+    void eachMachineGetsItsOwnPrivateKeyAndNoOther() throws IOException {
+        RouterConfig config = config(SEPARATE);
+        assertThatThrownBy(() -> ClusterInit.inPlace(config)).hasMessageContaining("--out");
+
+        new ClusterInit(config, folder.resolve("out")).create();
+
+        Path own = folder.resolve("out/router-1/credentials");
+        assertThat(own.toFile().list()).containsExactlyInAnyOrder("ca.pem", "router-1.pem", "router-1.key");
+        assertThat(Files.getPosixFilePermissions(own.resolve("router-1.key")))
+                .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+        assertThatThrownBy(new ClusterInit(config, folder.resolve("out"))::create)
+                .hasMessageContaining("in use");
+    }
+
+    @Test
+    void peersLetInTheirOwnClustersRoutersEvenAfterARenewalAndNobodyElse() throws Exception {
+        RouterConfig config = config(SEPARATE);
+        ClusterInit ours = new ClusterInit(config, folder.resolve("ours"));
+        ClusterInit theirs = new ClusterInit(config, folder.resolve("theirs"));
+        ours.create();
+        theirs.create();
+        Credentials issued = ours.credentials();
+        String before = Files.readString(issued.certificate("router-1"));
+        Tls stranger = theirs.credentials().router(1, true);
+
+        try (RealHost host = new RealHost()) {
+            Function<Tls, Boolean> letsIn = listen(host, issued.router(0, true));
+            assertThat(letsIn.apply(issued.router(1, true))).isTrue();
+            ours.renew();
+            assertThat(Files.readString(issued.certificate("router-1"))).isNotEqualTo(before);
+            assertThat(letsIn.apply(issued.router(1, true))).isTrue();
+            assertThat(letsIn.apply(issued.venue("alder"))).isFalse();
+            assertThat(letsIn.apply(new Tls(issued.authority(), null, null, false)))
+                    .isFalse();
+            assertThat(letsIn.apply(new Tls(issued.authority(), stranger.certificate(), stranger.key(), true)))
+                    .isFalse();
+        }
+    }
+
+    @Test
+    void aFirstDeskThatNoLeaderCouldSaveIsRefused() throws IOException {
+        Files.writeString(
+                folder.resolve("more.csv"),
+                IntStream.range(0, 60_000)
+                        .mapToObj(n -> "K" + n + "," + "t".repeat(280) + "\n")
+                        .collect(Collectors.joining("", "name,title\n", "")));
+        RouterConfig config = config(RouterConfigTest.LOCAL + "contractsFile: more.csv\n");
+
+        assertThatThrownBy(() -> ClusterInit.inPlace(config)).hasMessageContaining("admin upload");
+    }
+
+    /** Returns a probe of whether a client with some settings hears the server's greeting. */
+    private static Function<Tls, Boolean> listen(Host host, Tls server) {
+        Loop loop = host.newLoop("test");
+        Address address = host.network(server)
+                .listen(loop, new Address("127.0.0.1", 0), Greeter::new)
+                .address();
+        return client -> {
+            Greeter greeter = new Greeter();
+            host.network(client).connect(loop, address, greeter);
+            return greeter.heard.join();
+        };
+    }
+
+    private static final class Greeter implements Connection.Handler {
+        final CompletableFuture<Boolean> heard = new CompletableFuture<>();
+
+        @Override
+        public void opened(Connection connection) {
+            connection.send(ByteBuffer.allocate(1));
+        }
+
+        @Override
+        public void received(ByteBuffer bytes) {
+            bytes.position(bytes.limit());
+            heard.complete(true);
+        }
+
+        @Override
+        public void closed(String why) {
+            heard.complete(false);
+        }
+    }
+
+    private RouterConfig config(String yaml) throws IOException {
+        return RouterConfig.read(Files.writeString(folder.resolve("cluster.yaml"), yaml));
+    }
+
+    private List<Path> files() throws IOException {
+        try (Stream<Path> all = Files.walk(folder)) {
+            return all.filter(Files::isRegularFile).toList();
+        }
+    }
+}

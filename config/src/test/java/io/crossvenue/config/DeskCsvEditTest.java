@@ -1,0 +1,97 @@
+package io.crossvenue.config;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.crossvenue.core.desk.Contract;
+import io.crossvenue.core.desk.Desk;
+import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.Finality;
+import io.crossvenue.core.desk.Limits;
+import io.crossvenue.core.desk.Revision;
+import io.crossvenue.core.desk.Trader;
+import io.crossvenue.core.desk.VenueTerms;
+import io.crossvenue.core.order.Listing;
+import io.crossvenue.core.order.Outcome;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Sheets that are uploaded over contracts and traders that the desk already has. */
+class DeskCsvEditTest {
+    private static final List<String> VENUES = List.of("alder", "birch", "cedar");
+    private static final Listing WET = new Listing("alder", "WET", Outcome.YES);
+    private static final Listing DRY = new Listing("birch", "DRY", Outcome.NO);
+    private static final String KEY = "the-first-key-of-ann";
+    private static final Limits LIMITS = new Limits(10, 20_000_000, 300, 40, 50, 60);
+
+    private final Desk desk = Desk.EMPTY.after(new Revision(
+            1,
+            0,
+            "init",
+            0,
+            new DeskChange.Together(List.of(
+                    new DeskChange.PutVenues(VENUES.stream()
+                            .map(name -> new VenueTerms(
+                                    name,
+                                    Finality.ORDERED,
+                                    100,
+                                    100,
+                                    0,
+                                    new FeeEntry(null, null, null, null).schedule()))
+                            .toList()),
+                    new DeskChange.PutContracts(List.of(rain("Rain", WET, DRY))),
+                    new DeskChange.PutTraders(
+                            List.of(new Trader("ann", true, List.of(Keys.hash(KEY), "b".repeat(64)), LIMITS)))))));
+
+    @Test
+    void aContractKeepsWhateverHasNoColumn() {
+        assertThat(contract("name,title\nRAIN,Hail")).isEqualTo(rain("Hail", WET, DRY));
+        assertThat(contract("name,alder,birch,cedar\nRAIN,WET,DRY,")).isEqualTo(rain("Rain", WET, DRY));
+        assertThat(contract("name,title,alder,birch,opposite\nRAIN,Hail")).isEqualTo(rain("Hail", WET, DRY));
+        assertThat(contract("name,cedar,opposite\nRAIN,R/5,"))
+                .isEqualTo(rain("Rain", WET, DRY, new Listing("cedar", "R/5", Outcome.YES)));
+    }
+
+    @Test
+    void anEmptyCellClearsItsOwnValue() {
+        assertThat(contract("name,title,alder\nRAIN,,")).isEqualTo(rain("", DRY));
+        assertThat(contract("name,opposite\nRAIN,"))
+                .isEqualTo(rain("Rain", WET, new Listing("birch", "DRY", Outcome.YES)));
+        assertThat(contract("name,alder,birch,cedar\nRAIN,,,")).isEqualTo(rain("Rain"));
+        assertThat(trader("name,position,children\nann,,7").limits())
+                .isEqualTo(new Limits(10, 20_000_000, 300, 0, 50, 7));
+    }
+
+    @Test
+    void emptyingSomeVenuesNeverListsAContractOnTheOthers() {
+        assertThatThrownBy(() -> contract("name,alder,birch\nRAIN,,"))
+                .hasMessageContaining("line 2: this removes the last symbol");
+    }
+
+    @Test
+    void aTraderKeepsTheirRoleLimitsAndKeys() {
+        assertThat(trader("name,role\nann,trader")).isEqualTo(new Trader("ann", false, List.of(), LIMITS));
+        assertThat(trader("name,role,key\nann,," + KEY)).isEqualTo(new Trader("ann", true, List.of(), LIMITS));
+    }
+
+    @Test
+    void aTokenIdKeepsEveryDigit() {
+        String token = "21742633143463906290569050155826241533067272736897614950488156847949938836455";
+
+        assertThat(contract("name,cedar\nRAIN," + token).on("cedar"))
+                .isEqualTo(new Listing("cedar", token, Outcome.YES));
+    }
+
+    private Contract contract(String csv) {
+        return DeskCsv.contracts(csv.getBytes(UTF_8), VENUES, desk).get(0);
+    }
+
+    private Trader trader(String csv) {
+        return DeskCsv.traders(csv.getBytes(UTF_8), desk).get(0);
+    }
+
+    private static Contract rain(String title, Listing... listings) {
+        return new Contract("RAIN", title, List.of(listings));
+    }
+}

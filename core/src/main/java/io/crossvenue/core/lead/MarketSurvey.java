@@ -1,0 +1,138 @@
+package io.crossvenue.core.lead;
+
+import io.crossvenue.core.desk.Contract;
+import io.crossvenue.core.desk.ListingRules;
+import io.crossvenue.core.market.Book;
+import io.crossvenue.core.market.Ladder;
+import io.crossvenue.core.money.Dollars;
+import io.crossvenue.core.order.Arrival;
+import io.crossvenue.core.order.Level;
+import io.crossvenue.core.order.PassedOver;
+import io.crossvenue.core.order.PassedOver.Why;
+import io.crossvenue.core.order.Side;
+import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.plan.ListingState;
+import io.crossvenue.core.plan.Offer;
+import io.crossvenue.core.plan.Planner;
+import io.crossvenue.core.plan.Quote;
+import io.crossvenue.core.settle.Availability;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Describes the market that an order meets, for its quote and its explanation. It changes nothing. */
+final class MarketSurvey {
+    private final Proposals proposals;
+    private final Liquidity liquidity;
+    private final SteppingAside aside;
+    private final Tactics tactics;
+
+    MarketSurvey(Proposals proposals, Liquidity liquidity, SteppingAside aside, Tactics tactics) {
+        this.proposals = proposals;
+        this.liquidity = liquidity;
+        this.aside = aside;
+        this.tactics = tactics;
+    }
+
+    Quote quote(String contract, Terms terms) {
+        SteppingAside.Choice choice = choose(contract, terms);
+        List<Quote.Leg> legs = tactics.split(choice.offers(), terms, terms.size(), offer -> 0).stream()
+                .map(leg -> leg.priced(terms))
+                .toList();
+        return new Quote(legs, arrival(contract, terms, choice));
+    }
+
+    Arrival arrival(String contract, Terms terms) {
+        return arrival(contract, terms, choose(contract, terms));
+    }
+
+    /** A contract with no symbols of its own is expected to be unknown on some venues, but not on all. */
+    ListingState state(Book book) {
+        Contract contract = proposals.ledger().desk().contract(book.contract());
+        boolean unknown = book.state() == Book.State.UNLISTED
+                && ((contract != null && !contract.listings().isEmpty())
+                        || liquidity.books(book.contract()).stream()
+                                .allMatch(other -> other.state() == Book.State.UNLISTED));
+        ListingRules rules = liquidity.rules(book);
+        return new ListingState(
+                book.contract(),
+                book.venue(),
+                book.listing().symbol(),
+                book.state(),
+                book.feed().halted(),
+                rules.tick(),
+                Math.max(1, rules.minRestingSize()),
+                unknown);
+    }
+
+    private SteppingAside.Choice choose(String contract, Terms terms) {
+        return aside.choose(
+                contract,
+                terms,
+                terms.size(),
+                book -> liquidity.availability(book) != Availability.AWAY,
+                book -> aside.hasTime(book, OrderWork.workForNs(terms)));
+    }
+
+    private Arrival arrival(String contract, Terms terms, SteppingAside.Choice choice) {
+        List<Book> books = liquidity.books(contract);
+        List<Level> seen = liquidity.levels(books, terms.outcome(), terms.side(), 1);
+        List<PassedOver> passedOver = new ArrayList<>(0);
+        for (Book book : books) {
+            boolean hidden = choice.hidden().contains(book);
+            if (hidden
+                    || choice.offers().stream().noneMatch(offer -> offer.book().equals(book))) {
+                addBestPassedOver(passedOver, book, terms, hidden);
+            }
+        }
+        Offer best = Planner.bestSingle(choice.offers(), terms);
+        return best == null
+                ? new Arrival(seen, "", 0, 0, passedOver, 0)
+                : new Arrival(
+                        seen,
+                        best.venue(),
+                        best.size(),
+                        best.priced(terms).surplusMicros(),
+                        passedOver,
+                        choice.savingMicros());
+    }
+
+    /** Adds other firms' best level within the limit, if there is one. With {@code hidden}, the best behind the desk's own. */
+    private void addBestPassedOver(List<PassedOver> all, Book book, Terms terms, boolean hidden) {
+        Side taker = terms.yesSide();
+        Ladder ladder = book.side(taker.opposite());
+        long clear = taker.cost(liquidity.own(book.contract()).takingReach(book.venue(), taker));
+        for (int rank = 0; rank < ladder.depth(); rank++) {
+            int yesPrice = ladder.price(rank);
+            Level level = Offer.level(book, liquidity.rules(book), terms.outcome(), terms.side(), yesPrice, 0);
+            if (terms.side().cost(level.netMicros() - terms.limit() * Dollars.MICROS_PER_PRICE_UNIT) > 0) {
+                return;
+            }
+            long size = liquidity.othersSize(book, taker.opposite(), yesPrice, ladder.size(rank));
+            if (size > 0 && (!hidden || taker.cost(yesPrice) > clear)) {
+                all.add(new PassedOver(
+                        book.venue(),
+                        level.price(),
+                        size,
+                        why(book, terms, yesPrice, size, taker.cost(yesPrice) > clear)));
+                return;
+            }
+        }
+    }
+
+    private Why why(Book book, Terms terms, int yesPrice, long size, boolean behindOwn) {
+        if (!terms.options().allows(book.venue())) {
+            return Why.NOT_CHOSEN;
+        } else if (terms.options().postOnly()) {
+            return Why.POST_ONLY;
+        } else if (!proposals.ledger().mayRouteTo(book.venue())) {
+            return Why.SWITCHED_OFF;
+        } else if (book.feed().halted()) {
+            return Why.HALTED;
+        } else if (liquidity.availability(book) == Availability.AWAY) {
+            return Why.NO_CONTACT;
+        } else if (liquidity.claims(book.contract()).unclaimed(book.venue(), terms.yesSide(), yesPrice, size) == 0) {
+            return Why.CLAIMED;
+        }
+        return behindOwn ? Why.OWN_ORDER_AHEAD : Why.TERMS;
+    }
+}

@@ -1,0 +1,74 @@
+package io.crossvenue.core.lead;
+
+import io.crossvenue.core.Time;
+import io.crossvenue.core.ledger.Command;
+import io.crossvenue.core.market.Book;
+import io.crossvenue.core.order.Order;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** A leader's {@link OrderWork} for each open order: which venues it may use now, and when it is next looked at. */
+final class OrderScheduler {
+    private final Proposals proposals;
+    private final Liquidity liquidity;
+    private final Tactics tactics;
+    private final Time time;
+    private final LongConsumer attend;
+    private final Map<Long, OrderWork> works = new HashMap<>();
+
+    OrderScheduler(Proposals proposals, Liquidity liquidity, Tactics tactics, Time time, LongConsumer attend) {
+        this.proposals = proposals;
+        this.liquidity = liquidity;
+        this.tactics = tactics;
+        this.time = time;
+        this.attend = attend;
+    }
+
+    OrderWork workOf(Order open) {
+        return works.computeIfAbsent(open.number(), number -> new OrderWork(open, proposals.atMicros(), time.nowNs()));
+    }
+
+    @Nullable
+    OrderWork remove(long order) {
+        return works.remove(order);
+    }
+
+    /** Whether the order may send a child to this book now. */
+    boolean usable(Order order, OrderWork work, Book book) {
+        String venue = book.venue();
+        return liquidity.ready(book)
+                && tactics.mayUse(order, venue)
+                && (OrderWork.patient(order.terms())
+                        ? work.backoff.allows(venue, time.nowNs())
+                        : !work.backoff.givenUp(venue))
+                && work.waits.stream().noneMatch(wait -> wait.way().venue().equals(venue));
+    }
+
+    /** The order is no longer held. */
+    void release(Order order, OrderWork work) {
+        work.unplacedSinceNs = OrderWork.NEVER;
+        if (order.hold() != null) {
+            proposals.propose(new Command.MarkHeld(order.number(), null));
+        }
+    }
+
+    void now(Order order) {
+        attend.accept(order.number());
+    }
+
+    /** Only the earliest time is kept, so each decision must ask again for all that it still needs. */
+    void later(Order order, OrderWork work, long delayNs) {
+        long dueNs = time.nowNs() + delayNs;
+        long number = order.number();
+        if (work.dueNs == OrderWork.NEVER || dueNs - work.dueNs < 0) {
+            work.dueNs = dueNs;
+            work.alarm.cancel();
+            work.alarm = time.after(delayNs, () -> {
+                work.dueNs = OrderWork.NEVER;
+                attend.accept(number);
+            });
+        }
+    }
+}

@@ -1,0 +1,175 @@
+package io.crossvenue.core.ledger;
+
+import io.crossvenue.core.Refusal;
+import io.crossvenue.core.order.Amendment;
+import io.crossvenue.core.order.Child;
+import io.crossvenue.core.order.ChildState;
+import io.crossvenue.core.order.Correction;
+import io.crossvenue.core.order.Execution;
+import io.crossvenue.core.order.Fill;
+import io.crossvenue.core.order.Hold;
+import io.crossvenue.core.order.Note;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.Status;
+import io.crossvenue.core.order.Stop;
+import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.order.TradeList;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** An order being changed. {@link #build} holds the parent's life cycle: its status follows from the rest. */
+final class OrderDraft {
+    final Order old;
+    final long atMicros;
+    final long version;
+    List<Amendment> amendments;
+
+    @Nullable
+    Terms amending;
+
+    @Nullable
+    Stop stop;
+
+    boolean unanswered;
+
+    @Nullable
+    Hold hold;
+
+    int childrenMax;
+    List<Child> children;
+    List<Fill> fills;
+    List<Note> notes;
+    List<Correction> corrections;
+
+    OrderDraft(Order old, long atMicros, long version) {
+        this.old = old;
+        this.atMicros = atMicros;
+        this.version = version;
+        amendments = old.amendments();
+        amending = old.amending();
+        stop = old.stop();
+        unanswered = old.unanswered();
+        hold = old.hold();
+        childrenMax = old.childrenMax();
+        children = old.children();
+        fills = old.fills();
+        notes = old.notes();
+        corrections = old.corrections();
+    }
+
+    static <T> List<T> plus(List<T> list, T item) {
+        List<T> longer = new ArrayList<>(list.size() + 1);
+        longer.addAll(list);
+        longer.add(item);
+        return Collections.unmodifiableList(longer);
+    }
+
+    Child child(String childId) {
+        Child child = old.child(childId);
+        if (child == null) {
+            throw new Refusal(Refusal.Kind.NOT_FOUND, "unknown child '" + childId + "'");
+        }
+        return child;
+    }
+
+    void replace(Child child) {
+        List<Child> changed = new ArrayList<>(children);
+        changed.replaceAll(other -> other.id().equals(child.id()) ? child : other);
+        children = Collections.unmodifiableList(changed);
+    }
+
+    @Nullable
+    Fill fill(String childId, String execId) {
+        return TradeList.find(fills, childId, execId);
+    }
+
+    @Nullable
+    Correction correction(String childId, String id) {
+        return TradeList.find(corrections, childId, id);
+    }
+
+    Fill fillOf(Child child, Execution execution) {
+        return new Fill(
+                child.id(),
+                execution.execId(),
+                child.venue(),
+                execution.price(),
+                execution.size(),
+                execution.feeMicros(),
+                atMicros,
+                version,
+                execution.venueAtMicros(),
+                execution.liquidity());
+    }
+
+    void add(Fill fill) {
+        fills = TradeList.plus(fills, fill);
+    }
+
+    void add(Correction correction) {
+        corrections = TradeList.plus(corrections, correction);
+    }
+
+    boolean corrected() {
+        return corrections.size() > old.corrections().size();
+    }
+
+    void note(String by, String text) {
+        notes = plus(notes, new Note(atMicros, by, text));
+    }
+
+    Order build() {
+        boolean settled = true;
+        long reserved = 0;
+        for (Child child : children) {
+            settled &= child.settled();
+            reserved += child.reserved();
+        }
+        Terms terms = old.terms();
+        if (amending != null && (settled || (amending.limit() == terms.limit() && reserved <= amending.size()))) {
+            // Fills that beat the amendment stand, so the size comes down no further than to them.
+            terms = amending.with(Math.max(amending.size(), Math.min(reserved, terms.size())), amending.limit());
+            amending = null;
+        }
+        unanswered &= !settled;
+        hold = stop != null || (settled && reserved >= terms.size()) ? null : hold;
+        return new Order(
+                old.id(),
+                old.number(),
+                old.key(),
+                old.submitted(),
+                terms,
+                amendments,
+                amending,
+                stop,
+                unanswered,
+                childrenMax,
+                status(settled, terms.size() - reserved),
+                children,
+                fills,
+                old.arrival(),
+                notes,
+                old.createdAtMicros(),
+                atMicros,
+                version,
+                corrections,
+                hold,
+                old.isFinal() ? old.ended() : null);
+    }
+
+    private Status status(boolean settled, long free) {
+        if (settled && free <= 0) {
+            return Status.FILLED;
+        } else if (settled && stop != null) {
+            return stop.unlessFilled();
+        } else if (unanswered) {
+            return Status.PAUSED;
+        } else if (stop != null) {
+            return Status.CANCELLING;
+        }
+        boolean idle = hold != null && children.stream().noneMatch(child -> child.state() == ChildState.WORKING);
+        return idle || (free > 0 && children.size() >= childrenMax) ? Status.PAUSED : Status.WORKING;
+    }
+}

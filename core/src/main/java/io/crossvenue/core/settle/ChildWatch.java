@@ -1,0 +1,71 @@
+package io.crossvenue.core.settle;
+
+import io.crossvenue.core.Time;
+import io.crossvenue.core.order.Child;
+import io.crossvenue.core.order.ChildState;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.venue.VenueConnection;
+import io.crossvenue.core.venue.VenueOrder;
+import org.jspecify.annotations.Nullable;
+
+/** What one leader knows of one unsettled child, beyond what the ledger holds. */
+final class ChildWatch {
+    static final long NEVER = Long.MIN_VALUE;
+
+    final long order;
+    final VenueOrder ticket;
+    final FillCursor fills = new FillCursor();
+
+    /** How old its parent was when it was made, if that is an immediate order; else negative. */
+    final long parentAgeNs;
+
+    /** The only connection on which it may be written. Null once that chance is used or gone, and if inherited. */
+    @Nullable
+    VenueConnection boundTo;
+
+    boolean acknowledged;
+    boolean ended;
+    boolean cancelWanted;
+    boolean cancelCommitted;
+
+    /** Its resting size may have changed without our hearing, so it needs an answer although it was acknowledged. */
+    boolean doubted;
+
+    long proposedNs;
+    long writtenNs = NEVER;
+    long cancelSentNs = NEVER;
+    long waitingSinceNs = NEVER;
+    long heardNs;
+
+    /** Queries from this id on were sent after the child, or on a later connection. */
+    long firstQueryId = Long.MAX_VALUE;
+
+    long lastQueryId;
+    long lastQueryNs;
+    int asked;
+    Time.Alarm alarm = Time.Alarm.NONE;
+
+    ChildWatch(Order order, Child child, long nowNs) {
+        this.order = order.number();
+        ticket = VenueOrder.of(order.terms(), child);
+        parentAgeNs =
+                order.terms().immediate() ? Math.abs(child.createdAtMicros() - order.createdAtMicros()) * 1_000 : -1;
+        proposedNs = nowNs;
+        heardNs = nowNs;
+        follow(child);
+    }
+
+    void follow(Child child) {
+        acknowledged = child.state() != ChildState.PENDING;
+        ended = child.state().ended();
+    }
+
+    /** Resting, as far as we know, with nothing outstanding. */
+    boolean quiet() {
+        return acknowledged && !ended && !ticket.immediate() && !cancelWanted && !doubted;
+    }
+
+    long waitedNs(long nowNs) {
+        return waitingSinceNs == NEVER ? -1 : nowNs - waitingSinceNs;
+    }
+}

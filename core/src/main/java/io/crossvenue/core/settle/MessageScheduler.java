@@ -1,0 +1,210 @@
+package io.crossvenue.core.settle;
+
+import io.crossvenue.core.Time;
+import io.crossvenue.core.desk.VenueTerms;
+import java.util.Collection;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps one shard's messages to a venue within its share of the venue's limits. Cancels go first, then urgent queries,
+ * then new children, then sweeps. A page of a mass status is a query of either kind. A child waits in each queue at most
+ * once, which bounds them.
+ */
+final class MessageScheduler {
+    /** The venue's bucket and ours see a message at different times, so we stay a little inside it. */
+    private static final double RATE_SHARE = 0.97;
+
+    private static final double BURST_SEC = 0.85;
+
+    /** The last leader may just have spent the rest. */
+    private static final double START_SHARE = 0.5;
+
+    private static final double KEPT_FROM_CHILDREN = 0.2;
+    private static final double KEPT_FROM_SWEEPS = 0.3;
+    private static final long RETRY_NS = 5 * Time.MILLIS;
+
+    private final Time time;
+    private final Consumer<ChildWatch> sendCancel;
+    private final Consumer<ChildWatch> sendQuery;
+    private final Set<ChildWatch> cancels = new LinkedHashSet<>();
+    private final Set<ChildWatch> urgent = new LinkedHashSet<>();
+    private final Set<ChildWatch> sweeps = new LinkedHashSet<>();
+
+    /** By id, for children that have no watch. */
+    private final Map<String, Runnable> strayCancels = new LinkedHashMap<>();
+
+    /** Queries that no watch waits for, by their subject. They take turns with the urgent ones, so that neither starves. */
+    private final Map<Object, Runnable> asides = new LinkedHashMap<>();
+
+    private boolean asidesTurn = true;
+    private @Nullable Runnable page;
+    private double keptFromPage;
+    private TokenBucket messages;
+    private TokenBucket queries;
+    private boolean retrying;
+
+    MessageScheduler(
+            Time time, VenueTerms venue, int shards, Consumer<ChildWatch> sendCancel, Consumer<ChildWatch> sendQuery) {
+        this.time = time;
+        this.sendCancel = sendCancel;
+        this.sendQuery = sendQuery;
+        messages = bucket(venue.messagesPerSec(), shards);
+        queries = bucket(queriesPerSec(venue), shards);
+    }
+
+    void limit(VenueTerms venue, int shards) {
+        messages = bucket(venue.messagesPerSec(), shards);
+        queries = bucket(queriesPerSec(venue), shards);
+    }
+
+    /** Any child may need queries, so none is sent while those already waiting would take over a second to ask. */
+    boolean roomForChild() {
+        return cancels.isEmpty() && urgent.size() <= queries.perSec() && messages.has(KEPT_FROM_CHILDREN, time.nowNs());
+    }
+
+    /** Whether queries are so plentiful that some may be spent on a hunch. */
+    boolean roomToSpare() {
+        return messages.has(0.6, time.nowNs()) && queries.has(0.6, time.nowNs());
+    }
+
+    void childProposed() {
+        messages.take();
+    }
+
+    void cancel(ChildWatch watch) {
+        cancels.add(watch);
+        pump();
+    }
+
+    void cancelStray(String childId, Runnable send) {
+        strayCancels.put(childId, send);
+        pump();
+    }
+
+    int strayCancelsWaiting() {
+        return strayCancels.size();
+    }
+
+    void page(boolean urgently, Runnable send) {
+        page = send;
+        keptFromPage = urgently ? 0 : KEPT_FROM_SWEEPS;
+        pump();
+    }
+
+    void askAside(Object subject, Runnable send) {
+        asides.put(subject, send);
+        pump();
+    }
+
+    void forgetPage() {
+        page = null;
+    }
+
+    void ask(ChildWatch watch) {
+        sweeps.remove(watch);
+        urgent.add(watch);
+        pump();
+    }
+
+    void sweep(ChildWatch watch) {
+        sweeps.add(watch);
+        pump();
+    }
+
+    void forget(ChildWatch watch) {
+        cancels.remove(watch);
+        urgent.remove(watch);
+        sweeps.remove(watch);
+    }
+
+    void clear() {
+        cancels.clear();
+        urgent.clear();
+        sweeps.clear();
+        strayCancels.clear();
+        asides.clear();
+        forgetPage();
+    }
+
+    void overLimit(boolean query) {
+        (query ? queries : messages).drain();
+    }
+
+    private void pump() {
+        long now = time.nowNs();
+        while (!cancels.isEmpty() && messages.has(0, now)) {
+            messages.take();
+            sendCancel.accept(first(cancels));
+        }
+        while (!strayCancels.isEmpty() && messages.has(0, now)) {
+            messages.take();
+            first(strayCancels.values()).run();
+        }
+        Runnable sendPage = page;
+        if (sendPage != null && takeQuery(keptFromPage, now)) {
+            forgetPage();
+            sendPage.run();
+        }
+        while (!asides.isEmpty() && (asidesTurn || urgent.isEmpty()) && takeQuery(0, now)) {
+            asidesTurn = false;
+            first(asides.values()).run();
+        }
+        drain(urgent, 0, now);
+        drain(sweeps, KEPT_FROM_SWEEPS, now);
+        boolean idle = cancels.isEmpty()
+                && strayCancels.isEmpty()
+                && page == null
+                && asides.isEmpty()
+                && urgent.isEmpty()
+                && sweeps.isEmpty();
+        if (!retrying && !idle) {
+            retrying = true;
+            time.after(RETRY_NS, () -> {
+                retrying = false;
+                pump();
+            });
+        }
+    }
+
+    private void drain(Set<ChildWatch> waiting, double kept, long now) {
+        while (!waiting.isEmpty() && takeQuery(kept, now)) {
+            asidesTurn = true;
+            sendQuery.accept(first(waiting));
+        }
+    }
+
+    /** Spends a query, if one is left that nothing more urgent could need. */
+    boolean takeSpareQuery() {
+        return takeQuery(KEPT_FROM_SWEEPS, time.nowNs());
+    }
+
+    private boolean takeQuery(double kept, long now) {
+        boolean room = messages.has(kept, now) && queries.has(kept, now);
+        if (room) {
+            messages.take();
+            queries.take();
+        }
+        return room;
+    }
+
+    private TokenBucket bucket(int perSec, int shards) {
+        return new TokenBucket(RATE_SHARE * perSec / shards, BURST_SEC, START_SHARE, time.nowNs());
+    }
+
+    private static int queriesPerSec(VenueTerms venue) {
+        return venue.queriesPerSec() == 0 ? venue.messagesPerSec() : venue.queriesPerSec();
+    }
+
+    private static <T> T first(Collection<T> waiting) {
+        Iterator<T> all = waiting.iterator();
+        T first = all.next();
+        all.remove();
+        return first;
+    }
+}

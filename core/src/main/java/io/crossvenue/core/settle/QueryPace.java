@@ -1,0 +1,29 @@
+package io.crossvenue.core.settle;
+
+import io.crossvenue.core.Time;
+
+/**
+ * How soon a shard tries to finish its immediate orders by asking early. The sooner, the more queries turn out needless,
+ * so it settles where they are a fixed share of the children. They then go to slow venues and to orders already late.
+ */
+public final class QueryPace {
+    private static final double QUERIES_PER_CHILD = 0.21;
+    private static final double STEP = 0.002;
+    private static final double GOAL_LEAST_NS = Time.MILLIS;
+    private static final double GOAL_MOST_NS = 500 * Time.MILLIS;
+
+    private double goalNs = 50 * Time.MILLIS;
+
+    /** What is left of the goal for an order of this age. */
+    long spareNs(long ageNs) {
+        return (long) goalNs - ageNs;
+    }
+
+    void childSent() {
+        goalNs = Math.max(GOAL_LEAST_NS, goalNs * (1 - STEP * QUERIES_PER_CHILD));
+    }
+
+    void asked() {
+        goalNs = Math.min(GOAL_MOST_NS, goalNs * (1 + STEP));
+    }
+}

@@ -1,0 +1,286 @@
+package io.crossvenue.core.settle;
+
+import io.crossvenue.core.Invariant;
+import io.crossvenue.core.RoutingEvent;
+import io.crossvenue.core.Time;
+import io.crossvenue.core.desk.Finality;
+import io.crossvenue.core.desk.VenueTerms;
+import io.crossvenue.core.order.Child;
+import io.crossvenue.core.venue.Guarantees;
+import io.crossvenue.core.venue.VenueConnection;
+import io.crossvenue.core.venue.VenueOrder;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.LongUnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Goes after one venue's unsettled children with cancels and queries, until each has been settled. Both may repeat, and
+ * nothing here concludes anything from an answer or from the lack of one.
+ */
+final class StatusPoller {
+    private static final long SWEEP_EVERY_NS = 200 * Time.MILLIS;
+    private static final long SWEEP_AGE_NS = 2_000 * Time.MILLIS;
+    private static final long DOUBT_AGE_NS = 500 * Time.MILLIS;
+
+    final VenueTiming timing = new VenueTiming();
+    final VenueHealth contact;
+    final MessageScheduler outbox;
+
+    private final Time time;
+    private final QueryTiming asking;
+    private final QueryPace pace;
+    private final Gateway.Listener listener;
+
+    /** Least recently heard of first. */
+    private final Map<String, ChildWatch> watches = new LinkedHashMap<>();
+
+    private @Nullable VenueConnection line;
+    private long nextQueryId;
+    private boolean sweeping;
+
+    StatusPoller(
+            VenueTerms venue,
+            int shards,
+            long term,
+            Time time,
+            QueryTiming asking,
+            QueryPace pace,
+            Gateway.Listener listener) {
+        this.time = time;
+        this.asking = asking;
+        this.pace = pace;
+        this.listener = listener;
+        contact = new VenueHealth(time, timing);
+        outbox = new MessageScheduler(time, venue, shards, this::sendCancel, this::sendQuery);
+        // An answer to an earlier leader's query can then never pass for an answer to ours.
+        nextQueryId = (term << 36) + 1;
+    }
+
+    /** The connection that is logged on, if any. */
+    @Nullable
+    VenueConnection line() {
+        return line;
+    }
+
+    /** Without a connection, nothing is guaranteed. */
+    Guarantees guarantees() {
+        return line == null ? Guarantees.NONE : line.guarantees();
+    }
+
+    @Nullable
+    ChildWatch watch(String childId) {
+        return watches.get(childId);
+    }
+
+    int watched() {
+        return watches.size();
+    }
+
+    /** Nothing is said of the child until it has been {@link #written}. */
+    void proposed(ChildWatch watch) {
+        watches.put(watch.ticket.childId(), watch);
+        outbox.childProposed();
+    }
+
+    void written(ChildWatch watch) {
+        watch.writtenNs = time.nowNs();
+        contact.sent();
+        pace.childSent();
+        boolean hurried = watch.parentAgeNs >= 0 && outbox.roomToSpare();
+        await(watch, asking.firstAskNs(timing, hurried ? pace.spareNs(watch.parentAgeNs) : QueryTiming.NO_HURRY));
+    }
+
+    void inherited(ChildWatch watch) {
+        if (watches.putIfAbsent(watch.ticket.childId(), watch) == null) {
+            await(watch, Gateway.STUCK_NS);
+        }
+    }
+
+    /** The venue has told of the child, which the ledger now holds like this. */
+    void heard(ChildWatch watch, Child child, boolean answer, Finality finality) {
+        boolean justArrived = !watch.acknowledged;
+        watch.follow(child);
+        watch.heardNs = time.nowNs();
+        watch.doubted = child.itemised() < child.filled();
+        if (child.settled()) {
+            forget(child.id());
+        } else if (watch.quiet()) {
+            stopWaiting(watch);
+        } else if (watch.cancelCommitted && !watch.ended && (answer || justArrived)) {
+            cancelAgain(watch, justArrived && finality != Finality.ORDERED);
+        } else if (watch.waitingSinceNs == ChildWatch.NEVER) {
+            await(watch, overdueNs());
+        } else if (watch.ended) {
+            listener.count(RoutingEvent.END_BEFORE_FILLS);
+        }
+    }
+
+    /** The child's cancel has committed. */
+    void cancel(ChildWatch watch) {
+        watch.cancelCommitted = true;
+        if (watch.equals(watches.get(watch.ticket.childId())) && !watch.ended && line != null) {
+            outbox.cancel(watch);
+        }
+    }
+
+    /** The answer so far has left some of the child's fills out. The next query follows once it has all come. */
+    void readOn(ChildWatch watch) {
+        if (watch.doubted) {
+            await(watch, overdueNs());
+        }
+    }
+
+    void doubt(String childId) {
+        ChildWatch watch = watches.get(childId);
+        if (watch != null && watch.quiet() && time.nowNs() - watch.heardNs > DOUBT_AGE_NS) {
+            listener.count(RoutingEvent.FILL_SUSPECTED_FROM_FEED);
+            watch.doubted = true;
+            await(watch, overdueNs());
+        }
+    }
+
+    void forget(String childId) {
+        ChildWatch watch = watches.remove(childId);
+        if (watch != null) {
+            watch.alarm.cancel();
+            outbox.forget(watch);
+        }
+        if (watches.isEmpty()) {
+            contact.idle();
+        }
+    }
+
+    /** Reports may have been missed, so every child is asked about. */
+    void connected(VenueConnection connection) {
+        line = connection;
+        contact.connected();
+        List<ChildWatch> written =
+                watches.values().stream().filter(watch -> watch.boundTo == null).toList();
+        written.stream().filter(watch -> watch.cancelCommitted && !watch.ended).forEach(outbox::cancel);
+        written.stream().filter(watch -> !watch.quiet()).forEach(this::askNow);
+        for (ChildWatch watch : written) {
+            if (watch.quiet()) {
+                stopWaiting(watch);
+                outbox.sweep(watch);
+            }
+        }
+    }
+
+    void disconnected() {
+        line = null;
+        contact.disconnected();
+        outbox.clear();
+        for (ChildWatch watch : watches.values()) {
+            if (watch.boundTo == null && watch.waitingSinceNs == ChildWatch.NEVER) {
+                await(watch, Gateway.STUCK_NS);
+            }
+        }
+    }
+
+    void askNow(ChildWatch watch) {
+        if (line != null) {
+            outbox.ask(watch);
+        }
+        if (watch.waitedNs(time.nowNs()) >= Gateway.STUCK_NS) {
+            listener.waitChanged(watch.order);
+        }
+        await(watch, line == null ? Gateway.STUCK_NS / 4 : asking.askAgainNs(timing, watch.asked));
+    }
+
+    long newQueryId() {
+        return nextQueryId++;
+    }
+
+    /** Sends one query that no watch waits for, once there is room, and learns from its id where its fills start. With no connection it does nothing. */
+    void askAside(VenueOrder child, LongUnaryOperator afterSize) {
+        VenueConnection current = line;
+        if (current != null) {
+            outbox.askAside(child, () -> {
+                long queryId = newQueryId();
+                current.query(child, queryId, afterSize.applyAsLong(queryId));
+            });
+        }
+    }
+
+    /** The child still works. Our cancel overtook it, or was refused or lost, unless this news is simply older. */
+    private void cancelAgain(ChildWatch watch, boolean mayHaveOvertaken) {
+        boolean overdue = watch.cancelSentNs != ChildWatch.NEVER
+                && time.nowNs() - watch.cancelSentNs > timing.roundTripNs(0.9) + timing.statusLagNs();
+        if (overdue || mayHaveOvertaken) {
+            listener.count(RoutingEvent.CANCEL_REPEATED);
+            outbox.cancel(watch);
+        }
+    }
+
+    private void sendCancel(ChildWatch watch) {
+        Invariant.check(watch.cancelCommitted, "a cancel would leave before its entry has committed");
+        watch.cancelSentNs = time.nowNs();
+        contact.sent();
+        Objects.requireNonNull(line).cancel(watch.ticket);
+        if (watch.waitingSinceNs == ChildWatch.NEVER) {
+            await(watch, overdueNs());
+        }
+    }
+
+    private void sendQuery(ChildWatch watch) {
+        Invariant.check(watch.boundTo == null, "a query would overtake its child");
+        watch.lastQueryId = newQueryId();
+        watch.lastQueryNs = time.nowNs();
+        watch.firstQueryId = Math.min(watch.firstQueryId, watch.lastQueryId);
+        watch.asked++;
+        if (watch.parentAgeNs >= 0) {
+            pace.asked();
+        }
+        contact.sent();
+        Objects.requireNonNull(line).query(watch.ticket, watch.lastQueryId, watch.fills.ask(watch.lastQueryId));
+        if (watch.waitingSinceNs == ChildWatch.NEVER) {
+            watch.doubted = true;
+            await(watch, asking.firstAskNs(timing, QueryTiming.NO_HURRY));
+        }
+    }
+
+    /** How long to wait for a report that should come within a round trip. */
+    private long overdueNs() {
+        return asking.firstAskNs(timing, 2 * timing.roundTripNs(0.9) + timing.statusLagNs());
+    }
+
+    /** Notes that the child needs an answer, and asks for one after the delay. */
+    private void await(ChildWatch watch, long delayNs) {
+        long now = time.nowNs();
+        if (watch.waitingSinceNs == ChildWatch.NEVER) {
+            watch.waitingSinceNs = now;
+        }
+        watch.alarm.cancel();
+        watch.alarm = time.after(delayNs, () -> askNow(watch));
+    }
+
+    private void stopWaiting(ChildWatch watch) {
+        if (watch.waitingSinceNs != ChildWatch.NEVER) {
+            listener.waitChanged(watch.order);
+        }
+        watch.waitingSinceNs = ChildWatch.NEVER;
+        watch.asked = 0;
+        forget(watch.ticket.childId());
+        watches.put(watch.ticket.childId(), watch);
+        if (!sweeping) {
+            sweeping = true;
+            time.after(SWEEP_EVERY_NS, this::sweep);
+        }
+    }
+
+    /** A resting child's fill can be lost with no sign of it, so each is asked about in turn. */
+    private void sweep() {
+        watches.values().stream()
+                .filter(ChildWatch::quiet)
+                .findFirst()
+                .filter(watch -> line != null && time.nowNs() - watch.heardNs > SWEEP_AGE_NS)
+                .ifPresent(outbox::sweep);
+        sweeping = !watches.isEmpty();
+        if (sweeping) {
+            time.after(SWEEP_EVERY_NS, this::sweep);
+        }
+    }
+}

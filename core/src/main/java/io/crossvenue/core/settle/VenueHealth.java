@@ -1,0 +1,68 @@
+package io.crossvenue.core.settle;
+
+import io.crossvenue.core.Time;
+
+/** Judges from a venue's recent replies whether new children should go there. */
+final class VenueHealth {
+    /** A venue that lets the old connection win keeps a new leader out for two seconds. */
+    private static final long FIRST_LOGON_NS = 2_500 * Time.MILLIS;
+
+    private static final long RECONNECT_NS = 100 * Time.MILLIS;
+    private static final long HALT_NS = 250 * Time.MILLIS;
+    private static final long SILENCE_NS = 100 * Time.MILLIS;
+    private static final int SILENCE_MESSAGES = 20;
+
+    private final Time time;
+    private final VenueTiming timing;
+    private boolean connected;
+    private long expectedUntilNs;
+    private long haltedUntilNs;
+    private long unansweredSinceNs;
+    private int unanswered;
+
+    VenueHealth(Time time, VenueTiming timing) {
+        this.time = time;
+        this.timing = timing;
+        haltedUntilNs = time.nowNs();
+        expectedUntilNs = time.nowNs() + FIRST_LOGON_NS;
+    }
+
+    Availability availability() {
+        long now = time.nowNs();
+        if (!connected) {
+            return now - expectedUntilNs < 0 ? Availability.SOON : Availability.AWAY;
+        }
+        boolean silent =
+                unanswered >= SILENCE_MESSAGES && now - unansweredSinceNs > SILENCE_NS + 2 * timing.roundTripNs(0.5);
+        return silent || now - haltedUntilNs < 0 ? Availability.AWAY : Availability.READY;
+    }
+
+    void connected() {
+        connected = true;
+        heard();
+    }
+
+    void disconnected() {
+        connected = false;
+        expectedUntilNs = time.nowNs() + RECONNECT_NS;
+    }
+
+    void sent() {
+        if (unanswered++ == 0) {
+            unansweredSinceNs = time.nowNs();
+        }
+    }
+
+    void heard() {
+        unanswered = 0;
+    }
+
+    /** Nothing to wait for any more, so only a new child can show whether the venue is back. */
+    void idle() {
+        unanswered = 0;
+    }
+
+    void halted() {
+        haltedUntilNs = time.nowNs() + HALT_NS;
+    }
+}

@@ -1,0 +1,31 @@
+package io.crossvenue.core.venue;
+
+import io.crossvenue.core.desk.Finality;
+import io.crossvenue.core.desk.SelfTrade;
+import java.util.Set;
+
+/**
+ * The most that a router may rely on at a venue. The desk's terms for the venue choose within it, and the router relies
+ * on nothing that is missing here, whatever they say.
+ *
+ * @param finalities those that the venue can keep. {@link Finality#NONE} promises nothing, so it is always allowed.
+ * @param selfTrades the ways in which it can keep two of the desk's orders from trading
+ * @param listsOrders it answers {@link VenueConnection#list}
+ * @param reportsBusts it answers {@link VenueConnection#corrections}
+ */
+public record Guarantees(
+        Set<Finality> finalities, Set<SelfTrade> selfTrades, boolean listsOrders, boolean reportsBusts) {
+    public static final Guarantees ALL =
+            new Guarantees(Set.of(Finality.values()), Set.of(SelfTrade.values()), true, true);
+
+    public static final Guarantees NONE = new Guarantees(Set.of(), Set.of(), false, false);
+
+    public boolean keeps(Finality finality) {
+        return finality == Finality.NONE || finalities.contains(finality);
+    }
+
+    /** For a venue that takes no request for a list, of orders or of corrections. */
+    public Guarantees withoutLists() {
+        return new Guarantees(finalities, selfTrades, false, false);
+    }
+}

@@ -1,0 +1,39 @@
+package io.crossvenue.core.venue;
+
+import io.crossvenue.core.order.Side;
+
+/**
+ * One connection to a venue, whose logon has been answered. It writes each message at most once, in the order given, and
+ * on no other connection. No call may block.
+ */
+public interface VenueConnection {
+
+    /** What holds on this connection. */
+    Guarantees guarantees();
+
+    /**
+     * Names whatever would let a later leader shut out a child that is sent now, such as an order group. It is committed
+     * with the child's intent, and comes back as {@link VenueOrder#fence} in every call about that child.
+     */
+    default String fence() {
+        return "";
+    }
+
+    void place(VenueOrder child);
+
+    default void cancel(VenueOrder child) {
+        cancel(child.childId(), child.symbol(), child.side());
+    }
+
+    /** The router repeats a cancel until the child has ended, so one that cannot be sent yet may be dropped. */
+    void cancel(String childId, String symbol, Side side);
+
+    /** The answer echoes {@code queryId}. Its fills may be only some, starting from the cumulative size {@code afterSize}. */
+    void query(VenueOrder child, long queryId, long afterSize);
+
+    /** Asks for a page of the session's children: the open ones, and those that ended since that time on its clock. */
+    void list(String requestId, long sinceMicros, long cursor);
+
+    /** Asks for the busts and price corrections of the session's fills, from a cursor that an earlier page gave, or 0. */
+    void corrections(String requestId, long cursor);
+}

@@ -1,0 +1,49 @@
+package io.crossvenue.core.venue;
+
+import io.crossvenue.core.desk.Finality;
+import io.crossvenue.core.order.Child;
+import io.crossvenue.core.order.Intent;
+import io.crossvenue.core.order.Outcome;
+import io.crossvenue.core.order.Side;
+import io.crossvenue.core.order.Terms;
+
+/**
+ * A child in its venue's own terms.
+ *
+ * @param price in ten-thousandths of a dollar
+ * @param lastEntryMicros when a {@code deadline} venue must stop taking it, on that venue's clock; else 0
+ * @param fence what {@link VenueConnection#fence} said when the child was planned
+ */
+public record VenueOrder(
+        String childId,
+        String symbol,
+        Side side,
+        int price,
+        long size,
+        boolean immediate,
+        long lastEntryMicros,
+        boolean postOnly,
+        String fence) {
+    public static VenueOrder of(Terms terms, Child child) {
+        Intent intent = child.intent();
+        Outcome ordered = terms.outcome();
+        Outcome listed = intent.listing().outcome();
+        return new VenueOrder(
+                child.id(),
+                intent.listing().symbol(),
+                ordered.side(terms.side(), listed),
+                ordered.price(intent.price(), listed),
+                intent.size(),
+                !intent.resting(),
+                intent.lastEntryMicros(),
+                terms.options().postOnly(),
+                intent.fence());
+    }
+
+    /** Whether "not found" as of this time, in answer to a query sent after the child, is the venue's last word. */
+    public boolean cannotArrive(long asOfMicros, Finality finality, Guarantees guarantees) {
+        return lastEntryMicros != 0
+                ? guarantees.keeps(Finality.DEADLINE) && asOfMicros > lastEntryMicros
+                : finality == Finality.ORDERED && guarantees.keeps(finality);
+    }
+}

@@ -1,0 +1,57 @@
+package io.crossvenue.core.venue;
+
+import io.crossvenue.core.order.ChildState;
+import io.crossvenue.core.order.Execution;
+import java.util.List;
+
+/** What a venue says of a child, with its own prices and on its own clock. */
+public sealed interface VenueReport {
+    String childId();
+
+    long atMicros();
+
+    /**
+     * The child's state and cumulative size, with any of its fills.
+     *
+     * @param queryId 0 unless this answers a query
+     * @param asOfMicros when it held
+     */
+    record Found(
+            String childId,
+            long atMicros,
+            long queryId,
+            long asOfMicros,
+            ChildState state,
+            long filled,
+            List<Execution> executions,
+            Trouble trouble,
+            String reason)
+            implements VenueReport {
+        /** The reason of a child that was cancelled because the desk asked. */
+        public static final String REQUESTED = "requested";
+
+        public boolean cancelledOnRequest() {
+            return state == ChildState.CANCELLED && reason.equals(REQUESTED);
+        }
+    }
+
+    /** An answer that the venue did not have the child. */
+    record NotFound(String childId, long atMicros, long queryId, long asOfMicros) implements VenueReport {}
+
+    /** A refused cancel or query, or a reject that is not known to be final. It proves nothing. */
+    record Unclear(String childId, long atMicros, About about, Trouble trouble) implements VenueReport {}
+
+    /** Which request an unclear reply was to. */
+    enum About {
+        ORDER,
+        CANCEL,
+        QUERY
+    }
+
+    /** What a reply says of the venue as a whole. */
+    enum Trouble {
+        NONE,
+        RATE_LIMIT,
+        HALTED
+    }
+}

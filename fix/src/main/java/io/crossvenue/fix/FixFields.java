@@ -1,0 +1,231 @@
+package io.crossvenue.fix;
+
+import java.nio.charset.StandardCharsets;
+import java.time.DateTimeException;
+import java.time.LocalDate;
+import java.time.LocalTime;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A received message, valid only during the call that delivers it. A field that is missing or has the wrong form
+ * throws {@link MalformedException}.
+ */
+public final class FixFields {
+    private static final String TIME_SHAPE = "00000000-00:00:00.000000000";
+
+    private final byte[] bytes;
+    /** For each field: its tag, and where its value starts and ends. */
+    private final int[] index;
+
+    private final int from;
+    private final int size;
+    private final int textBytesMax;
+    private final @Nullable Defect defect;
+
+    FixFields(byte[] bytes, int[] index, int from, int size, int textBytesMax, @Nullable Defect defect) {
+        this.bytes = bytes;
+        this.index = index;
+        this.from = from;
+        this.size = size;
+        this.textBytesMax = textBytesMax;
+        this.defect = defect;
+    }
+
+    /** The same message, valid for as long as it is kept. */
+    public FixFields copy() {
+        int start = size == 0 ? 0 : index[1];
+        int[] moved = Arrays.copyOf(index, 3 * size);
+        for (int i = 0; i < moved.length; i++) {
+            moved[i] -= i % 3 == 0 ? 0 : start;
+        }
+        byte[] values = Arrays.copyOfRange(bytes, start, start + length());
+        return new FixFields(values, moved, from, size, textBytesMax, defect);
+    }
+
+    /** How many bytes lie between the start of the first value and the end of the last. */
+    public int length() {
+        return size == 0 ? 0 : index[3 * size - 1] - index[1];
+    }
+
+    public @Nullable Defect defect() {
+        return defect;
+    }
+
+    /** How many fields there are between BodyLength and CheckSum. */
+    public int size() {
+        return size;
+    }
+
+    public int tagAt(int position) {
+        return index[3 * position];
+    }
+
+    /** The message's type, or 0 for one whose name has several characters. */
+    public char type() {
+        String type = value(Tag.MSG_TYPE);
+        return type.length() == 1 ? type.charAt(0) : 0;
+    }
+
+    public boolean has(int tag) {
+        return indexOf(tag, from) >= 0;
+    }
+
+    /** How many times the tag appears. */
+    public int count(int tag) {
+        int count = 0;
+        for (int at = indexOf(tag, from); at >= 0; at = indexOf(tag, at + 1)) {
+            count++;
+        }
+        return count;
+    }
+
+    public boolean flag(int tag) {
+        return has(tag) && character(tag) == 'Y';
+    }
+
+    public char character(int tag) {
+        String value = value(tag);
+        if (value.length() != 1) {
+            throw malformed(tag, "one character");
+        }
+        return value.charAt(0);
+    }
+
+    /** The field's bytes, read as UTF-8. */
+    public String text(int tag) {
+        int at = find(tag);
+        if (index[at + 2] - index[at + 1] > textBytesMax) {
+            throw malformed(tag, "at most " + textBytesMax + " bytes");
+        }
+        return excerpt(tag);
+    }
+
+    /** The same for free text, which is cut short where {@link #text} would refuse it. */
+    public String excerpt(int tag) {
+        int at = find(tag);
+        int length = Math.min(textBytesMax, index[at + 2] - index[at + 1]);
+        return new String(bytes, index[at + 1], length, StandardCharsets.UTF_8);
+    }
+
+    public long number(int tag) {
+        return decimal(tag, 0);
+    }
+
+    public long number(int tag, long least, long most) {
+        long number = number(tag);
+        if (number < least || number > most) {
+            throw malformed(tag, "from " + least + " to " + most);
+        }
+        return number;
+    }
+
+    /** The value times 10 to the power of {@code decimals}, exactly. */
+    public long decimal(int tag, int decimals) {
+        String value = value(tag);
+        boolean negative = value.charAt(0) == '-';
+        boolean fraction = false;
+        boolean digits = false;
+        int missing = decimals;
+        long scaled = 0;
+        for (int i = negative ? 1 : 0; i < value.length(); i++) {
+            char c = value.charAt(i);
+            if (c == '.' && !fraction) {
+                fraction = true;
+            } else if (c < '0' || c > '9' || (fraction && missing == 0 && c != '0')) {
+                throw malformed(
+                        tag, decimals == 0 ? "a whole number" : "a number with up to " + decimals + " decimals");
+            } else {
+                digits = true;
+                if (!fraction || missing > 0) {
+                    scaled = append(tag, scaled, c - '0');
+                    missing -= fraction ? 1 : 0;
+                }
+            }
+        }
+        if (!digits) {
+            throw malformed(tag, "a number");
+        }
+        for (; missing > 0; missing--) {
+            scaled = append(tag, scaled, 0);
+        }
+        return negative ? -scaled : scaled;
+    }
+
+    /** A UTC timestamp with up to nine decimals, as microseconds since the epoch. */
+    public long micros(int tag) {
+        String value = value(tag);
+        boolean shaped = value.length() >= 17 && value.length() != 18 && value.length() <= TIME_SHAPE.length();
+        for (int i = 0; shaped && i < value.length(); i++) {
+            char c = value.charAt(i);
+            shaped = TIME_SHAPE.charAt(i) == (c >= '0' && c <= '9' ? '0' : c);
+        }
+        if (!shaped) {
+            throw malformed(tag, "a time like 20270131-23:59:59.123456");
+        }
+        try {
+            LocalDate date = LocalDate.of(digits(value, 0, 4), digits(value, 4, 6), digits(value, 6, 8));
+            LocalTime time = LocalTime.of(digits(value, 9, 11), digits(value, 12, 14), digits(value, 15, 17));
+            return (date.toEpochDay() * 86_400 + time.toSecondOfDay()) * 1_000_000 + digits(value, 18, 24);
+        } catch (DateTimeException e) {
+            throw malformed(tag, "a time that exists");
+        }
+    }
+
+    /** The entries of a repeating group, each as the message from that entry onward. */
+    public List<FixFields> group(int countTag, int firstTag) {
+        List<FixFields> entries = new ArrayList<>();
+        for (int at = indexOf(firstTag, from); at >= 0; at = indexOf(firstTag, at + 1)) {
+            entries.add(new FixFields(bytes, index, at, size, textBytesMax, defect));
+        }
+        if (entries.size() != (has(countTag) ? number(countTag) : 0)) {
+            throw malformed(countTag, "the number of entries, " + entries.size());
+        }
+        return entries;
+    }
+
+    /** One character for each byte. */
+    private String value(int tag) {
+        int at = find(tag);
+        return new String(bytes, index[at + 1], index[at + 2] - index[at + 1], StandardCharsets.ISO_8859_1);
+    }
+
+    private int find(int tag) {
+        int position = indexOf(tag, from);
+        if (position < 0) {
+            throw new MalformedException("tag " + tag + " is missing");
+        }
+        return 3 * position;
+    }
+
+    private int indexOf(int tag, int first) {
+        for (int position = first; position < size; position++) {
+            if (tagAt(position) == tag) {
+                return position;
+            }
+        }
+        return -1;
+    }
+
+    private static long append(int tag, long number, int digit) {
+        if (number > (Long.MAX_VALUE - digit) / 10) {
+            throw malformed(tag, "a smaller number");
+        }
+        return number * 10 + digit;
+    }
+
+    /** Positions past the end count as zeros. */
+    private static int digits(String value, int start, int end) {
+        int number = 0;
+        for (int i = start; i < end; i++) {
+            number = number * 10 + (i < value.length() ? value.charAt(i) - '0' : 0);
+        }
+        return number;
+    }
+
+    private static MalformedException malformed(int tag, String expected) {
+        return new MalformedException("tag " + tag + " must be " + expected);
+    }
+}

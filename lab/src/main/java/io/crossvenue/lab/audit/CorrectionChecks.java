@@ -1,0 +1,88 @@
+package io.crossvenue.lab.audit;
+
+import io.crossvenue.lab.audit.Parent.Child;
+import java.util.Comparator;
+import java.util.List;
+
+/** Checks that an order's trader ends with what the venues have, after busts, new prices and settlements by hand. */
+final class CorrectionChecks {
+    /** What a venue did less than this long before the traders left need not have reached them. */
+    private static final long HEARD_WITHIN_MICROS = 10_000_000;
+
+    private final RunFacts run;
+    private final Audit.Options options;
+    private final Violations violations;
+
+    CorrectionChecks(RunFacts run, Audit.Options options, Violations violations) {
+        this.run = run;
+        this.options = options;
+        this.violations = violations;
+    }
+
+    void check(Parent parent) {
+        List<Line> made = parent.children.stream()
+                .flatMap(child -> child.corrections.stream())
+                .toList();
+        if (parent.settledByHand()) {
+            checkSettled(parent, made);
+            return;
+        }
+        for (Line report : parent.reports) {
+            List<Line> before = until(made, report.t + options.clockSlackMicros());
+            if (report.corrections > before.size() || report.sizeChange < -busted(before) || report.sizeChange > 0) {
+                violations.add("correction-invented", told(parent, report) + ", when venues had " + state(before));
+                return;
+            }
+        }
+        List<Line> due = until(made, run.tradersLeft() - HEARD_WITHIN_MICROS);
+        parent.reports.stream()
+                .max(Comparator.comparingLong(report -> report.corrections))
+                .filter(most -> most.corrections < due.size() || most.sizeChange > -busted(due))
+                .ifPresent(most -> violations.add("correction-missed", told(parent, most) + ", of " + state(due)));
+    }
+
+    /** The operator's word may be wrong for a while, but the child must end and the books must come right. */
+    private void checkSettled(Parent parent, List<Line> made) {
+        long due = run.tradersLeft() - HEARD_WITHIN_MICROS;
+        Line last = parent.reports.stream()
+                .max(Comparator.<Line>comparingLong(report -> report.corrections)
+                        .thenComparingLong(report -> report.size))
+                .orElseThrow();
+        Line ending = parent.ending();
+        if (ending == null || ending.t > due) {
+            return;
+        }
+        for (Child child : parent.children) {
+            if (child.done == null && child.order.t <= due) {
+                violations.add("open-child", child + " was never ended, though its order was settled by hand");
+            }
+        }
+        List<Line> fills = parent.fills();
+        boolean quiet =
+                until(fills, due).size() == fills.size() && until(made, due).size() == made.size();
+        long net = parent.filled() - busted(made);
+        if (quiet && last.size + last.sizeChange != net) {
+            violations.add(
+                    "final-total",
+                    parent.id + " was settled by hand and shows " + (last.size + last.sizeChange)
+                            + " after corrections, but venues have " + net);
+        }
+    }
+
+    private static List<Line> until(List<Line> lines, long t) {
+        return lines.stream().filter(line -> line.t <= t).toList();
+    }
+
+    private static long busted(List<Line> corrections) {
+        return -corrections.stream().mapToLong(line -> line.sizeChange).sum();
+    }
+
+    private static String told(Parent parent, Line report) {
+        return parent.id + ": heard of " + report.corrections + " corrections for " + report.sizeChange + " by t="
+                + report.t;
+    }
+
+    private static String state(List<Line> corrections) {
+        return corrections.size() + " for " + -busted(corrections);
+    }
+}

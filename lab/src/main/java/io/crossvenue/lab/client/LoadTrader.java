@@ -1,0 +1,181 @@
+package io.crossvenue.lab.client;
+
+import io.crossvenue.lab.traffic.PlannedOrder;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One trader: a line to some router, which is replaced when it fails, and the orders that have not ended. */
+final class LoadTrader implements TraderLine.Listener {
+    private static final long REDIAL_NS = 200_000_000;
+    private static final long STAY_PER_SUBMIT_MICROS = 300_000;
+    private static final long STAY_MAX_MICROS = 6_000_000;
+    private static final long REDIAL_STEP_NS = 1_000_000;
+
+    private final TradingFloor floor;
+    private final int number;
+    private final int home;
+    private final Map<String, ClientOrder> tickets = new LinkedHashMap<>();
+    private @Nullable TraderLine line;
+    private int router;
+    private boolean up;
+    private int failedDials;
+    private long dialledMicros;
+    private String cursor = "";
+
+    LoadTrader(TradingFloor floor, int number) {
+        this.floor = floor;
+        this.number = number;
+        home = number % floor.routers();
+        router = home;
+    }
+
+    void place(PlannedOrder order) {
+        wake();
+        ClientOrder ticket = new ClientOrder(floor, this, order);
+        tickets.put(order.clientOrderId(), ticket);
+        ticket.start();
+    }
+
+    void forget(PlannedOrder order) {
+        tickets.remove(order.clientOrderId());
+    }
+
+    Collection<ClientOrder> tickets() {
+        return tickets.values();
+    }
+
+    /** Null between a failure and the next dial, which sends all that is waiting. */
+    @Nullable
+    TraderLine line() {
+        return line;
+    }
+
+    int router() {
+        return router;
+    }
+
+    boolean isUp() {
+        return up;
+    }
+
+    void dial(int to) {
+        hangUp();
+        router = to;
+        dialledMicros = floor.now();
+        List<TraderLine.Open> open = new ArrayList<>();
+        tickets.values().forEach(ticket -> ticket.addIfOpen(open));
+        line = floor.dialer().open(number, router, new TraderLine.Resume(cursor, open), this);
+        List.copyOf(tickets.values()).forEach(ClientOrder::lineReplaced);
+    }
+
+    /** Leaves an unfit router, if there is news to wait for or {@code evenIfIdle}. Returns whether this one moved. */
+    boolean leave(int unfit, boolean evenIfIdle) {
+        boolean move = router == unfit && line != null && (evenIfIdle || isWaiting()) && mayMove();
+        if (move) {
+            dial(nextRouter());
+        }
+        return move;
+    }
+
+    /** Dials now, if there is no line to a fit router and one could be had. */
+    void wake() {
+        RouterWatch watch = floor.watch();
+        if ((line == null || (!watch.fit(router) && mayMove()))
+                && failedDials <= floor.routers()
+                && watch.fit(nextRouter())) {
+            dial(nextRouter());
+        }
+    }
+
+    /** A router is ready again after none was. */
+    void wakeIfWaiting() {
+        if (line == null && isWaiting()) {
+            dial(nextRouter());
+        }
+    }
+
+    /** Keeps traders spread over all routers after one has come back. Returns whether this one moved. */
+    boolean returnHomeIfIdle() {
+        boolean move = up && router != home && floor.watch().ready(home) && !isWaiting();
+        if (move) {
+            dial(home);
+        }
+        return move;
+    }
+
+    void hangUp() {
+        if (line != null) {
+            line.close();
+        }
+        line = null;
+        up = false;
+    }
+
+    @Override
+    public void up() {
+        up = true;
+        failedDials = 0;
+    }
+
+    @Override
+    public void streamed(OrderUpdate order) {
+        read(order, ClientRecord.STREAMED);
+    }
+
+    @Override
+    public void read(OrderUpdate order, long askedMicros) {
+        ClientOrder ticket = tickets.get(order.clientOrderId());
+        if (ticket != null) {
+            ticket.heard(order, askedMicros);
+        } else if (floor.isOurs(order.clientOrderId())) {
+            floor.record().report(floor.now(), order, askedMicros);
+        }
+    }
+
+    @Override
+    public void reached(String next) {
+        cursor = next;
+    }
+
+    @Override
+    public void down(String why) {
+        floor.lineFailed(router, why);
+        line = null;
+        up = false;
+        failedDials++;
+        redial();
+    }
+
+    /** Those who wait for an answer move at once. The rest follow over a second, so as not to delay them. */
+    private void redial() {
+        if (isWaiting()) {
+            wake();
+        }
+        if (line == null) {
+            floor.later(REDIAL_NS + number * 7L % 1000 * REDIAL_STEP_NS, () -> {
+                if (line == null) {
+                    dial(nextRouter());
+                }
+            });
+        }
+    }
+
+    /** Each move repeats every unanswered submit, which would feed an overload. So the more there are, the rarer. */
+    private boolean mayMove() {
+        long unanswered =
+                tickets.values().stream().filter(ClientOrder::submitting).count();
+        return floor.now() - dialledMicros >= Math.min(STAY_MAX_MICROS, unanswered * STAY_PER_SUBMIT_MICROS);
+    }
+
+    private boolean isWaiting() {
+        return tickets.values().stream().anyMatch(ClientOrder::expectsNewsSoon);
+    }
+
+    private int nextRouter() {
+        return floor.watch().another(router, number / floor.routers());
+    }
+}

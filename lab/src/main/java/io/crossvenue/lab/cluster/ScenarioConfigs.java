@@ -1,0 +1,122 @@
+package io.crossvenue.lab.cluster;
+
+import io.crossvenue.config.ClusterInit;
+import io.crossvenue.config.Keys;
+import io.crossvenue.config.RouterConfig;
+import io.crossvenue.config.YamlFile;
+import io.crossvenue.lab.load.TraderKeys;
+import io.crossvenue.lab.scenario.PublishedTerms;
+import io.crossvenue.lab.scenario.Scenario;
+import io.crossvenue.lab.scenario.ScenarioFile;
+import io.crossvenue.venue.config.VenueConfig;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * A scenario, written out as the files that routers and venues start from.
+ *
+ * @param keys the traders', by number
+ */
+record ScenarioConfigs(
+        Path routersFile,
+        RouterConfig routers,
+        List<VenueConfig> venues,
+        List<String> keys,
+        ClusterInit.Result created) {
+    /** Creates the cluster, unless the folder holds one. The ports are always chosen afresh.  */
+    static ScenarioConfigs write(Scenario scenario, ClusterFolder folder, Ports ports, long pricesStartMicros)
+            throws IOException {
+        boolean resumed = Files.exists(folder.created());
+        if (resumed) {
+            checkSameDesk(scenario, ScenarioFile.read(folder.scenario(), List.of()), folder);
+        } else {
+            Folders.writePrivately(
+                    folder.traderKeys(),
+                    TraderKeys.text(Stream.generate(Keys::newKey)
+                            .limit(scenario.traders())
+                            .toList()));
+        }
+        Files.writeString(folder.scenario(), scenario.source().toPrettyString() + "\n");
+        List<String> keys = TraderKeys.read(folder.traderKeys(), scenario.traders());
+
+        List<Map<String, Object>> routers = new ArrayList<>();
+        for (int id = 0; id < scenario.cluster().routers(); id++) {
+            routers.add(Map.of(
+                    "http", ports.take(), "fix", ports.take(), "peer", ports.take(), "dataDir", folder.dataDir(id)));
+        }
+        List<VenueConfig> venues = new ArrayList<>();
+        for (String name : scenario.venueNames()) {
+            VenueConfig venue = scenario.venueConfig(
+                    name, pricesStartMicros, ports.take(), ports.take(), ports.take(), folder.venueRecord(name));
+            YamlFile.write(venueFile(folder, name), venue);
+            venues.add(venue);
+        }
+        Path routersFile = folder.config("routers.yaml");
+        Map<String, Object> routerKeys = routerKeys(scenario, routers, venues, folder);
+
+        RouterConfig config = RouterConfig.write(routersFile, routerKeys);
+        if (!resumed) {
+            Folders.writePrivately(folder.created(), JsonCalls.JSON.writeValueAsString(ClusterInit.inPlace(config)));
+        }
+        return new ScenarioConfigs(
+                routersFile,
+                config,
+                venues,
+                keys,
+                JsonCalls.JSON.readValue(folder.created().toFile(), ClusterInit.Result.class));
+    }
+
+    static Path venueFile(ClusterFolder folder, String name) {
+        return folder.config("venue-" + name + ".yaml");
+    }
+
+    private static Map<String, Object> routerKeys(
+            Scenario scenario, List<Map<String, Object>> routers, List<VenueConfig> venues, ClusterFolder folder)
+            throws IOException {
+        Map<String, Object> venueEntries = new LinkedHashMap<>();
+        venues.forEach(venue -> venueEntries.put(venue.name(), PublishedTerms.of(venue)));
+        Map<String, Object> keys = new LinkedHashMap<>();
+        keys.put("routers", routers);
+        keys.put("shards", scenario.cluster().shards());
+        keys.put("replicas", scenario.cluster().replicasOfEachShard());
+        keys.put("faultHooks", true);
+        keys.put("witnessDir", Files.isWritable(Path.of("/dev/shm")) ? Path.of("/dev/shm") : folder.scratch());
+        keys.put("tradersFile", folder.traderKeys());
+        keys.put(
+                "contractsFile",
+                Files.write(
+                        folder.config("contracts.csv"),
+                        Stream.concat(
+                                        Stream.of("name"),
+                                        IntStream.range(0, scenario.contracts()).mapToObj(Scenario::contractName))
+                                .toList()));
+        keys.put("venues", venueEntries);
+        return keys;
+    }
+
+    /** The routers took these from the first scenario and will not read them again. */
+    private static void checkSameDesk(Scenario now, Scenario before, ClusterFolder folder) {
+        if (!desk(now).equals(desk(before))) {
+            throw new IllegalArgumentException(folder.root() + " holds a cluster with other routers, traders, contracts"
+                    + " or venue terms; leave the scenario out to resume it, or choose another folder");
+        }
+    }
+
+    private static List<Object> desk(Scenario scenario) {
+        return List.of(
+                scenario.cluster(),
+                scenario.traders(),
+                scenario.contracts(),
+                scenario.venueNames(),
+                scenario.venues().values().stream()
+                        .map(venue -> List.of(venue.finality(), venue.tick(), venue.fee()))
+                        .toList());
+    }
+}

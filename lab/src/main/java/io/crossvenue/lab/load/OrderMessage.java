@@ -1,0 +1,103 @@
+package io.crossvenue.lab.load;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import io.crossvenue.api.json.Words;
+import io.crossvenue.core.money.Dollars;
+import io.crossvenue.core.order.Status;
+import io.crossvenue.core.order.Terms;
+import io.crossvenue.lab.client.OrderUpdate;
+import io.crossvenue.lab.traffic.PlannedOrder;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.json.JsonObject;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the load needs from an answer or a stream's message. Fills are skipped unparsed.
+ *
+ * @param order null if the message is not an order
+ * @param cursor empty unless it came on a stream
+ * @param detail a problem's explanation
+ */
+record OrderMessage(@Nullable OrderUpdate order, String cursor, boolean live, String detail) {
+    private static final JsonFactory JSON = new JsonFactory();
+
+    static Buffer submit(PlannedOrder order) {
+        Terms terms = order.terms();
+        JsonObject body = new JsonObject()
+                .put("clientOrderId", order.clientOrderId())
+                .put("contract", order.contract())
+                .put("side", terms.side().name().toLowerCase(Locale.ROOT))
+                .put("size", terms.size())
+                .put("limit", Dollars.priceText(terms.limit()))
+                .put("timeInForce", terms.timeInForce().name().toLowerCase(Locale.ROOT));
+        if (terms.expireAtMicros() != 0) {
+            body.put("expireAt", Words.time(terms.expireAtMicros()));
+        }
+        if (terms.options().enterByMicros() != 0) {
+            body.put("enterBy", Words.time(terms.options().enterByMicros()));
+        }
+        return body.toBuffer();
+    }
+
+    static OrderMessage read(String text) {
+        String orderId = "";
+        String clientOrderId = "";
+        String status = "";
+        String cursor = "";
+        String detail = "";
+        long filled = 0;
+        boolean live = false;
+        OrderUpdate.Corrected corrected = OrderUpdate.Corrected.NOTHING;
+        try (JsonParser json = JSON.createParser(text)) {
+            json.nextToken();
+            for (String key = json.nextFieldName(); key != null; key = json.nextFieldName()) {
+                json.nextToken();
+                switch (key) {
+                    case "orderId" -> orderId = json.getText();
+                    case "clientOrderId" -> clientOrderId = json.getText();
+                    case "status" -> status = json.getText();
+                    case "filled" -> filled = json.getLongValue();
+                    case "children", "corrections" -> corrected = withItems(corrected, json);
+                    case "cursor" -> cursor = json.getText();
+                    case "live" -> live = true;
+                    case "detail" -> detail = json.getText();
+                    default -> json.skipChildren();
+                }
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException("a router sent something that is not JSON", e);
+        }
+        OrderUpdate order = orderId.isEmpty() || status.isEmpty() || !detail.isEmpty()
+                ? null
+                : new OrderUpdate(
+                        clientOrderId, orderId, Status.valueOf(status.toUpperCase(Locale.ROOT)), filled, corrected);
+        return new OrderMessage(order, cursor, live, detail);
+    }
+
+    /** Reads a list of children or of corrections, whose items are flat. */
+    private static OrderUpdate.Corrected withItems(OrderUpdate.Corrected before, JsonParser json) throws IOException {
+        OrderUpdate.Corrected corrected = before;
+        while (json.nextToken() == JsonToken.START_OBJECT) {
+            String kind = "";
+            long size = 0;
+            for (String key = json.nextFieldName(); key != null; key = json.nextFieldName()) {
+                json.nextToken();
+                switch (key) {
+                    case "kind" -> kind = json.getText();
+                    case "size" -> size = json.getLongValue();
+                    case "byHand" -> corrected = json.getBooleanValue() ? corrected.settledByHand() : corrected;
+                    default -> json.skipChildren();
+                }
+            }
+            if (!kind.isEmpty()) {
+                corrected = corrected.plus(kind.equals("bust") ? -size : kind.equals("late-fill") ? size : 0);
+            }
+        }
+        return corrected;
+    }
+}

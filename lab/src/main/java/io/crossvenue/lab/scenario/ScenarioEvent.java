@@ -1,0 +1,157 @@
+package io.crossvenue.lab.scenario;
+
+import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import io.crossvenue.venue.config.VenueEvent;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Something that a scenario makes happen. */
+public sealed interface ScenarioEvent {
+    /** As a venue or a target: every one. */
+    String ALL = "all";
+
+    /** Counted from the end of the warm-up. */
+    double atSec();
+
+    /** Extra orders from different traders on one contract. What is absent is as under {@code orders}. */
+    record Burst(
+            double atSec,
+            String contract,
+            int orders,
+            double withinMs,
+            Sides side,
+            OrderFlow.@Nullable Size size,
+            @Nullable Double iocShare,
+            @Nullable List<BigDecimal> reach)
+            implements ScenarioEvent {
+        public Burst {
+            Bounds.present("contract", contract);
+            Bounds.within("orders", orders, 1, 1_000_000);
+            Bounds.within("withinMs", withinMs, 0, 1e9);
+            Bounds.present("side", side);
+            Bounds.within("iocShare", iocShare, 0, 1);
+            if (reach != null) {
+                Bounds.range("reach", reach, -1, 1);
+            }
+        }
+    }
+
+    /** A new order rate, a new feed rate, or both. */
+    record Rate(
+            double atSec, @Nullable Double perSec, @Nullable Double updatesPerSec) implements ScenarioEvent {
+        public Rate {
+            Bounds.require(perSec != null || updatesPerSec != null, "perSec is missing");
+            Bounds.within("perSec", perSec, 0, OrderFlow.PER_SEC_MAX);
+            Bounds.within("updatesPerSec", updatesPerSec, 0, 1e8);
+        }
+    }
+
+    /**
+     * An event that venues play, and undo, themselves.
+     *
+     * @param venue a name, or {@link #ALL}
+     */
+    record AtVenues(double atSec, String venue, VenueEvent event) implements ScenarioEvent {}
+
+    /**
+     * A fault of routers.
+     *
+     * @param target {@code leader} or {@code follower} of the shard that holds C0, a router's number, or {@link #ALL};
+     *     or else several routers' numbers
+     * @param forSec absent to last until the time is over
+     * @param disk what a killed router finds when it restarts
+     * @param reboot whether a killed router also loses its witness, as when its machine restarts
+     * @param ms how far a skewed clock is moved
+     */
+    record AtRouters(
+            double atSec,
+            @JsonProperty("do") Fault fault,
+
+            @JsonFormat(with = JsonFormat.Feature.ACCEPT_SINGLE_VALUE_AS_ARRAY)
+            List<String> target,
+
+            @Nullable Double forSec,
+            Disk disk,
+            boolean reboot,
+            double ms)
+            implements ScenarioEvent {
+        public static final String LEADER = "leader";
+        public static final String FOLLOWER = "follower";
+
+        public AtRouters {
+            Bounds.present("target", target);
+            Bounds.require(
+                    target.stream()
+                                    .allMatch(each -> each != null
+                                            && each.matches(
+                                                    target.size() == 1
+                                                            ? "leader|follower|all|[0-9]{1,4}"
+                                                            : "[0-9]{1,4}"))
+                            && !target.isEmpty(),
+                    "target must be leader, follower, all, a router's number or a list of numbers, not "
+                            + (target.size() == 1 ? target.get(0) : target));
+            Bounds.within("forSec", forSec, 0, 1e7);
+            Bounds.require(disk == null || disk == Disk.KEPT || fault == Fault.KILL, "disk is only for kill");
+            Bounds.require(!reboot || fault == Fault.KILL, "reboot is only for kill");
+            Bounds.require(ms == 0 || fault == Fault.CLOCK_SKEW, "ms is only for clockSkew");
+            Bounds.within("ms", ms, -1e11, 1e11);
+            disk = Objects.requireNonNullElse(disk, Disk.KEPT);
+        }
+
+        /** The routers that the target means, out of so many. {@code holder} finds the leader or a follower. */
+        public List<Integer> routers(int count, Function<String, List<Integer>> holder) {
+            return switch (target.get(0)) {
+                case ALL -> IntStream.range(0, count).boxed().toList();
+                case LEADER, FOLLOWER -> holder.apply(target.get(0));
+                default -> target.stream().map(Integer::valueOf).distinct().toList();
+            };
+        }
+    }
+
+    /** Which way a burst trades. */
+    enum Sides {
+        @JsonProperty("buy")
+        BUY,
+        @JsonProperty("sell")
+        SELL,
+        @JsonProperty("both")
+        BOTH;
+
+        double buyShare() {
+            return switch (this) {
+                case BUY -> 1;
+                case SELL -> 0;
+                case BOTH -> 0.5;
+            };
+        }
+    }
+
+    /** What can be done to a router. */
+    enum Fault {
+        @JsonProperty("kill")
+        KILL,
+        @JsonProperty("pause")
+        PAUSE,
+        @JsonProperty("isolate")
+        ISOLATE,
+        @JsonProperty("venueIsolate")
+        VENUE_ISOLATE,
+        @JsonProperty("clockSkew")
+        CLOCK_SKEW
+    }
+
+    /** A killed router's data folder. {@code OLD} is the folder as it was when the warm-up ended. */
+    enum Disk {
+        @JsonProperty("kept")
+        KEPT,
+        @JsonProperty("empty")
+        EMPTY,
+        @JsonProperty("old")
+        OLD
+    }
+}

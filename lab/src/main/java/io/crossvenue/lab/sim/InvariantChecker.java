@@ -1,0 +1,254 @@
+package io.crossvenue.lab.sim;
+
+import io.crossvenue.core.Refusal;
+import io.crossvenue.core.RoutingEvent;
+import io.crossvenue.core.desk.Kill;
+import io.crossvenue.core.order.Child;
+import io.crossvenue.core.order.Fill;
+import io.crossvenue.core.order.Holding;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.Status;
+import io.crossvenue.lab.audit.Violations;
+import io.crossvenue.lab.scenario.Scenario;
+import io.crossvenue.platform.Host;
+import io.crossvenue.replication.ReplicationEvent;
+import io.crossvenue.router.RouterEvent;
+import io.crossvenue.router.archive.OrderStore;
+import io.crossvenue.router.front.Front;
+import io.crossvenue.venue.config.VenueSettings;
+import io.crossvenue.virtual.DiskFullException;
+import io.crossvenue.virtual.Halt;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks what the audit cannot see in the records: that replicas agree, that no process found itself broken, and that
+ * amendments, late repeats, reads and kill switches did what they should.
+ */
+final class InvariantChecker {
+    /** Simulated venues never lie, so the router can only reach these branches by a mistake of its own. */
+    static final List<Enum<?>> BUGS = List.of(
+            RouterEvent.CALL_FAILED,
+            RouterEvent.PROPOSAL_REFUSED,
+            RouterEvent.STATE_DIFFERED,
+            RoutingEvent.INTENT_REFUSED,
+            RoutingEvent.VENUE_CONTRADICTED_ITSELF,
+            RouterEvent.HISTORY_LOST,
+            ReplicationEvent.MALFORMED_MESSAGE);
+
+    private final Violations violations = new Violations();
+    /** By the folder of a shard's archive: the longest history of finished orders that any replica has stored. */
+    private final Map<Path, List<Order>> histories = new HashMap<>();
+
+    private final Map<String, Order> newestHeard = new LinkedHashMap<>();
+    private final Scenario scenario;
+    private final Set<String> submitted = new HashSet<>();
+    private final Set<String> submittedUnderKill = new HashSet<>();
+    private final Map<HoldingAt, Holding> holdings = new HashMap<>();
+    private boolean ordersExpire;
+    private @Nullable Kill kill;
+    private boolean halted;
+
+    private record HoldingAt(Path folder, long through, String trader, String contract) {}
+
+    InvariantChecker(Scenario scenario) {
+        this.scenario = scenario;
+    }
+
+    void halted(Halt halt) {
+        for (Throwable cause = halt.cause(); cause != null; cause = cause.getCause()) {
+            if (cause instanceof DiskFullException) {
+                return;
+            }
+        }
+        halted = true;
+        violations.add("halted", halt + whereThrown(halt.cause()));
+    }
+
+    /** Call it once every archive has been inspected whole. From then on they may lack orders. */
+    void retentionLowered() {
+        ordersExpire = true;
+    }
+
+    /** After such a halt a run is not worth going on with. */
+    boolean sawHalt() {
+        return halted;
+    }
+
+    /** From when the operator hears that a switch is on, until they first ask to turn it off, when it is null. */
+    void killSwitch(@Nullable Kill inForce) {
+        kill = inForce;
+    }
+
+    void submitting(String clientOrderId) {
+        if (submitted.add(clientOrderId) && kill != null) {
+            submittedUnderKill.add(clientOrderId);
+        }
+    }
+
+    void repeated(Order finished, Front.Accepted answer) {
+        Order told = answer.order();
+        boolean correctedSince = told.id().equals(finished.id())
+                && told.ended().equals(finished.ended())
+                && told.version() > finished.version()
+                && told.status() == finished.status()
+                && told.fills().equals(finished.fills());
+        if (answer.changed() || !(told.equals(finished) || correctedSince)) {
+            violations.add("repeat-not-recognised", "a repeat of " + finished.id() + " was answered with " + answer);
+        }
+    }
+
+    void read(Order heardBefore, Order read) {
+        if (read.version() < heardBefore.version()) {
+            violations.add(
+                    "read-went-back",
+                    read.id() + " was read at version " + read.version() + " after " + heardBefore.version());
+        }
+        heard(read);
+    }
+
+    /** A router may be unable to answer about an order that it has acknowledged, but may never deny it. */
+    void denied(String kind, Order order, Refusal refusal) {
+        if (refusal.kind() != Refusal.Kind.UNAVAILABLE && refusal.kind() != Refusal.Kind.OUTCOME_UNKNOWN) {
+            violations.add(kind, order.id() + ": " + refusal.detail());
+        }
+    }
+
+    void heard(Order order) {
+        if (kill != null && submittedUnderKill.contains(order.key().clientOrderId()) && defies(kill, order)) {
+            violations.add("kill-switch-ignored", order.id() + " traded although " + kill.describe() + " was stopped");
+        }
+        Order before = newestHeard.get(order.id());
+        if (before != null && before.version() == order.version() && !before.equals(order)) {
+            violations.add("diverged", order.id() + " was told in two ways at version " + order.version());
+        }
+        if (before == null || before.version() < order.version()) {
+            checkAmendment(before, order);
+            newestHeard.put(order.id(), order);
+        }
+    }
+
+    /** Each replica's archive must be a prefix of one history, whenever it is looked at. */
+    void inspect(String router, Path folder, OrderStore store) {
+        List<Order> stored = new ArrayList<>();
+        for (List<Order> page = store.after(0, Integer.MAX_VALUE);
+                !page.isEmpty();
+                page = store.after(page.get(page.size() - 1).version(), Integer.MAX_VALUE)) {
+            stored.addAll(page);
+        }
+        List<Order> history = histories.computeIfAbsent(folder, unused -> new ArrayList<>());
+        if (ordersExpire && !history.isEmpty()) {
+            long known = history.get(history.size() - 1).version();
+            stored.stream()
+                    .filter(order -> order.version() <= known && !history.contains(order))
+                    .forEach(order -> violations.add("diverged", router + " stored " + order + ", and no other did"));
+            return;
+        }
+        for (int i = 0; i < stored.size(); i++) {
+            if (i == history.size()) {
+                history.add(stored.get(i));
+            } else if (!history.get(i).equals(stored.get(i))) {
+                violations.add(
+                        "diverged", router + " stored " + stored.get(i) + " where another stored " + history.get(i));
+                return;
+            }
+        }
+    }
+
+    /** For an archive that is not being copied. Holdings outlast the orders that they count. */
+    void inspectHoldings(String router, Path folder, OrderStore store) {
+        for (int trader = 0; trader < scenario.traders(); trader++) {
+            for (int contract = 0; contract < scenario.contracts(); contract++) {
+                HoldingAt at = new HoldingAt(
+                        folder, store.through(), Scenario.traderName(trader), Scenario.contractName(contract));
+                Holding held = store.holding(at.trader, at.contract);
+                Holding first = holdings.computeIfAbsent(at, unused -> held);
+                if (!first.equals(held)) {
+                    violations.add("diverged", router + " has " + held + " for " + at + ", and another had " + first);
+                }
+            }
+        }
+    }
+
+    void notRecovered(String what) {
+        violations.add("not-recovered", what);
+    }
+
+    /** Call it last. With {@code settled}, every finished order has had time to reach the archives. */
+    Violations findings(Map<String, Long> counts, boolean settled) {
+        BUGS.stream()
+                .map(Host::nameOf)
+                .filter(counts::containsKey)
+                .forEach(name -> violations.add("bug-branch", name + " was reached"));
+        if (settled) {
+            newestHeard.values().stream()
+                    .filter(order -> order.status() == Status.PAUSED
+                            && order.children().stream().noneMatch(this::awaitsOperator))
+                    .forEach(order -> violations.add(
+                            "paused-without-cause", order.id() + " has no child that only an operator could settle"));
+            histories.values().forEach(history -> history.forEach(stored -> newestHeard.remove(stored.id(), stored)));
+            newestHeard.values().stream()
+                    .filter(Order::isFinal)
+                    .forEach(order ->
+                            violations.add("not-archived", order.id() + " is not stored as its trader heard it"));
+        }
+        return violations;
+    }
+
+    private boolean awaitsOperator(Child child) {
+        return !child.settled()
+                && Objects.requireNonNull(scenario.venues().get(child.venue())).finality()
+                        == VenueSettings.Finality.NONE;
+    }
+
+    private static boolean defies(Kill kill, Order order) {
+        return switch (kill.scope()) {
+            case DESK -> true;
+            case TRADER -> order.key().trader().equals(kill.name());
+            case CONTRACT -> order.key().contract().equals(kill.name());
+            case VENUE ->
+                order.children().stream().anyMatch(child -> child.venue().equals(kill.name()));
+        };
+    }
+
+    /** The audit knows only the submitted terms. It does check that these fills are the venues' own. */
+    private void checkAmendment(@Nullable Order before, Order order) {
+        if (order.filled() > order.terms().size()) {
+            violations.add(
+                    "amendment-broken",
+                    order.id() + " filled " + order.filled() + " of "
+                            + order.terms().size());
+        }
+        if (before == null || before.amending() != null || !before.amendments().equals(order.amendments())) {
+            return;
+        }
+        for (Fill fill : order.fills()) {
+            if (fill.version() > before.version()
+                    && before.terms().surplusMicros(fill.price(), fill.size(), fill.feeMicros()) < 0) {
+                violations.add("amendment-broken", order.id() + ": " + fill + " breaks " + before.terms());
+            }
+        }
+    }
+
+    private static String whereThrown(@Nullable Throwable failure) {
+        if (failure == null) {
+            return "";
+        }
+        return failure.getCause() != null
+                ? ", from " + failure.getCause() + whereThrown(failure.getCause())
+                : Stream.of(failure.getStackTrace())
+                        .limit(6)
+                        .map(frame -> "\n      at " + frame)
+                        .collect(Collectors.joining());
+    }
+}

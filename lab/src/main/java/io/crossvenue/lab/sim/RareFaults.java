@@ -1,0 +1,159 @@
+package io.crossvenue.lab.sim;
+
+import io.crossvenue.core.order.OrderIds;
+import io.crossvenue.lab.scenario.Scenario;
+import io.crossvenue.virtual.Step;
+import io.crossvenue.virtual.Storage;
+import io.crossvenue.virtual.World;
+import java.time.Duration;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/** Rarer happenings, which some seeds get on top of {@link FaultInjector}'s faults. */
+final class RareFaults {
+    /** Each is counted when it really happens. */
+    enum Upheaval {
+        MACHINE_REPLACED,
+        OLD_MACHINE_BACK,
+        ROUTER_OF_ANOTHER_CLUSTER,
+        CUT_FROM_EVERY_VENUE,
+        STALL_IN_A_BURST,
+        RETENTION_LOWERED,
+        CLUSTER_RESTORED
+    }
+
+    /** When a seed's burst of orders for the first contract comes, if it has one. */
+    static final int BURST_AT_SEC = 2;
+
+    private static final long MILLIS = 1_000_000;
+
+    private final World world;
+    private final SimCluster cluster;
+    private final Setup setup;
+    private final Consumer<String> story;
+    private final RandomGenerator random;
+    private long startNs;
+    private long endNs;
+
+    RareFaults(World world, SimCluster cluster, Setup setup, Consumer<String> story) {
+        this.world = world;
+        this.cluster = cluster;
+        this.setup = setup;
+        this.story = story;
+        // Not the world's, whose later draws would all change.
+        random = new SplittableRandom(Long.reverse(setup.scenario().seed())).split();
+    }
+
+    /** Call it when the traffic starts. All is undone by its end. */
+    void start() {
+        startNs = world.nowNs();
+        endNs = startNs + setup.scenario().endMicros() * 1_000;
+        perhaps(0.15, this::replaceMachine);
+        perhaps(0.05, this::startStranger);
+        perhaps(0.1, this::cutFromEveryVenue);
+        if (setup.burst()) {
+            world.schedule(setup.scenario().sinceStartMicros(BURST_AT_SEC) * 1_000, this::stall);
+        }
+    }
+
+    /**
+     * Perhaps the operator lowers the retention, restarts every router, and loses a disk once orders have aged out. It
+     * comes after trading, since a trader who is cut off for longer than the retention is promised nothing.
+     */
+    boolean perhapsLowerRetention() {
+        if (!setup.varied() || cluster.membership().replicas() == 1 || random.nextDouble() >= 0.05) {
+            return false;
+        }
+        long millis = random.nextLong(500, 2_500);
+        tell(Upheaval.RETENTION_LOWERED, "to " + millis + " ms");
+        cluster.routers.forEach(router -> router.restartWithRetention(millis));
+        return true;
+    }
+
+    void emptyADisk() {
+        SimRouter victim = anyRouter();
+        Runnable restart = victim.kill();
+        victim.tamper(Storage::erase);
+        restart.run();
+    }
+
+    private void perhaps(double chance, Runnable upheaval) {
+        if (random.nextDouble() < chance) {
+            world.schedule(random.nextLong((endNs - startNs) / 10, endNs - startNs), upheaval);
+        }
+    }
+
+    /** The old machine may come back before its successor has started or long after, and perhaps with an empty disk. */
+    private void replaceMachine() {
+        SimRouter router = anyRouter();
+        if (!cluster.mayForget(router)) {
+            return;
+        }
+        Runnable restart = random.nextBoolean() ? router.kill() : router.powerOff();
+        SimRouter old = cluster.replaceMachine(router);
+        tell(Upheaval.MACHINE_REPLACED, old.machine() + " by " + router.machine());
+        world.schedule(withinNs(1_000), restart);
+        if (random.nextBoolean()) {
+            world.schedule(withinNs(2_000), () -> visit(Upheaval.OLD_MACHINE_BACK, old));
+            if (random.nextInt(3) == 0) {
+                old.tamper(Storage::erase);
+            }
+        }
+    }
+
+    private void startStranger() {
+        visit(Upheaval.ROUTER_OF_ANOTHER_CLUSTER, cluster.stranger(random.nextInt(cluster.routers.size()), random));
+    }
+
+    private void visit(Upheaval kind, SimRouter visitor) {
+        long forNs = withinNs(4_000);
+        tell(kind, visitor.machine() + " for " + forNs / MILLIS + " ms");
+        visitor.start();
+        world.schedule(forNs, () -> visitor.kill());
+    }
+
+    private void cutFromEveryVenue() {
+        SimRouter leader = cluster.leader(random.nextInt(cluster.membership().shards()));
+        long forNs = withinNs(8_000);
+        tell(Upheaval.CUT_FROM_EVERY_VENUE, leader.machine() + " for " + forNs / MILLIS + " ms");
+        world.schedule(
+                forNs,
+                SimCluster.each(
+                        cluster.venues.machines(),
+                        venue -> SimCluster.both(
+                                cluster.cut(leader.machine(), venue), cluster.cut(venue, leader.machine()))));
+    }
+
+    /** A short pause lets the burst pile up, and a long one ages the part of it that is then queued. */
+    private void stall() {
+        SimRouter leader = cluster.leader(OrderIds.shardOfContract(
+                Scenario.contractName(0), cluster.membership().shards()));
+        Incarnation running = leader.running();
+        if (running == null) {
+            return;
+        }
+        tell(Upheaval.STALL_IN_A_BURST, leader.machine().name());
+        Runnable resume = leader.pause();
+        world.schedule(50 * MILLIS, () -> {
+            running.host.atStep(
+                    (step, other) -> step == Step.TASK,
+                    random.nextInt(300),
+                    () -> running.host.pauseFor(Duration.ofMillis(1_100)));
+            resume.run();
+        });
+    }
+
+    private SimRouter anyRouter() {
+        return cluster.routers.get(random.nextInt(cluster.routers.size()));
+    }
+
+    private long withinNs(long millis) {
+        return Math.max(0, Math.min(random.nextLong(millis * MILLIS), endNs - world.nowNs()));
+    }
+
+    private void tell(Upheaval kind, String what) {
+        world.count(kind);
+        story.accept(FaultInjector.line(world.nowNs() - startNs, kind, what));
+    }
+}

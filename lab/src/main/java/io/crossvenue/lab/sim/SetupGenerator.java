@@ -1,0 +1,148 @@
+package io.crossvenue.lab.sim;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.crossvenue.lab.policy.Policy;
+import io.crossvenue.lab.scenario.Scenario;
+import io.crossvenue.lab.scenario.ScenarioEvent;
+import io.crossvenue.lab.scenario.ScenarioFile;
+import io.crossvenue.replication.Options;
+import io.crossvenue.router.ArchiveOptions;
+import io.crossvenue.venue.config.Fault;
+import io.crossvenue.venue.config.Faults;
+import io.crossvenue.virtual.Conditions;
+import io.crossvenue.virtual.Delay;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+
+/** Draws the cluster, the venues' habits and the machines' speed that one seed of a campaign runs with. */
+public final class SetupGenerator {
+    /** Routers, replicas and shards. */
+    private static final int[][] CLUSTERS = {
+        {3, 3, 1}, {3, 3, 1}, {3, 3, 1}, {3, 3, 2}, {3, 3, 3}, {5, 5, 1}, {5, 5, 2}, {4, 3, 2}, {5, 3, 3}
+    };
+
+    private static final int RAISED_PERCENT_MAX = 25;
+
+    private static final ObjectMapper JSON = new ObjectMapper();
+
+    private final Scenario base;
+    private final long seed;
+    private final RandomGenerator random;
+    private final List<String> sets = new ArrayList<>();
+
+    private SetupGenerator(Scenario base, long seed) {
+        this.base = base;
+        this.seed = seed;
+        random = new SplittableRandom(~seed);
+        sets.add("seed=" + seed);
+    }
+
+    public static Setup draw(Scenario base, long seed, Policy policy) {
+        return new SetupGenerator(base, seed).draw(policy);
+    }
+
+    private Setup draw(Policy policy) {
+        // Events that name routers or take disks were written for the scenario's own cluster.
+        if (base.events().stream().noneMatch(ScenarioEvent.AtRouters.class::isInstance)) {
+            int[] cluster = CLUSTERS[random.nextInt(CLUSTERS.length)];
+            sets.add("cluster={routers: " + cluster[0] + ", replicas: " + cluster[1] + ", shards: " + cluster[2] + "}");
+        }
+        Faults raised = Faults.NONE;
+        for (Fault fault : Fault.OF_MESSAGES) {
+            if (random.nextInt(5) == 0) {
+                raised = raised.with(fault, random.nextInt(RAISED_PERCENT_MAX) / 100.0);
+            }
+        }
+        // From a stream of their own, so that a seed's other draws stay what they were before there were corrections.
+        RandomGenerator corrections = new SplittableRandom(seed ^ "corrections".hashCode());
+        if (corrections.nextInt(4) == 0) {
+            raised = raised.with(Fault.BUST, corrections.nextInt(RAISED_PERCENT_MAX) / 100.0)
+                    .with(Fault.PRICE_CORRECTION, corrections.nextInt(RAISED_PERCENT_MAX) / 100.0);
+        }
+        sets.add("faults=" + JSON.valueToTree(raised));
+        perhaps(0.5, "faults.lateMs", List.of(1, 1 + random.nextInt(500)));
+        perhaps(0.5, "orders.repeatShare", 0.3);
+        perhaps(0.3, "market.listedShare", 0.6);
+        base.venueNames().forEach(this::drawVenue);
+        Options replication = Options.DEFAULT
+                .withSnapshotEntries(pick(20, 100, 500, 50_000))
+                .withSegmentBytes(pick(4 << 10, 32 << 10, 256 << 10));
+        Conditions conditions = conditions();
+        long keepInMemoryMillis = pick(0, 0, 200, 5_000);
+        ArchiveOptions archive = random.nextDouble() < 0.15
+                ? ArchiveOptions.DEFAULT.withQueues(pick(1, 5, 20), pick(1, 2, 8))
+                : ArchiveOptions.DEFAULT;
+        boolean burst = base.events().isEmpty()
+                && base.durationSec() > 2 * RareFaults.BURST_AT_SEC
+                && random.nextDouble() < 0.05;
+        if (burst) {
+            sets.add("events=[{atSec: " + RareFaults.BURST_AT_SEC + ", do: burst, contract: " + Scenario.contractName(0)
+                    + ", orders: 150, withinMs: 20, side: buy}]");
+        }
+        base.venueNames().forEach(this::drawTerms);
+        return new Setup(
+                ScenarioFile.of(base.source(), sets),
+                policy,
+                conditions,
+                replication,
+                archive,
+                keepInMemoryMillis,
+                true,
+                burst);
+    }
+
+    private void drawVenue(String name) {
+        String key = "venues." + name + ".";
+        perhaps(0.03, key + "finality", "none");
+        perhaps(0.2, key + "secondLogon", "refused");
+        perhaps(0.2, key + "cancelOnDisconnect", true);
+        perhaps(0.2, key + "clockOffsetMs", random.nextInt(-60_000, 60_000));
+        perhaps(0.15, key + "statusLagMs", pick(50, 300, 1_500));
+        perhaps(0.1, key + "feedLagMs", pick(0, 100, 400));
+        perhaps(
+                0.1,
+                key + "messagesPerSec",
+                Math.max(30, Math.round(base.orders().perSec())));
+        perhaps(
+                0.1,
+                key + "queriesPerSec",
+                Math.max(15, Math.round(base.orders().perSec() / 2)));
+    }
+
+    /** Terms that the desk is not told of, and has to learn from the venue. */
+    private void drawTerms(String name) {
+        String key = "venues." + name + ".";
+        perhaps(0.3, key + "selfTrade", "cancel-resting");
+        perhaps(0.2, key + "listings.C0.minSize", pick(5, 50, 500));
+        perhaps(0.2, key + "listings.C0.tick", "'0.001'");
+        perhaps(0.2, key + "listings.C0.fee", "{taker: {quadratic: '0.1'}, maker: {flat: '0.01'}, roundTo: '0.01'}");
+    }
+
+    private Conditions conditions() {
+        Conditions calm = Conditions.CALM;
+        return new Conditions(
+                rough(pick(calm.network(), calm.network(), Delay.micros(200, 4_000))),
+                rough(calm.handoff()),
+                rough(pick(calm.worker(), Delay.micros(10, 5_000))),
+                rough(pick(calm.sync(), Delay.micros(500, 8_000))),
+                pick(0.0, 0.05, 0.5));
+    }
+
+    private Delay rough(Delay delay) {
+        return random.nextInt(3) == 0 ? delay.withSpikes(0.002, Duration.ofMillis(pick(10, 100))) : delay;
+    }
+
+    private void perhaps(double chance, String key, Object value) {
+        if (random.nextDouble() < chance) {
+            sets.add(key + "=" + value);
+        }
+    }
+
+    @SafeVarargs
+    private <T> T pick(T... choices) {
+        return choices[random.nextInt(choices.length)];
+    }
+}

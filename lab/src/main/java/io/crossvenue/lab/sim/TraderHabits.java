@@ -1,0 +1,178 @@
+package io.crossvenue.lab.sim;
+
+import io.crossvenue.core.order.Amendment;
+import io.crossvenue.core.order.Child;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderOptions;
+import io.crossvenue.core.order.OrderRef;
+import io.crossvenue.core.order.Outcome;
+import io.crossvenue.core.order.Status;
+import io.crossvenue.core.order.Terms;
+import io.crossvenue.lab.client.OrderUpdate;
+import io.crossvenue.lab.traffic.PlannedOrder;
+import io.crossvenue.platform.Loop;
+import io.crossvenue.virtual.World;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/**
+ * What a campaign's traders do beyond the scenario, in ways that leave the audit's view of an order true. Some send an
+ * order as its mirror image in NO, which venues cannot tell apart. Some choose venues or a time, or only post. Some amend, always within the submitted terms.
+ * Some submit an order again just after it has finished, when it may be leaving memory. Some look up
+ * what they have just heard on any router, paused and cut-off ones included.
+ */
+final class TraderHabits implements FrontDialer.Habits {
+    /** What traders did. */
+    enum Whim {
+        ORDER_FOR_NO,
+        WORKED_FOR_A_TIME,
+        CHOSE_VENUES,
+        POST_ONLY,
+        LATE_REPEAT,
+        READ_ELSEWHERE,
+        AMENDED,
+        AMENDMENT_REFUSED,
+        SETTLED_BY_HAND
+    }
+
+    private static final int CENT = 100;
+    private static final long SOON_NS = 1_000_000_000;
+
+    private final World world;
+    private final Loop loop;
+    private final SimCluster cluster;
+    private final InvariantChecker referee;
+    private final RandomGenerator random;
+    private final boolean mirrors;
+    private final boolean choosy;
+    private final List<String> venues;
+    private final double amendShare;
+    private final double lateRepeatShare;
+    private final double readShare;
+    private final HastyOperator operator;
+    private final Set<String> considered = new HashSet<>();
+
+    TraderHabits(World world, Loop loop, SimCluster cluster, InvariantChecker referee, Setup setup) {
+        this.world = world;
+        this.loop = loop;
+        this.cluster = cluster;
+        this.referee = referee;
+        random = world.newRandom();
+        mirrors = setup.varied() && random.nextBoolean();
+        amendShare = drawShare(setup);
+        lateRepeatShare = drawShare(setup);
+        readShare = drawShare(setup);
+        operator = new HastyOperator(world, loop, cluster, setup);
+        choosy = setup.varied() && setup.scenario().seed() % 2 == 0;
+        venues = setup.scenario().venueNames();
+    }
+
+    @Override
+    public Terms terms(PlannedOrder order) {
+        referee.submitting(order.clientOrderId());
+        Terms yes = choosy ? withChoices(order) : order.terms();
+        if (!mirrors || order.clientOrderId().hashCode() % 2 == 0) {
+            return yes;
+        }
+        world.count(Whim.ORDER_FOR_NO);
+        return new Terms(
+                yes.side().opposite(),
+                Outcome.NO,
+                yes.size(),
+                Outcome.YES.price(yes.limit(), Outcome.NO),
+                yes.timeInForce(),
+                yes.expireAtMicros(),
+                yes.options());
+    }
+
+    @Override
+    public OrderUpdate hear(Order order) {
+        referee.heard(order);
+        operator.sees(order);
+        if (amendShare > 0 && !order.terms().immediate() && considered.add(order.id())) {
+            for (int number = 1; random.nextDouble() < amendShare; number++) {
+                amendLater(order, order.key().clientOrderId() + "." + number);
+            }
+        }
+        while (order.isFinal() && random.nextDouble() < lateRepeatShare) {
+            repeatLater(order);
+        }
+        if (random.nextDouble() < readShare) {
+            readSoon(order);
+        }
+        // By the submitted terms, an order that filled a reduced size had its rest cancelled.
+        boolean reduced = order.status() == Status.FILLED
+                && order.terms().size() < order.submitted().size();
+        return new OrderUpdate(
+                order.key().clientOrderId(),
+                order.id(),
+                reduced ? Status.CANCELLED : order.status(),
+                order.filled(),
+                new OrderUpdate.Corrected(
+                        order.corrections().size(),
+                        order.netFilled() - order.filled(),
+                        order.children().stream().anyMatch(Child::settledByHand)));
+    }
+
+    /** By the order's id, so that a repeat has the same terms. */
+    private Terms withChoices(PlannedOrder order) {
+        Terms terms = order.terms();
+        OrderOptions options = terms.options();
+        RandomGenerator own = new SplittableRandom(order.clientOrderId().hashCode());
+        if (own.nextInt(4) == 0) {
+            world.count(Whim.CHOSE_VENUES);
+            options = options.withVenues(
+                    List.of(venues.get(own.nextInt(venues.size())), venues.get(own.nextInt(venues.size()))));
+        }
+        if (own.nextInt(4) == 0) {
+            world.count(terms.immediate() ? Whim.WORKED_FOR_A_TIME : Whim.POST_ONLY);
+            options = terms.immediate() ? options.withWorkForMillis(500 * own.nextInt(4)) : options.withPostOnly(true);
+        }
+        return terms.with(options);
+    }
+
+    private double drawShare(Setup setup) {
+        return setup.varied() && random.nextBoolean() ? random.nextDouble(0.7) : 0;
+    }
+
+    private void readSoon(Order heard) {
+        world.count(Whim.READ_ELSEWHERE);
+        soon(channel -> channel.call(
+                front -> front.order(SimCluster.trader(heard.key().trader()), new OrderRef.ById(heard.id())),
+                read -> referee.read(heard, read),
+                refusal -> referee.denied("read-went-back", heard, refusal)));
+    }
+
+    private void amendLater(Order order, String id) {
+        Terms most = order.submitted();
+        long size = random.nextBoolean() ? most.size() : random.nextLong(most.size()) + 1;
+        long limit = most.limit() - most.side().cost(random.nextInt(4) * (long) CENT);
+        Amendment amendment = new Amendment(id, size, (int) Math.max(CENT, Math.min(99 * CENT, limit)));
+        soon(channel -> channel.call(
+                front -> front.amend(SimCluster.trader(order.key().trader()), new OrderRef.ById(order.id()), amendment),
+                accepted -> {
+                    world.count(Whim.AMENDED);
+                    referee.heard(accepted.order());
+                },
+                refusal -> world.count(Whim.AMENDMENT_REFUSED)));
+    }
+
+    private void repeatLater(Order finished) {
+        world.count(Whim.LATE_REPEAT);
+        soon(channel -> channel.call(
+                front -> front.submit(finished.key(), finished.submitted()),
+                accepted -> referee.repeated(finished, accepted),
+                refusal -> referee.denied("repeat-not-recognised", finished, refusal)));
+    }
+
+    private void soon(Consumer<Channel> request) {
+        loop.schedule(
+                random.nextLong(SOON_NS),
+                () -> request.accept(
+                        new Channel(loop, cluster.routers.get(random.nextInt(cluster.routers.size())), why -> {})));
+    }
+}

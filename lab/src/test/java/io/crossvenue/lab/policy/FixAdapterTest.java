@@ -1,0 +1,155 @@
+package io.crossvenue.lab.policy;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.crossvenue.adapter.VenueAdapter;
+import io.crossvenue.adapter.VenueAddress;
+import io.crossvenue.core.venue.VenueOrder;
+import io.crossvenue.platform.real.RealHost;
+import io.crossvenue.testkit.AdapterContract;
+import io.crossvenue.testkit.TestVenue;
+import io.crossvenue.venue.Venue;
+import io.crossvenue.venue.config.OtherOrders;
+import io.crossvenue.venue.config.VenueConfig;
+import io.crossvenue.venue.config.VenueEvent;
+import io.crossvenue.venuefix.FixAdapter;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.math.BigDecimal;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The built-in adapter keeps the contract against a simulated venue, and one that replays orders does not. */
+class FixAdapterTest extends AdapterContract {
+    private static final ObjectMapper JSON = new ObjectMapper();
+
+    @TempDir
+    Path folder;
+
+    @Override
+    protected VenueAdapter newAdapter() {
+        return new FixAdapter();
+    }
+
+    @Override
+    protected TestVenue startVenue() {
+        return new Simulated(folder.resolve("alder.jsonl"));
+    }
+
+    @Test
+    void anAdapterThatReplaysAnOrderAfterAReconnectFails() throws Exception {
+        AdapterContract contract = new AdapterContract() {
+            @Override
+            protected VenueAdapter newAdapter() {
+                return replaying();
+            }
+
+            @Override
+            protected TestVenue startVenue() {
+                return new Simulated(folder.resolve("replayed.jsonl"));
+            }
+        };
+        contract.start();
+        try {
+            assertThatThrownBy(contract::noOrderIsSentAgainAfterAReconnect).hasMessageContaining("[A-1, A-1, B-1]");
+        } finally {
+            contract.stop();
+        }
+    }
+
+    /** As a stock FIX engine does with its store. */
+    private static VenueAdapter replaying() {
+        List<VenueOrder> store = new ArrayList<>();
+        return new InterposingAdapter(new FixAdapter(), (loop, router) -> new Interposer(loop, router) {
+            @Override
+            public void place(VenueOrder child) {
+                store.add(child);
+                super.place(child);
+            }
+
+            @Override
+            public void loggedOn(long venueMicros) {
+                store.forEach(super::place);
+                super.loggedOn(venueMicros);
+            }
+        });
+    }
+
+    private static final class Simulated implements TestVenue {
+        private final RealHost host = new RealHost();
+        private final Path record;
+        private final Venue venue;
+
+        Simulated(Path record) {
+            this.record = record;
+            Map<String, Object> keys = Map.of(
+                    "name",
+                    "alder",
+                    "fix",
+                    "127.0.0.1:0",
+                    "feed",
+                    "127.0.0.1:0",
+                    "record",
+                    record.toString(),
+                    "contracts",
+                    1,
+                    "venue",
+                    Map.of());
+            venue = new Venue(host, JSON.convertValue(keys, VenueConfig.class));
+        }
+
+        @Override
+        public VenueAddress address() {
+            return new VenueAddress("alder", venue.fixAddress(), venue.feedAddress(), Map.of());
+        }
+
+        @Override
+        public String symbol() {
+            return "C0";
+        }
+
+        @Override
+        public void offer(long size) {
+            onLoop(() -> venue.setBook(
+                    "C0", new OtherOrders(List.of(), List.of(new OtherOrders.Order(new BigDecimal("0.50"), size)))));
+        }
+
+        @Override
+        public void dropConnections() {
+            onLoop(() -> {
+                venue.play(new VenueEvent.Cut(null));
+                venue.play(new VenueEvent.Undo());
+            });
+        }
+
+        @Override
+        public List<String> ordersRead() {
+            onLoop(venue::flushRecord);
+            try {
+                return JSON.readerFor(JsonNode.class).<JsonNode>readValues(record.toFile()).readAll().stream()
+                        .filter(line -> line.path("event").asText().equals("order"))
+                        .map(line -> line.path("id").asText())
+                        .toList();
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+
+        @Override
+        public void close() {
+            host.close();
+            venue.closeFiles();
+        }
+
+        private void onLoop(Runnable task) {
+            CompletableFuture.runAsync(task, venue.loop()).join();
+        }
+    }
+}

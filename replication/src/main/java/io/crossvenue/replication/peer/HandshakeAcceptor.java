@@ -1,0 +1,110 @@
+package io.crossvenue.replication.peer;
+
+import io.crossvenue.platform.Connection;
+import io.crossvenue.platform.Host;
+import io.crossvenue.platform.Loop;
+import io.crossvenue.replication.ReplicationEvent;
+import io.crossvenue.replication.format.FormatException;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Takes the handshake of each accepted connection, on the peer port's loop, and moves it to its service's loop. */
+final class HandshakeAcceptor {
+    private static final int HANDSHAKES_MAX = 1024;
+
+    private final Host host;
+    private final Loop loop;
+    private final Directory directory;
+    private final Map<String, PeerService> services;
+    private int handshakes;
+
+    HandshakeAcceptor(Host host, Loop loop, Directory directory, Map<String, PeerService> services) {
+        this.host = host;
+        this.loop = loop;
+        this.directory = directory;
+        this.services = services;
+    }
+
+    Connection.Handler accept() {
+        return new Handshake().link;
+    }
+
+    private final class Handshake implements Link.Handler {
+        final FramedLink link = new FramedLink(host, loop, directory, Hello.BYTES_MAX, this);
+
+        @Override
+        public void opened(Link opened) {
+            if (++handshakes > HANDSHAKES_MAX) {
+                link.close();
+            }
+        }
+
+        @Override
+        public void received(byte[] frame) {
+            try {
+                answer(Hello.decode(frame));
+            } catch (FormatException e) {
+                host.count(ReplicationEvent.PEER_REFUSED);
+                refuse(HelloReply.refused(String.valueOf(e.getMessage())));
+            }
+        }
+
+        @Override
+        public void closed() {
+            handshakes--;
+        }
+
+        private void answer(Hello hello) {
+            HelloReply welcome = directory.admit(hello);
+            PeerService service = services.get(hello.service());
+            if (!welcome.accepts()) {
+                refuse(welcome);
+            } else if (service == null) {
+                refuse(HelloReply.refused(LinkFailure.NOT_SERVING));
+            } else {
+                handshakes--;
+                FramedLink moved = new FramedLink(
+                        host, service.loop(), directory, Link.FRAME_BYTES_MAX, new Arrival(service, welcome));
+                moved.establish(hello.from(), directory.addressOf(hello.from()));
+                link.moveTo(service.loop(), moved);
+            }
+        }
+
+        private void refuse(HelloReply welcome) {
+            link.send(welcome.encode());
+            link.close();
+        }
+    }
+
+    /** Sends the welcome from the service's loop, so that no frame can arrive while the connection moves. */
+    private static final class Arrival implements Link.Handler {
+        private final PeerService service;
+        private final HelloReply welcome;
+        private Link.@Nullable Handler handler;
+
+        Arrival(PeerService service, HelloReply welcome) {
+            this.welcome = welcome;
+            this.service = service;
+        }
+
+        @Override
+        public void opened(Link link) {
+            link.send(welcome.encode());
+            handler = service.handlers().get();
+            handler.opened(link);
+        }
+
+        @Override
+        public void received(byte[] frame) {
+            Objects.requireNonNull(handler).received(frame);
+        }
+
+        @Override
+        public void closed() {
+            if (handler != null) {
+                handler.closed();
+            }
+        }
+    }
+}

@@ -1,0 +1,161 @@
+package io.crossvenue.replication.raft;
+
+import io.crossvenue.replication.ReplicaGroup;
+import io.crossvenue.replication.ReplicationEvent;
+import io.crossvenue.replication.log.Position;
+import io.crossvenue.replication.log.RaftEntry;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+
+/**
+ * Streams the leader's log to one follower. New entries leave at once, whatever is still unanswered, up to a window. After
+ * a mismatch it sends no entries until the follower has confirmed where its log stands.
+ */
+final class FollowerReplicator {
+    private static final int MESSAGE_BYTES = 256 << 10;
+    private static final int WINDOW_BYTES = 4 << 20;
+    private static final int WINDOW_MESSAGES = 2048;
+
+    private final ReplicaGroup group;
+    private final MicroRaftNode node;
+    private final ReplicaLinks mesh;
+    private final Snapshots snapshots;
+    private final int follower;
+    private final Deque<Sent> unanswered = new ArrayDeque<>();
+    private long unansweredBytes;
+    private long nextIndex;
+    private boolean probing;
+    private long flow = 1;
+    private long queryRoundSent;
+    private int silentBeats;
+
+    private record Sent(long lastIndex, int bytes) {}
+
+    /** A new leader assumes that the follower has all but the entry that opens the term. */
+    FollowerReplicator(ReplicaGroup group, MicroRaftNode node, ReplicaLinks mesh, Snapshots snapshots, int follower) {
+        this.group = group;
+        this.node = node;
+        this.mesh = mesh;
+        this.snapshots = snapshots;
+        this.follower = follower;
+        this.nextIndex = node.last().index();
+    }
+
+    int follower() {
+        return follower;
+    }
+
+    int silentBeats() {
+        return silentBeats;
+    }
+
+    /** Whether the follower is answering, and has synced the log up to here. */
+    boolean hasReached(long index) {
+        return silentBeats < ReplicaGroup.BEATS_IN_TIMEOUT && node.matchIndex(follower) >= index;
+    }
+
+    /** Starts afresh when a link opens or closes. What comes back may have another disk, so nothing of it is kept. */
+    void relink() {
+        node.forget(follower);
+        probeFrom(node.last().index() + 1);
+        heartbeat();
+    }
+
+    void beat() {
+        silentBeats++;
+        heartbeat();
+    }
+
+    void pump() {
+        while (!probing
+                && mesh.isLinked(follower)
+                && nextIndex <= node.last().index()
+                && unansweredBytes < WINDOW_BYTES
+                && unanswered.size() < WINDOW_MESSAGES) {
+            Position base = base();
+            if (probing) {
+                heartbeat();
+            } else {
+                sendEntries(base);
+            }
+        }
+        if (queryRoundSent < node.queryRound()) {
+            heartbeat();
+        }
+    }
+
+    void answered(ReplicaMessage.Appended answer) {
+        silentBeats = 0;
+        if (answer.flow() != flow) {
+            return;
+        }
+        probing = false;
+        nextIndex = Math.max(nextIndex, answer.index() + 1);
+        while (!unanswered.isEmpty() && unanswered.element().lastIndex <= answer.index()) {
+            unansweredBytes -= unanswered.remove().bytes;
+        }
+    }
+
+    void answered(ReplicaMessage.Mismatch answer) {
+        silentBeats = 0;
+        if (answer.flow() != flow) {
+            return;
+        }
+        long refusedIndex = nextIndex;
+        probeFrom(Math.min(answer.nextIndex(), nextIndex));
+        if (node.positionAt(nextIndex - 1) == null) {
+            Position saved = snapshots.saved();
+            if (node.positionAt(saved.index()) != null) {
+                mesh.send(follower, new ReplicaMessage.Offer(saved));
+                probeFrom(saved.index() + 1);
+            }
+        } else if (nextIndex < refusedIndex) {
+            group.count(ReplicationEvent.FOLLOWER_REWOUND);
+            heartbeat();
+        }
+    }
+
+    private void heartbeat() {
+        queryRoundSent = node.queryRound();
+        send(base(), List.of());
+    }
+
+    private void sendEntries(Position base) {
+        List<RaftEntry> entries = new ArrayList<>();
+        int bytes = 0;
+        for (long last = node.last().index(); nextIndex <= last && bytes < MESSAGE_BYTES; nextIndex++) {
+            RaftEntry entry = node.entryAt(nextIndex);
+            entries.add(entry);
+            bytes += entry.encodedBytes();
+        }
+        unanswered.add(new Sent(nextIndex - 1, bytes));
+        unansweredBytes += bytes;
+        send(base, entries);
+    }
+
+    private void send(Position base, List<RaftEntry> entries) {
+        mesh.send(
+                follower,
+                new ReplicaMessage.Append(node.term(), base, node.commitIndex(), node.queryRound(), flow, entries));
+    }
+
+    /** The entry before the next to send. If a snapshot has replaced it, probing starts from the snapshot. */
+    private Position base() {
+        Position base = node.positionAt(nextIndex - 1);
+        if (base == null) {
+            base = node.snapshot();
+            probeFrom(base.index() + 1);
+        }
+        return base;
+    }
+
+    private void probeFrom(long index) {
+        nextIndex = index;
+        probing = true;
+        flow++;
+        unanswered.clear();
+        unansweredBytes = 0;
+    }
+}

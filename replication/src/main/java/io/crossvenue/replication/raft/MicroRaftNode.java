@@ -1,0 +1,270 @@
+package io.crossvenue.replication.raft;
+
+import io.crossvenue.replication.ReplicaGroup;
+import io.crossvenue.replication.log.DurableLog;
+import io.crossvenue.replication.log.HardState;
+import io.crossvenue.replication.log.LogBatch;
+import io.crossvenue.replication.log.Position;
+import io.crossvenue.replication.log.RaftEntry;
+import io.microraft.QueryPolicy;
+import io.microraft.RaftConfig;
+import io.microraft.RaftEndpoint;
+import io.microraft.RaftNode;
+import io.microraft.RaftRole;
+import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.state.LeaderState;
+import io.microraft.impl.state.RaftState;
+import io.microraft.model.log.BaseLogEntry;
+import io.microraft.model.log.RaftGroupMembersView;
+import io.microraft.model.log.SnapshotEntry;
+import io.microraft.model.message.RaftMessage;
+import io.microraft.persistence.RestoredRaftState;
+import io.microraft.transport.Transport;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * MicroRaft, as a state machine with no thread, timer or I/O. It decides votes, log matching, commits and confirmed
+ * reads. This is the only class that reaches past its public interface, so it is what to check on an upgrade.
+ */
+final class MicroRaftNode {
+    /** Entries that a leader may have proposed and not yet committed. */
+    static final int PENDING_ENTRIES_MAX = 20_000;
+
+    private final RaftNodeImpl raft;
+    private final RaftState state;
+    private final RaftGroupMembersView members;
+    private final LeaderClock clock = new LeaderClock();
+    private final DurableLog log;
+    /** When two snapshots come close together, MicroRaft moves the start of its log back over entries that it has dropped. */
+    private long compactedIndex;
+
+    /** @param outbox told of messages in the middle of MicroRaft's work, so it must only queue them */
+    MicroRaftNode(
+            ReplicaGroup group,
+            LogBatch restored,
+            DurableLog log,
+            Applier applier,
+            BiConsumer<Integer, ReplicaMessage> outbox) {
+        List<RaftEndpoint> endpoints =
+                group.routers().stream().<RaftEndpoint>map(RaftMember::new).toList();
+        this.log = log;
+        compactedIndex = restored.base().index();
+        members = MicroRaftTranslator.MODELS
+                .createRaftGroupMembersViewBuilder()
+                .setMembers(endpoints)
+                .setVotingMembers(endpoints)
+                .build();
+        raft = (RaftNodeImpl) RaftNode.newBuilder()
+                .setGroupId("shard " + group.shard())
+                .setRestoredState(restoredState(group, restored))
+                .setConfig(config(group, restored))
+                .setExecutor(new InlineExecutor())
+                .setClock(clock)
+                .setRandom(new Random(0)) // Feeds only timers that never run.
+                .setStore(new StoreAdapter(log, this::last, index -> compactedIndex = Math.max(compactedIndex, index)))
+                .setStateMachine(applier)
+                .setTransport(transport(outbox))
+                .build();
+        state = raft.state();
+    }
+
+    /** Starts, and applies what was known to be committed. */
+    void start(long commitIndex) {
+        raft.start().join();
+        commitUpTo(commitIndex);
+    }
+
+    void handle(int from, ReplicaMessage message) {
+        raft.handle(MicroRaftTranslator.toMicroRaft(new RaftMember(from), message));
+    }
+
+    int term() {
+        return state.term();
+    }
+
+    /** The router that this one takes to lead, or -1. */
+    int leader() {
+        return RaftMember.routerOf(state.leader());
+    }
+
+    boolean leads() {
+        return state.role() == RaftRole.LEADER;
+    }
+
+    boolean isCandidate() {
+        return state.role() == RaftRole.CANDIDATE;
+    }
+
+    boolean isCanvassing() {
+        return state.preCandidateState() != null;
+    }
+
+    long commitIndex() {
+        return state.commitIndex();
+    }
+
+    Position last() {
+        return positionOf(state.log().lastLogOrSnapshotEntry());
+    }
+
+    Position snapshot() {
+        return positionOf(state.log().snapshotEntry());
+    }
+
+    /** Null if a snapshot has replaced that part of the log. */
+    @Nullable
+    Position positionAt(long index) {
+        if (index > compactedIndex && state.log().containsLogEntry(index)) {
+            return positionOf(state.log().getLogEntry(index));
+        }
+        return index == state.log().snapshotIndex() ? snapshot() : null;
+    }
+
+    RaftEntry entryAt(long index) {
+        return (RaftEntry) state.log().getLogEntry(index).getOperation();
+    }
+
+    /** Returns false if the log has no room. */
+    boolean append(byte[] entry) {
+        return !raft.replicate(new RaftEntry(term(), entry)).isCompletedExceptionally();
+    }
+
+    /** Has the {@link Applier} run the task once a majority confirms the leader. False if too many such tasks wait. */
+    boolean confirm(Runnable task) {
+        return !raft.query(task, QueryPolicy.LINEARIZABLE, Optional.empty(), Optional.empty())
+                .isCompletedExceptionally();
+    }
+
+    long queryRound() {
+        return state.leaderState().querySequenceNumber(true);
+    }
+
+    long matchIndex(int follower) {
+        return state.leaderState().getFollowerState(new RaftMember(follower)).matchIndex();
+    }
+
+    /** Stops counting what a follower has acknowledged. MicroRaft would hold it to that for the rest of the term. */
+    void forget(int follower) {
+        state.leaderState().getFollowerState(new RaftMember(follower)).matchIndex(0);
+    }
+
+    /** Lets the leader count its own disk towards a majority, up to here. */
+    void synced(Position position) {
+        LeaderState leader = state.leaderState();
+        if (leader != null && position.term() == term() && position.index() > leader.flushedLogIndex()) {
+            leader.flushedLogIndex(position.index());
+            raft.tryAdvanceCommitIndex();
+        }
+    }
+
+    /** Becomes a follower of no one, in this term or a later one, and is open to ballots. */
+    void standDown(int inTerm) {
+        raft.toFollower(Math.max(inTerm, term()));
+        distrustLeader();
+    }
+
+    void distrustLeader() {
+        clock.expire();
+    }
+
+    /** Asks for trial votes, and stands if a majority gives them. */
+    void canvass() {
+        if (state.remoteMembers().isEmpty()) {
+            raft.toSingletonLeader();
+        } else {
+            raft.preCandidate();
+        }
+    }
+
+    /** Commits up to a position that is known to be committed elsewhere. Returns false if the log does not hold it. */
+    boolean commitIfHeld(Position committed) {
+        if (committed.index() > commitIndex() && !raft.isSnapshotMatchingLog(committed.index(), committed.term())) {
+            return false;
+        }
+        commitUpTo(committed.index());
+        return true;
+    }
+
+    /** Replaces the whole log by a snapshot that has been synced. */
+    void skipTo(Position snapshot) {
+        raft.installSnapshot(marker(snapshot));
+        log.append(snapshot, List.of());
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // It is complete on return.
+    void takeSnapshot() {
+        raft.takeSnapshot();
+    }
+
+    private void commitUpTo(long index) {
+        if (index > commitIndex()) {
+            state.commitIndex(index);
+            raft.applyLogEntries();
+        }
+    }
+
+    private RestoredRaftState restoredState(ReplicaGroup group, LogBatch restored) {
+        HardState promises = restored.promises();
+        return new RestoredRaftState(
+                MicroRaftTranslator.MODELS
+                        .createRaftEndpointPersistentStateBuilder()
+                        .setLocalEndpoint(new RaftMember(group.self()))
+                        .setVoting(true)
+                        .build(),
+                members,
+                MicroRaftTranslator.MODELS
+                        .createRaftTermPersistentStateBuilder()
+                        .setTerm(promises.term())
+                        .setVotedFor(promises.vote() == HardState.NO_VOTE ? null : new RaftMember(promises.vote()))
+                        .build(),
+                marker(restored.base()),
+                MicroRaftTranslator.logEntries(restored.base(), restored.entries()));
+    }
+
+    private SnapshotEntry marker(Position snapshot) {
+        return MicroRaftTranslator.MODELS
+                .createSnapshotEntryBuilder()
+                .setTerm(snapshot.term())
+                .setIndex(snapshot.index())
+                .setSnapshotChunks(List.of())
+                .setGroupMembersView(members)
+                .build();
+    }
+
+    private static RaftConfig config(ReplicaGroup group, LogBatch restored) {
+        int entries = group.options().snapshotEntries();
+        return RaftConfig.newBuilder()
+                .setLeaderHeartbeatPeriodSecs(LeaderClock.TIMEOUT_S)
+                .setLeaderHeartbeatTimeoutSecs(LeaderClock.TIMEOUT_S)
+                // A little different on each replica, so that their disks are not all busy at the same moment.
+                .setCommitCountToTakeSnapshot(entries + entries / 16 * group.rank())
+                // This sizes its ring of entries, which must never be full: it throws if it is elected then.
+                .setMaxPendingLogEntryCount(restored.entries().size() + 2 * PENDING_ENTRIES_MAX)
+                .build();
+    }
+
+    private static Transport transport(BiConsumer<Integer, ReplicaMessage> outbox) {
+        return new Transport() {
+            @Override
+            public void send(RaftEndpoint target, RaftMessage message) {
+                ReplicaMessage own = MicroRaftTranslator.fromMicroRaft(message);
+                if (own != null) {
+                    outbox.accept(RaftMember.routerOf(target), own);
+                }
+            }
+
+            @Override
+            public boolean isReachable(RaftEndpoint endpoint) {
+                return true;
+            }
+        };
+    }
+
+    private static Position positionOf(BaseLogEntry entry) {
+        return new Position(entry.getTerm(), entry.getIndex());
+    }
+}

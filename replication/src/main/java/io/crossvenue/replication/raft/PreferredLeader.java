@@ -1,0 +1,39 @@
+package io.crossvenue.replication.raft;
+
+import io.crossvenue.replication.ReplicaGroup;
+
+/** When a shard's first choice of leader asks to lead again, so that leaders stay spread over the routers. */
+final class PreferredLeader {
+    private static final int SETTLE_TIMEOUTS = 50;
+    private static final int TIMEOUTS_BETWEEN_SHARDS = 5;
+    private static final int WAIT_BEATS_MAX = 1500 * ReplicaGroup.BEATS_IN_TIMEOUT;
+
+    private final boolean firstChoice;
+    private int waitBeats;
+    private int readyBeats;
+
+    PreferredLeader(ReplicaGroup group) {
+        int routers = group.membership().routers().size();
+        // With one shard there is nothing to spread, and any change of leader costs a moment of trading.
+        firstChoice = group.rank() == 0 && group.membership().shards() > 1;
+        waitBeats =
+                (SETTLE_TIMEOUTS + group.shard() / routers * TIMEOUTS_BETWEEN_SHARDS) * ReplicaGroup.BEATS_IN_TIMEOUT;
+    }
+
+    /** Returns true if it is time to ask. Each request doubles the wait, so an unsteady router is soon left alone. */
+    boolean beat(boolean readyFollower) {
+        readyBeats = readyFollower && firstChoice ? readyBeats + 1 : 0;
+        if (readyBeats < waitBeats) {
+            return false;
+        }
+        readyBeats = 0;
+        waitBeats = Math.min(2 * waitBeats, WAIT_BEATS_MAX);
+        return true;
+    }
+
+    /** The operator has moved leadership away, and probably means to stop this router. */
+    void holdBack() {
+        readyBeats = 0;
+        waitBeats = WAIT_BEATS_MAX;
+    }
+}

@@ -1,0 +1,196 @@
+package io.crossvenue.replication.raft;
+
+import io.crossvenue.replication.ReplicaGroup;
+import io.crossvenue.replication.ReplicationEvent;
+import io.crossvenue.replication.format.BinaryFields;
+import io.crossvenue.replication.log.Doubts;
+import io.crossvenue.replication.log.DurableLog;
+import io.crossvenue.replication.log.HardState;
+import io.crossvenue.replication.peer.Link;
+import io.crossvenue.replication.peer.PeerPort;
+import io.crossvenue.replication.peer.Redial;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One link to each other replica of the shard, and only to its newest generation. That is what keeps a replaced machine
+ * from voting or acknowledging beside its successor.
+ */
+final class ReplicaLinks {
+    private static final String SERVICE = "raft";
+
+    private final ReplicaGroup group;
+    private final DurableLog log;
+    private final Listener listener;
+    private final Map<Integer, Link> links = new TreeMap<>();
+    private final List<Redial> redials = new ArrayList<>();
+    private boolean closed;
+
+    /** What happens on the links. */
+    interface Listener {
+        void linked(int router);
+
+        void received(int router, ReplicaMessage message);
+
+        void unlinked(int router);
+
+        /** The router, which may be this one, has a newer generation. What its earlier ones said must not count. */
+        void superseded(int router);
+
+        void doubtsChanged();
+    }
+
+    ReplicaLinks(ReplicaGroup group, DurableLog log, Listener listener) {
+        this.group = group;
+        this.log = log;
+        this.listener = listener;
+    }
+
+    /** Of each pair, the lower number dials. */
+    void open(PeerPort port) {
+        String service = group.service(SERVICE);
+        port.serve(service, group.loop(), End::new);
+        group.others().stream()
+                .filter(router -> router > group.self())
+                .forEach(router -> redials.add(port.redial(router, service, group.loop(), new End())));
+    }
+
+    /** The listener hears nothing more. */
+    void close(PeerPort port) {
+        closed = true;
+        port.withdraw(group.service(SERVICE));
+        List<Link> open = List.copyOf(links.values());
+        links.clear();
+        open.forEach(Link::close);
+        redials.forEach(Redial::stop);
+    }
+
+    boolean isLinked(int router) {
+        return links.containsKey(router);
+    }
+
+    boolean reachesMajority() {
+        return links.size() + 1 >= group.majority();
+    }
+
+    /** Sends at once, or not at all if there is no link. */
+    void send(int router, ReplicaMessage message) {
+        Link link = links.get(router);
+        if (link != null) {
+            link.send(MessageCodec.encode(message));
+            link.flush();
+        }
+    }
+
+    /**
+     * From now on, hears nothing from an earlier generation of the router, and tells the others so before it says
+     * anything else to them.
+     */
+    void fence(int router, long generation) {
+        if (generation <= generationOf(router) || closed) {
+            return;
+        }
+        HardState promises = log.promises().withGeneration(group.rankOf(router), generation);
+        // A vote was given for one life's log. The next life may stand in the same term with a shorter one.
+        log.promise(promises.vote() == router ? promises.withVote(promises.term(), group.self()) : promises);
+        tellAll();
+        drop(router);
+        listener.superseded(router);
+    }
+
+    long generationOf(int router) {
+        return log.promises().generation(group.rankOf(router));
+    }
+
+    private void hear(ReplicaMessage.Known known) {
+        BinaryFields.require(known.generations().size() == group.routers().size(), "the number of replicas is wrong");
+        Doubts before = log.promises().doubts();
+        log.promise(log.promises().withDoubts(known.doubts()));
+        if (!log.promises().doubts().equals(before)) {
+            tellAll();
+            listener.doubtsChanged();
+        }
+        group.routers().forEach(router -> fence(router, known.generations().get(group.rankOf(router))));
+    }
+
+    private void tellAll() {
+        List.copyOf(links.keySet()).forEach(this::tell);
+    }
+
+    private void tell(int router) {
+        send(
+                router,
+                new ReplicaMessage.Known(
+                        log.promises().generations(), log.promises().doubts()));
+    }
+
+    private void drop(int router) {
+        Link link = links.remove(router);
+        if (link != null) {
+            link.close();
+            listener.unlinked(router);
+        }
+    }
+
+    private void greeted(Link link, ReplicaMessage.Greeting greeting) {
+        int router = link.router();
+        fence(group.self(), greeting.yours());
+        if (closed) {
+            link.close();
+        } else if (greeting.mine() < generationOf(router)) {
+            group.count(ReplicationEvent.OLD_GENERATION_REFUSED);
+            link.close();
+        } else {
+            fence(router, greeting.mine());
+            drop(router);
+            links.put(router, link);
+            tell(router);
+            listener.linked(router);
+        }
+    }
+
+    private final class End implements Link.Handler {
+        private @Nullable Link link;
+
+        @Override
+        public void opened(Link opened) {
+            link = opened;
+            if (!closed && group.isPeer(opened.router())) {
+                opened.send(MessageCodec.encode(
+                        new ReplicaMessage.Greeting(log.generation(), generationOf(opened.router()))));
+            } else {
+                opened.close();
+            }
+        }
+
+        @Override
+        public void received(byte[] frame) {
+            Link from = Objects.requireNonNull(link);
+            ReplicaMessage message = MessageCodec.decode(frame);
+            if (isCurrent(from) && message instanceof ReplicaMessage.Known known) {
+                hear(known);
+            } else if (isCurrent(from)) {
+                listener.received(from.router(), message);
+            } else if (message instanceof ReplicaMessage.Greeting greeting) {
+                greeted(from, greeting);
+            } else {
+                from.close();
+            }
+        }
+
+        @Override
+        public void closed() {
+            if (link != null && isCurrent(link)) {
+                drop(link.router());
+            }
+        }
+
+        private boolean isCurrent(Link candidate) {
+            return candidate.equals(links.get(candidate.router()));
+        }
+    }
+}

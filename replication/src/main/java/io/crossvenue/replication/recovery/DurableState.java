@@ -1,0 +1,46 @@
+package io.crossvenue.replication.recovery;
+
+import io.crossvenue.replication.log.DurableLog;
+import io.crossvenue.replication.log.HardState;
+import io.crossvenue.replication.log.Position;
+import io.crossvenue.replication.log.StoredLog;
+
+/**
+ * What a replica has on its disk, all of it synced.
+ *
+ * @param generation its own, or the one that it claims if it is recovering
+ * @param witnessed where its log once ended, if a witness says so and it has not yet recovered
+ * @param witnessedCommitIndex how far that witness knew the log to be committed
+ */
+public record DurableState(
+        long generation,
+        HardState promises,
+        Position last,
+        StoredLog.Condition condition,
+        Position witnessed,
+        long witnessedCommitIndex,
+        Phase phase) {
+    /** Whether a replica takes part in Raft, and if it is recovering, whether it has a witness. */
+    public enum Phase {
+        VOTING,
+        WITNESSED,
+        UNWITNESSED
+    }
+
+    /** That of a replica that takes part in Raft. */
+    public static DurableState of(DurableLog log) {
+        return new DurableState(
+                log.generation(),
+                log.promises(),
+                log.last(),
+                StoredLog.Condition.INTACT,
+                Position.START,
+                0,
+                Phase.VOTING);
+    }
+
+    /** Whether it is known to have lost something that the newest log may not make good. A witness says how much. */
+    boolean hasForgotten(Position newest) {
+        return witnessed.equals(Position.START) ? condition != StoredLog.Condition.INTACT : witnessed.isAfter(newest);
+    }
+}

@@ -1,0 +1,131 @@
+package io.crossvenue.replication.recovery;
+
+import io.crossvenue.replication.HistoryDoubt;
+import io.crossvenue.replication.NextStep;
+import io.crossvenue.replication.ReplicaGroup;
+import io.crossvenue.replication.ReplicationEvent;
+import io.crossvenue.replication.log.Position;
+import io.crossvenue.replication.log.StoredLog;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** What follows from a complete survey: whose log to take, and whether that log may lack committed entries. */
+final class RecoveryDecision {
+    private final ReplicaGroup group;
+    private final NavigableMap<Integer, DurableState> standings;
+    private final List<Integer> absent;
+    private final Position newest;
+
+    /** Why a replica stays out. */
+    record Objection(ReplicationEvent event, String waitingFor) {}
+
+    RecoveryDecision(RecoveryResponses survey, DurableState own) {
+        group = survey.group();
+        standings = survey.current();
+        standings.put(group.self(), own);
+        absent = survey.hasWorkingMajority() ? List.of() : survey.missing();
+        newest = highest(DurableState::last);
+    }
+
+    Position newest() {
+        return newest;
+    }
+
+    /** The routers whose logs end at {@link #newest}. */
+    List<Integer> sources() {
+        return routers(standing -> standing.last().equals(newest));
+    }
+
+    /** The routers that the recovery goes on without, on an operator's word alone. */
+    List<Integer> absent() {
+        return absent;
+    }
+
+    /** @param vouched routers whose losses an operator has accepted. This router's own number stands for all losses. */
+    Optional<Objection> objection(Set<Integer> vouched) {
+        if (routers(standing -> standing.condition() != StoredLog.Condition.EMPTY)
+                .isEmpty()) {
+            return object(
+                    ReplicationEvent.TOO_MANY_DISKS_LOST,
+                    "a replica that has a log; every disk is empty",
+                    NextStep.RESTORE_A_BACKUP);
+        } else if (vouched.contains(group.self()) || !mayLackEntries()) {
+            return Optional.empty();
+        }
+        Position witnessed = Objects.requireNonNull(standings.get(group.self())).witnessed();
+        List<Integer> forgetful = routers(standing -> standing.hasForgotten(newest)).stream()
+                .filter(router -> !vouched.contains(router))
+                .toList();
+        if (witnessed.isAfter(newest)) {
+            return object(
+                    ReplicationEvent.WITNESS_AHEAD_OF_ALL,
+                    "a log that reaches " + witnessed + ", which this router once synced; the newest ends at " + newest,
+                    NextStep.acceptLoss(group.self()));
+        } else if (forgetful.size() >= group.majority()) {
+            return object(
+                    ReplicationEvent.TOO_MANY_DISKS_LOST,
+                    "an operator; the disks of routers " + forgetful
+                            + " are empty, damaged or old, so acknowledged orders may be missing",
+                    NextStep.acceptLoss(group.self()));
+        }
+        return Optional.empty();
+    }
+
+    Optional<HistoryDoubt> unwitnessedStart(long serial) {
+        String text = "Routers " + unproven() + " started with nothing to show that their disks were current."
+                + " If they were restored from backups, everything after " + newest + " is missing.";
+        return Optional.of(new HistoryDoubt(HistoryDoubt.Kind.UNWITNESSED_START, serial, text))
+                .filter(doubt -> mayLackEntries());
+    }
+
+    /** Present if only an operator's word lets the recovery go on, or a witness saw more committed than any log has. */
+    Optional<HistoryDoubt> loss(long serial) {
+        boolean vouched = !absent.isEmpty() || objection(Set.of()).isPresent();
+        if (!vouched && !(mayLackEntries() && highest(DurableState::witnessedCommitIndex) > newest.index())) {
+            return Optional.empty();
+        }
+        Position witnessed = highest(DurableState::witnessed);
+        String text = (vouched ? "an operator vouched for a recovery" : "the shard recovered")
+                + " from disks that may be old" + (absent.isEmpty() ? "" : ", and without routers " + absent)
+                + "; whatever came after " + newest + " may be missing"
+                + (witnessed.isAfter(newest) ? ", and the log once reached " + witnessed : "");
+        return Optional.of(new HistoryDoubt(HistoryDoubt.Kind.LOSS, serial, text));
+    }
+
+    /** An entry was committed on a majority, so it can be missing only if a majority may have lost it. */
+    private boolean mayLackEntries() {
+        return unproven().size() >= group.majority();
+    }
+
+    private List<Integer> unproven() {
+        List<Integer> answered = routers(
+                standing -> standing.phase() == DurableState.Phase.UNWITNESSED || standing.hasForgotten(newest));
+        return Stream.concat(answered.stream(), absent.stream()).sorted().toList();
+    }
+
+    private <T extends Comparable<T>> T highest(Function<DurableState, T> field) {
+        return standings.values().stream()
+                .map(field)
+                .max(Comparator.naturalOrder())
+                .orElseThrow();
+    }
+
+    private List<Integer> routers(Predicate<DurableState> test) {
+        return standings.entrySet().stream()
+                .filter(router -> test.test(router.getValue()))
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    private static Optional<Objection> object(ReplicationEvent event, String waitingFor, String step) {
+        return Optional.of(new Objection(event, NextStep.after(waitingFor, step)));
+    }
+}

@@ -1,0 +1,74 @@
+package io.crossvenue.replication.recovery;
+
+import io.crossvenue.replication.ReplicaGroup;
+import io.crossvenue.replication.peer.Link;
+import io.crossvenue.replication.peer.PeerPort;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Answers the questions of recovering peers, whether this replica is running or is recovering too. */
+public final class RecoveryResponder {
+    static final String SERVICE = "recovery";
+
+    private final ReplicaGroup group;
+    private final PeerPort port;
+    private final Source source;
+    private final Map<Integer, Link> latest = new TreeMap<>();
+    private boolean closed;
+
+    /** Where answers come from. */
+    public interface Source {
+        /** Shuts out the router's generations below the claim, and replies once all in the reply is synced. */
+        void answer(int router, RecoveryRequest question, Consumer<DurableState> reply);
+    }
+
+    private RecoveryResponder(ReplicaGroup group, PeerPort port, Source source) {
+        this.group = group;
+        this.port = port;
+        this.source = source;
+    }
+
+    public static RecoveryResponder serve(ReplicaGroup group, PeerPort port, Source source) {
+        RecoveryResponder informant = new RecoveryResponder(group, port, source);
+        port.serve(group.service(SERVICE), group.loop(), () -> informant.new Interview());
+        return informant;
+    }
+
+    /** To its peers, a replica that starts again must look like another process. */
+    public void close() {
+        closed = true;
+        port.withdraw(group.service(SERVICE));
+        List.copyOf(latest.values()).forEach(Link::close);
+    }
+
+    private final class Interview implements Link.Handler {
+        private @Nullable Link link;
+
+        /** Closes the router's earlier link, on which a claim of a dead process may still be on its way. */
+        @Override
+        public void opened(Link opened) {
+            link = opened;
+            Link unwanted = !closed && group.isPeer(opened.router()) ? latest.put(opened.router(), opened) : opened;
+            if (unwanted != null) {
+                unwanted.close();
+            }
+        }
+
+        @Override
+        public void received(byte[] frame) {
+            Link from = Objects.requireNonNull(link);
+            RecoveryRequest question = RecoveryRequest.decode(frame);
+            source.answer(
+                    from.router(),
+                    question,
+                    standing -> from.send(new RecoveryResponse(question.round(), standing).encode()));
+        }
+
+        @Override
+        public void closed() {}
+    }
+}

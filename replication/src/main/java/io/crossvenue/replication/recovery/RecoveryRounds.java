@@ -1,0 +1,142 @@
+package io.crossvenue.replication.recovery;
+
+import io.crossvenue.replication.ReplicaGroup;
+import io.crossvenue.replication.peer.Link;
+import io.crossvenue.replication.peer.PeerPort;
+import io.crossvenue.replication.peer.Redial;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.IntToLongFunction;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Puts a question to the other replicas, round after round. All that a peer has said is dropped with its link. */
+final class RecoveryRounds {
+    private final ReplicaGroup group;
+    private final IntToLongFunction generations;
+    private final Listener listener;
+    private final List<Redial> redials = new ArrayList<>();
+    private final Map<Integer, Peer> linked = new TreeMap<>();
+    private long round;
+    private long claim;
+    private boolean closed;
+
+    /** Hears the peers. */
+    interface Listener {
+        /** Comes before the answer is counted. */
+        void heard(DurableState standing);
+
+        /** An answer has come, or a link has closed. */
+        void changed();
+    }
+
+    /** @param generations the newest that is known of each router */
+    RecoveryRounds(ReplicaGroup group, IntToLongFunction generations, Listener listener) {
+        this.group = group;
+        this.generations = generations;
+        this.listener = listener;
+    }
+
+    void open(PeerPort port) {
+        for (int router : group.others()) {
+            redials.add(port.redial(router, group.service(RecoveryResponder.SERVICE), group.loop(), new Peer(router)));
+        }
+        group.loop().schedule(group.beatNs(), this::refresh);
+    }
+
+    void close() {
+        closed = true;
+        redials.forEach(Redial::stop);
+    }
+
+    void nextRound(long ownClaim) {
+        round++;
+        for (Peer peer : linked.values()) {
+            peer.fenced = ownClaim == claim && (peer.fenced || peer.answer != null);
+            peer.answer = null;
+        }
+        claim = ownClaim;
+        List.copyOf(linked.values()).forEach(Peer::ask);
+    }
+
+    boolean isLinked(int router) {
+        return linked.containsKey(router);
+    }
+
+    NavigableMap<Integer, DurableState> answers() {
+        return answersOf(peer -> true);
+    }
+
+    /** The answers of processes that had all taken the claim before this round began. */
+    NavigableMap<Integer, DurableState> confirmations() {
+        return answersOf(peer -> peer.fenced);
+    }
+
+    private NavigableMap<Integer, DurableState> answersOf(Predicate<Peer> chosen) {
+        NavigableMap<Integer, DurableState> answers = new TreeMap<>();
+        linked.forEach((router, peer) -> {
+            if (peer.answer != null && chosen.test(peer)) {
+                answers.put(router, peer.answer);
+            }
+        });
+        return answers;
+    }
+
+    /** While a round waits, a peer that has answered may finish its own recovery, and then it counts for more. */
+    private void refresh() {
+        if (!closed) {
+            List.copyOf(linked.values()).stream().filter(peer -> !peer.owes).forEach(Peer::ask);
+            group.loop().schedule(group.beatNs(), this::refresh);
+        }
+    }
+
+    private final class Peer implements Link.Handler {
+        private final int router;
+        private @Nullable Link link;
+        private @Nullable DurableState answer;
+        private boolean owes;
+        private boolean fenced;
+
+        Peer(int router) {
+            this.router = router;
+        }
+
+        @Override
+        public void opened(Link opened) {
+            link = opened;
+            linked.put(router, this);
+            ask();
+        }
+
+        @Override
+        public void received(byte[] frame) {
+            RecoveryResponse received =
+                    RecoveryResponse.decode(frame, group.routers().size());
+            if (received.round() == round && !closed) {
+                listener.heard(received.standing());
+                answer = received.standing();
+                owes = false;
+                listener.changed();
+            }
+        }
+
+        @Override
+        public void closed() {
+            linked.remove(router);
+            link = null;
+            answer = null;
+            fenced = false;
+            listener.changed();
+        }
+
+        void ask() {
+            if (link != null) {
+                owes = true;
+                link.send(new RecoveryRequest(round, claim, generations.applyAsLong(router)).encode());
+            }
+        }
+    }
+}

@@ -1,0 +1,34 @@
+package io.crossvenue.replication.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossvenue.replication.Fuzz;
+import io.crossvenue.replication.HistoryDoubt;
+import io.crossvenue.replication.log.Doubts;
+import io.crossvenue.replication.log.HardState;
+import io.crossvenue.replication.log.Position;
+import io.crossvenue.replication.log.StoredLog;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class RecoveryResponseTest {
+    @Test
+    void anAnswerArrivesAsItWasSentAndDamageIsNeverWorseThanMalformed() {
+        HardState promises = new HardState(
+                4, 2, List.of(7L, 8L, 9L), Doubts.of(new HistoryDoubt(HistoryDoubt.Kind.LOSS, 5, "lost")));
+        RecoveryResponse answer = new RecoveryResponse(
+                3,
+                new DurableState(
+                        8,
+                        promises,
+                        new Position(4, 50),
+                        StoredLog.Condition.DAMAGED,
+                        new Position(4, 60),
+                        55,
+                        DurableState.Phase.WITNESSED));
+
+        assertThat(RecoveryResponse.decode(answer.encode(), 3)).isEqualTo(answer);
+        Fuzz.parser(answer, RecoveryResponse::encode, bytes -> RecoveryResponse.decode(bytes, 3));
+        Fuzz.parser(new RecoveryRequest(1, 2, 3), RecoveryRequest::encode, RecoveryRequest::decode);
+    }
+}

@@ -1,0 +1,159 @@
+package io.crossvenue.router.archive;
+
+import io.crossvenue.platform.Loop;
+import io.crossvenue.replication.Membership;
+import io.crossvenue.replication.peer.Link;
+import io.crossvenue.replication.peer.Peers;
+import io.crossvenue.router.Codec;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The shard's other archives: how far each has synced, and a link on which to ask it for what is missing here. */
+final class ArchivePeers {
+    private final List<Fellow> fellows = new ArrayList<>();
+    private final List<Link> askers = new ArrayList<>();
+    private final Listener listener;
+    private ArchiveMessage.Standing own;
+
+    /** Hears the other archives, on the shard's loop. */
+    interface Listener {
+        void standingChanged();
+
+        void asked(Link link, ArchiveMessage question);
+
+        void answered(Link link, ArchiveMessage answer);
+
+        void lost(Link link);
+    }
+
+    ArchivePeers(ArchiveMessage.Standing own, Listener listener) {
+        this.own = own;
+        this.listener = listener;
+    }
+
+    /** Asking and answering need no Raft, so that replicas which are all recovering can still fill each other. */
+    void connect(Loop loop, Peers peers, Membership membership, int shard) {
+        String service = "archive-" + shard;
+        peers.serve(service, loop, Asker::new);
+        for (int router : membership.replicasOf(shard)) {
+            if (router != membership.self()) {
+                Fellow fellow = new Fellow(router);
+                fellows.add(fellow);
+                loop.execute(() -> peers.keepLinked(router, service, loop, fellow));
+            }
+        }
+    }
+
+    void announce(ArchiveMessage.Standing standing) {
+        if (!standing.equals(own)) {
+            own = standing;
+            byte[] frame = Codec.encode(standing);
+            List.copyOf(askers).forEach(link -> link.send(frame));
+        }
+    }
+
+    /** The position that a majority has synced, this replica included. */
+    long safeThrough() {
+        long[] synced = new long[fellows.size() + 1];
+        for (int i = 0; i < fellows.size(); i++) {
+            synced[i] = fellows.get(i).standing.synced();
+        }
+        synced[fellows.size()] = own.synced();
+        Arrays.sort(synced);
+        return synced[(synced.length - 1) / 2];
+    }
+
+    /** The routers that have not said what they hold. */
+    List<Integer> unheard() {
+        return fellows.stream()
+                .filter(fellow -> !fellow.heard)
+                .map(fellow -> fellow.router)
+                .toList();
+    }
+
+    /** Where the last accepted loss ends, in this archive or any in reach. */
+    long lostThrough() {
+        return fellows.stream()
+                .mapToLong(fellow -> fellow.standing.lostThrough())
+                .reduce(own.lostThrough(), Math::max);
+    }
+
+    /** Of those that are further on, the one that has removed least of what comes next. One to avoid comes last. */
+    @Nullable
+    Link sourceAfter(long position, @Nullable Link avoid) {
+        return fellows.stream()
+                .filter(fellow -> fellow.standing.synced() > position)
+                .min(Comparator.comparing((Fellow fellow) -> fellow.link == avoid)
+                        .thenComparingLong(fellow -> Math.max(position, fellow.standing.wholeAfter())))
+                .map(fellow -> fellow.link)
+                .orElse(null);
+    }
+
+    /** Our link to another archive. Its word lasts only as long as the link: it may come back with an empty disk. */
+    private final class Fellow implements Link.Handler {
+        private static final ArchiveMessage.Standing UNKNOWN = new ArchiveMessage.Standing(0, 0, 0);
+
+        private final int router;
+        private ArchiveMessage.Standing standing = UNKNOWN;
+        private boolean heard;
+        private @Nullable Link link;
+
+        Fellow(int router) {
+            this.router = router;
+        }
+
+        @Override
+        public void opened(Link opened) {
+            link = opened;
+        }
+
+        @Override
+        public void received(byte[] frame) {
+            ArchiveMessage message = Codec.decode(frame, ArchiveMessage.class);
+            if (message instanceof ArchiveMessage.Standing told) {
+                standing = told;
+                heard = true;
+                listener.standingChanged();
+            } else {
+                listener.answered(Objects.requireNonNull(link), message);
+            }
+        }
+
+        @Override
+        public void closed() {
+            Link lost = link;
+            standing = UNKNOWN;
+            heard = false;
+            link = null;
+            if (lost != null) {
+                listener.lost(lost);
+            }
+        }
+    }
+
+    /** Another archive's link to us. */
+    private final class Asker implements Link.Handler {
+        private @Nullable Link link;
+
+        @Override
+        public void opened(Link opened) {
+            link = opened;
+            askers.add(opened);
+            opened.send(Codec.encode(own));
+        }
+
+        @Override
+        public void received(byte[] frame) {
+            listener.asked(Objects.requireNonNull(link), Codec.decode(frame, ArchiveMessage.class));
+        }
+
+        @Override
+        public void closed() {
+            askers.remove(link);
+        }
+    }
+}

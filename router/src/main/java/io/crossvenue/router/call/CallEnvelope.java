@@ -1,0 +1,15 @@
+package io.crossvenue.router.call;
+
+import io.crossvenue.core.desk.DeskVersion;
+
+/**
+ * A call on its way to a leader.
+ *
+ * @param by who is calling; empty if the call needs no key
+ * @param desk the version against which the front checked that caller's key
+ */
+public record CallEnvelope(long id, String by, DeskVersion desk, Call call) {
+    public static String service(int shard) {
+        return "calls-" + shard;
+    }
+}

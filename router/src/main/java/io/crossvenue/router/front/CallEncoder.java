@@ -1,0 +1,40 @@
+package io.crossvenue.router.front;
+
+import io.crossvenue.core.Refusal;
+import io.crossvenue.router.Codec;
+import io.crossvenue.router.call.Call;
+import io.crossvenue.router.call.CallEnvelope;
+import java.io.UncheckedIOException;
+
+/** The one place where a call becomes bytes. What fails here never waits for a leader, so it cannot fail again later. */
+final class CallEncoder {
+    /** A call becomes at most one command, so this also bounds what a caller can put in a log entry. */
+    static final int BYTES_MAX = 4 << 20;
+
+    private CallEncoder() {}
+
+    /** Throws a {@link Refusal} for a call that no leader could take. */
+    static byte[] encode(CallEnvelope ask) {
+        check(ask.call());
+        byte[] frame;
+        try {
+            frame = Codec.encode(ask);
+        } catch (UncheckedIOException e) {
+            throw new Refusal(Refusal.Kind.INVALID, "the request holds text that is not valid Unicode");
+        }
+        Refusal.require(frame.length <= BYTES_MAX, "the request is larger than " + BYTES_MAX + " bytes");
+        return frame;
+    }
+
+    /** A change to the desk is checked whole, before {@link DeskCalls} slices it. */
+    private static void check(Call call) {
+        if (call instanceof Call.Submit submit) {
+            submit.key().checked();
+            submit.terms().checked();
+        } else if (call instanceof Call.Amend amend) {
+            amend.amendment().checked();
+        } else if (call instanceof Call.ShowQuote quote) {
+            quote.terms().checked();
+        }
+    }
+}

@@ -1,0 +1,121 @@
+package io.crossvenue.server;
+
+import io.crossvenue.core.Refusal;
+import io.crossvenue.server.admin.AdminCommand;
+import io.crossvenue.server.trade.ExplainCommand;
+import io.crossvenue.server.trade.ExportCommand;
+import io.crossvenue.server.trade.ListCommand;
+import io.crossvenue.server.trade.MarketCommands;
+import io.crossvenue.server.trade.OrderCommands;
+import io.crossvenue.server.trade.WatchCommand;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.NoSuchFileException;
+import java.util.ServiceLoader;
+import java.util.function.Supplier;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.ScopeType;
+
+/** The {@code crossvenue} command. It exits with 0 if all went well, 1 if not, and 2 for bad input. */
+@Command(
+        name = "crossvenue",
+        description = "A durable smart order router for event contracts.",
+        mixinStandardHelpOptions = true,
+        versionProvider = Crossvenue.Version.class,
+        scope = ScopeType.INHERIT,
+        subcommands = {
+            InitCommand.class,
+            RouterCommand.class,
+            MarketCommands.Search.class,
+            MarketCommands.Book.class,
+            MarketCommands.Preview.class,
+            OrderCommands.Buy.class,
+            OrderCommands.Sell.class,
+            OrderCommands.Amend.class,
+            OrderCommands.Cancel.class,
+            ListCommand.class,
+            WatchCommand.class,
+            ExplainCommand.class,
+            ExportCommand.class,
+            AdminCommand.class,
+            CommandLine.HelpCommand.class,
+        })
+public final class Crossvenue implements Supplier<CommandLine> {
+    private static final int FAILED = 1;
+    private static final int BAD_INPUT = 2;
+
+    private Crossvenue() {}
+
+    public static void main(String[] args) {
+        System.exit(commandLine().execute(args));
+    }
+
+    /** The whole command, for running in this process. */
+    public static CommandLine commandLine() {
+        CommandLine all = new CommandLine(new Crossvenue());
+        ServiceLoader.load(ExtraCommands.class)
+                .forEach(extra -> extra.commands().forEach(all::addSubcommand));
+        return all.setCaseInsensitiveEnumValuesAllowed(true)
+                .setExpandAtFiles(false)
+                .setOut(new PrintWriter(System.out, true, StandardCharsets.UTF_8))
+                .setUsageHelpWidth(100)
+                .setExecutionStrategy(parsed -> {
+                    Arguments.check(parsed);
+                    return new CommandLine.RunLast().execute(parsed);
+                })
+                .setParameterExceptionHandler(Crossvenue::misused)
+                .setExecutionExceptionHandler(Crossvenue::failed);
+    }
+
+    /** For a subcommand that runs other commands. */
+    @Override
+    public CommandLine get() {
+        return commandLine();
+    }
+
+    private static int misused(ParameterException mistake, String[] args) {
+        CommandLine command = mistake.getCommandLine();
+        command.getErr().println("crossvenue: " + mistake.getMessage());
+        command.usage(command.getErr());
+        return BAD_INPUT;
+    }
+
+    /** What a user can put right gets one line. Anything else is our bug, and keeps its stack trace. */
+    private static int failed(Exception failure, CommandLine command, ParseResult parsed) throws Exception {
+        boolean badInput = failure instanceof IllegalArgumentException
+                || (failure instanceof Refusal refusal && refusal.kind() == Refusal.Kind.INVALID);
+        if (!(badInput
+                || failure instanceof Refusal
+                || failure instanceof IllegalStateException
+                || failure instanceof IOException
+                || failure instanceof UncheckedIOException)) {
+            throw failure;
+        }
+        command.getErr().println("crossvenue: " + describe(failure));
+        return badInput ? BAD_INPUT : FAILED;
+    }
+
+    private static String describe(Exception failure) {
+        Throwable cause = failure instanceof UncheckedIOException ? failure.getCause() : failure;
+        if (cause instanceof NoSuchFileException missing) {
+            return missing.getFile() + " does not exist";
+        }
+        if (cause instanceof AccessDeniedException denied) {
+            return "permission denied: " + denied.getFile();
+        }
+        return failure.getMessage() == null ? failure.toString() : failure.getMessage();
+    }
+
+    static final class Version implements CommandLine.IVersionProvider {
+        @Override
+        public String[] getVersion() {
+            return new String[] {"Crossvenue " + Crossvenue.class.getPackage().getImplementationVersion()};
+        }
+    }
+}

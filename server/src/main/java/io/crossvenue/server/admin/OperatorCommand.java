@@ -1,0 +1,19 @@
+package io.crossvenue.server.admin;
+
+import io.crossvenue.server.client.ApiClient;
+import io.crossvenue.server.client.ApiCommand;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** A command under {@code admin}. */
+abstract class OperatorCommand extends ApiCommand {
+    @Override
+    protected final boolean needsOperator() {
+        return true;
+    }
+
+    /** Each part is escaped. */
+    static String admin(String... parts) {
+        return Stream.of(parts).map(ApiClient::escape).collect(Collectors.joining("/", "/v1/admin/", ""));
+    }
+}

@@ -1,0 +1,131 @@
+package io.crossvenue.server.process;
+
+import io.crossvenue.api.http.LocalRouter;
+import io.crossvenue.config.Keys;
+import io.crossvenue.config.RouterConfig;
+import io.crossvenue.platform.real.RealHost;
+import io.crossvenue.router.front.Front;
+import io.crossvenue.router.node.Router;
+import io.crossvenue.router.venues.PullReport;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The {@link Router} in this process, as the HTTP API sees it. */
+final class OwnRouter implements LocalRouter, LocalRouter.FaultHooks {
+    private final RouterConfig config;
+    private final int id;
+    private final Router router;
+    private final RealHost host;
+
+    private @Nullable String rescueKey;
+
+    OwnRouter(RouterConfig config, int id, Router router, RealHost host) {
+
+        this.config = config;
+        this.id = id;
+        this.router = router;
+        this.host = host;
+    }
+
+    @Override
+    public int id() {
+        return id;
+    }
+
+    @Override
+    public int shards() {
+        return config.membership(id).shards();
+    }
+
+    @Override
+    public Map<Integer, String> urls() {
+        Map<Integer, String> urls = new TreeMap<>();
+        IntStream.range(0, config.routers().size()).forEach(each -> urls.put(each, config.httpUrl(each)));
+        return urls;
+    }
+
+    @Override
+    public CompletableFuture<List<Front.ReplicaView>> replicas() {
+        return router.localReplicas();
+    }
+
+    @Override
+    public synchronized String rescueKeyHash() {
+        if (rescueKey == null) {
+            String key = Keys.newKey();
+            try {
+                // A temporary file is readable by its owner alone from the start.
+                Path draft =
+                        Files.writeString(Files.createTempFile(config.dataDir(id), RESCUE_KEY_FILE, null), key + "\n");
+                Files.move(draft, draft.resolveSibling(RESCUE_KEY_FILE), StandardCopyOption.ATOMIC_MOVE);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+            rescueKey = key;
+        }
+        return Keys.hash(rescueKey);
+    }
+
+    @Override
+    public String rescueOptions() {
+        rescueKeyHash();
+        String authority =
+                config.usesTls() ? " --ca " + quoted(config.credentials().authority()) : "";
+        return "--url " + config.httpUrl(id) + authority + " --key-file "
+                + quoted(config.dataDir(id).resolve(RESCUE_KEY_FILE));
+    }
+
+    private static String quoted(Path path) {
+        String text = path.toAbsolutePath().normalize().toString();
+        return text.matches("[\\w./-]+") ? text : "'" + text.replace("'", "'\\''") + "'";
+    }
+
+    @Override
+    public void handOver() {
+        router.handOver();
+    }
+
+    @Override
+    public void vouchWithout(int gone) {
+        router.vouchWithout(gone);
+    }
+
+    @Override
+    public CompletableFuture<PullReport> pull(String operator) {
+        return router.pull(operator);
+    }
+
+    @Override
+    public CompletableFuture<PullReport> pullReport() {
+        return router.pullReport();
+    }
+
+    @Override
+    public @Nullable FaultHooks faultHooks() {
+        return config.faultHooks() ? this : null;
+    }
+
+    @Override
+    public void isolate(boolean on) {
+        router.isolate(on);
+    }
+
+    @Override
+    public void isolateFromVenues(boolean on) {
+        router.isolateFromVenues(on);
+    }
+
+    @Override
+    public void skewClock(long millis) {
+        host.skewClock(millis);
+    }
+}

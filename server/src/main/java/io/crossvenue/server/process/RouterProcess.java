@@ -1,0 +1,135 @@
+package io.crossvenue.server.process;
+
+import io.crossvenue.api.ApiThread;
+import io.crossvenue.api.fix.FixAcceptor;
+import io.crossvenue.api.http.Capacity;
+import io.crossvenue.api.http.HttpApi;
+import io.crossvenue.api.metrics.Metrics;
+import io.crossvenue.config.RouterConfig;
+import io.crossvenue.config.RouterEntry;
+import io.crossvenue.core.lead.Tactics;
+import io.crossvenue.platform.Loop;
+import io.crossvenue.platform.Tls;
+import io.crossvenue.platform.real.RealHost;
+import io.crossvenue.router.archive.OrderStore;
+import io.crossvenue.router.node.Router;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A whole router on this machine: its shards, and the HTTP and FIX ports in front of them. */
+public final class RouterProcess implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(RouterProcess.class);
+    private static final int LANES_MAX = 4;
+    private static final long SECOND_NS = TimeUnit.SECONDS.toNanos(1);
+    private static final long HANDOVER_POLL_NS = TimeUnit.MILLISECONDS.toNanos(10);
+
+    private final RealHost host = new RealHost();
+    private final List<OrderStore> stores = new CopyOnWriteArrayList<>();
+    private final Metrics metrics = new Metrics(host::counts);
+    /** What {@link #close} does, last started first. */
+    private final Deque<Runnable> stops =
+            new ArrayDeque<>(List.of(host::close, metrics::close, () -> stores.forEach(OrderStore::close)));
+
+    private RouterProcess() {}
+
+    /** Returns once the ports are open; the router may not be ready yet. */
+    public static RouterProcess start(RouterConfig config, int id) {
+
+        RouterProcess process = new RouterProcess();
+        try {
+            process.open(config, id);
+        } catch (RuntimeException e) {
+            process.close();
+            throw e;
+        }
+        return process;
+    }
+
+    private synchronized void open(RouterConfig config, int id) {
+        RouterEntry entry = config.routers().get(id);
+        Tls httpTls = config.httpTls(id);
+        Tls fixTls = config.fixTls(id);
+        long startedNs = System.nanoTime();
+        Router router = new Router(host, config.settings(id), Tactics.STANDARD, this::openStore);
+        stops.addLast(router::close);
+        router.onFinished(order -> {
+            // An order that ended before this process started is only being replayed.
+            if (router.clockMicros() - order.updatedAtMicros() <= (System.nanoTime() - startedNs) / 1_000) {
+                metrics.finished(order);
+            }
+        });
+
+        Connections connections =
+                Connections.ofThisProcess(config.membership(id).shards());
+        int lanes = Math.max(1, Math.min(LANES_MAX, Runtime.getRuntime().availableProcessors() / 2));
+        HttpApi http = new HttpApi(
+                entry.http(),
+                httpTls,
+                lanes,
+                new HttpApi.Parts(
+                        eventLoop -> {
+                            Loop loop = host.adopt(eventLoop);
+                            return new ApiThread(loop, router.front(loop));
+                        },
+                        new OwnRouter(config, id, router, host),
+                        Capacity.standard(connections.http()),
+                        metrics));
+        stops.push(http::close);
+        endSeconds(http.lanes().get(0).loop());
+
+        FixAcceptor fix = FixAcceptor.start(host, http.lanes(), entry.fix(), fixTls, connections.fix());
+        stops.push(fix::close);
+        metrics.gauge("fix.sessions", "Traders' FIX sessions that are logged on", fix::sessions);
+
+        if (config.membership(id).replicas() > 1) {
+            stops.push(() -> handOver(router));
+        }
+        LOG.info("Router {} serves {}, and FIX on {}", id, config.httpUrl(id), fix.address());
+    }
+
+    private OrderStore openStore(Path folder) {
+        OrderStore store = OrderStore.ROCKSDB.open(folder);
+        stores.add(store);
+        return store;
+    }
+
+    private void endSeconds(Loop loop) {
+        metrics.latency().endSecond(loop.wallMicros());
+        loop.schedule(SECOND_NS, () -> endSeconds(loop));
+    }
+
+    /** If no other router takes over within a second, the rest elect a leader as after a crash. */
+    private static void handOver(Router router) {
+        LOG.info("Stopping, after handing over any shard that this router leads");
+        router.handOver();
+        long deadlineNs = System.nanoTime() + SECOND_NS;
+        while (System.nanoTime() - deadlineNs < 0 && !othersLead(router)) {
+            LockSupport.parkNanos(HANDOVER_POLL_NS);
+        }
+    }
+
+    /** Stepping down is not enough: the successor may still need this router's vote. */
+    private static boolean othersLead(Router router) {
+        return router.localReplicas()
+                .thenApply(replicas -> replicas.stream()
+                        .allMatch(replica -> replica.status().leader() >= 0
+                                && replica.status().leader() != replica.router()))
+                .completeOnTimeout(false, SECOND_NS, TimeUnit.NANOSECONDS)
+                .join();
+    }
+
+    /** Hands over, lets requests in flight finish, and stops. Nothing that was acknowledged depends on it. */
+    @Override
+    public synchronized void close() {
+        while (!stops.isEmpty()) {
+            stops.pop().run();
+        }
+    }
+}

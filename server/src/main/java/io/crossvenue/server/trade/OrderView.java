@@ -1,0 +1,47 @@
+package io.crossvenue.server.trade;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.crossvenue.server.client.Printer;
+import java.math.BigDecimal;
+
+/** An order, for people. */
+public final class OrderView {
+    private OrderView() {}
+
+    public static void print(Printer out, JsonNode order) {
+        summary(out, order)
+                .section("Children", order.path("children"), "id venue price size filled state reason")
+                .section("Fills", order.path("fills"), "child=childId venue price size fee")
+                .section(
+                        "Corrections",
+                        order.path("corrections"),
+                        "kind child=childId exec=execId venue price size fee");
+    }
+
+    static Printer summary(Printer out, JsonNode order) {
+        out.line(
+                order,
+                "Order {orderId} ({clientOrderId}): {side} {size} {contract} {outcome}, limit {limit}, {timeInForce}"
+                        + (order.has("account") ? ", account {account}" : ""));
+        return out.line(order, "Status {status}" + (order.has("reason") ? " ({reason})" : "") + progress(order));
+    }
+
+    static String progress(JsonNode order) {
+        return ", filled {filled} of {size}"
+                + (order.path("filled").asLong() > 0 ? " at {averageNetPrice} net, fees {fees}" : "")
+                + (order.path("corrections").isEmpty() ? "" : ", before corrections")
+                + (order.has("amending") ? ", amending to {amending/size} at {amending/limit}" : "");
+    }
+
+    static void saving(Printer out, JsonNode compared) {
+        if (compared.hasNonNull("bestSingleVenue")) {
+            out.line(
+                    compared,
+                    "Saving against the best single venue ({bestSingleVenue/venue}, which would fill {bestSingleVenue/size}): {saving}");
+        }
+        if (new BigDecimal(compared.path("steppingAsideSaving").asText()).signum() != 0) {
+            out.line(compared, "Saving from the desk's own orders stepping aside: {steppingAsideSaving}");
+        }
+        out.section("Passed over", compared.path("passedOver"), "venue price size why");
+    }
+}

@@ -1,0 +1,46 @@
+package io.crossvenue.adapter;
+
+import io.crossvenue.core.desk.ListingTerms;
+import java.util.Map;
+
+/** One connection to a venue's books. It never reconnects: after a gap it says {@code closed}, and the router opens another. */
+public interface FeedSession {
+
+    /** Asks for a snapshot of each symbol and then its changes. The listener hears each by the key given here. */
+    void subscribe(Map<Integer, String> symbolsByKey);
+
+    void close();
+
+    /** Whether a venue trades a symbol. */
+    enum SymbolState {
+        OPEN,
+        CLOSED,
+        UNLISTED
+    }
+
+    /** What the router hears. Prices are the venue's own, in ten-thousandths of a dollar. */
+    interface Listener {
+        void opened();
+
+        /** The symbol's book is now empty, and any levels follow. It also announces a close, or a new listing. */
+        void reset(int key, SymbolState state);
+
+        /** A level's new total size; 0 removes it. */
+        void level(int key, boolean bid, int price, long size);
+
+        /** A symbol's terms, if the venue states any: with its snapshot, and whenever they change. */
+        void terms(int key, ListingTerms terms);
+
+        /** The venue has stopped taking orders, or started again. A new session begins as not halted. */
+        void halted(boolean halted);
+
+        /**
+         * Every change up to this time, on the clock of the venue's order reports, has been delivered. The router closes
+         * a session that has not said this for 400 ms.
+         */
+        void caughtUp(long venueMicros);
+
+        /** Called once, whichever end closed, and also if it could not connect. */
+        void closed(String why);
+    }
+}

@@ -1,0 +1,31 @@
+package io.crossvenue.adapter;
+
+import io.crossvenue.core.venue.Guarantees;
+import io.crossvenue.platform.Loop;
+
+/**
+ * Speaks to one kind of venue. A router finds adapters with {@link java.util.ServiceLoader}, and makes one instance for
+ * each venue in its configuration. The router alone decides what is sent, and when a child's size is free: an adapter
+ * only translates, and never repeats an order.
+ *
+ * <p>Each session belongs to the loop that it was opened with. The router calls it there, and it must call its listener
+ * there, and never during one of the router's calls. An adapter that does its I/O on threads of its own hands each
+ * event over with {@link Loop#execute}. An exception from any of these methods stops the router.
+ */
+public interface VenueAdapter {
+
+    /** What the configuration's {@code adapter} key calls it. */
+    String name();
+
+    /** The most that any of its sessions will guarantee. */
+    Guarantees guarantees();
+
+    /** Throws {@link IllegalArgumentException}, with a message for the operator, if it cannot work with this. */
+    void check(VenueAddress venue);
+
+    /** Begins to log on as one shard's leader. Each shard's orders must be apart from the other shards' at the venue. */
+    OrderSession openOrders(VenueAccess venue, int shard, OrderSession.Listener listener);
+
+    /** Begins to read books. Every replica does, so this must not disturb an order session. */
+    FeedSession openFeed(VenueAccess venue, FeedSession.Listener listener);
+}

@@ -1,0 +1,109 @@
+package io.crossvenue.venuefix;
+
+import io.crossvenue.adapter.OrderSession;
+import io.crossvenue.adapter.VenueAccess;
+import io.crossvenue.core.order.Side;
+import io.crossvenue.core.venue.Guarantees;
+import io.crossvenue.core.venue.VenueOrder;
+import io.crossvenue.venuefix.orders.OrderClient;
+import io.crossvenue.venuefix.orders.Reply;
+import io.crossvenue.venuefix.orders.Request;
+import java.util.Objects;
+
+/** The router's calls as the dialect's requests, and its replies as reports. */
+final class FixOrderSession implements OrderSession, OrderClient.Listener {
+    private final OrderSession.Listener router;
+    private final OrderClient client;
+
+    FixOrderSession(VenueAccess venue, String senderCompId, OrderSession.Listener router) {
+        this.router = router;
+        client = OrderClient.connect(
+                venue.network(),
+                venue.loop(),
+                Objects.requireNonNull(venue.address().orders()),
+                senderCompId,
+                venue.address().name(),
+                this);
+    }
+
+    @Override
+    public Guarantees guarantees() {
+        return client.givesLists() ? Guarantees.ALL : Guarantees.ALL.withoutLists();
+    }
+
+    @Override
+    public void place(VenueOrder child) {
+        client.send(new Request.NewOrder(
+                child.childId(),
+                child.symbol(),
+                child.side() == Side.BUY,
+                child.price(),
+                child.size(),
+                child.immediate(),
+                child.lastEntryMicros(),
+                child.postOnly()));
+    }
+
+    @Override
+    public void cancel(String childId, String symbol, Side side) {
+        client.send(new Request.Cancel(childId, symbol, side == Side.BUY));
+    }
+
+    @Override
+    public void query(VenueOrder child, long queryId, long afterSize) {
+        client.send(new Request.Query(child.childId(), child.symbol(), child.side() == Side.BUY, queryId, afterSize));
+    }
+
+    @Override
+    public void list(String requestId, long sinceMicros, long cursor) {
+        client.send(new Request.MassStatus(requestId, sinceMicros, cursor));
+    }
+
+    @Override
+    public void corrections(String requestId, long cursor) {
+        client.send(new Request.Corrections(requestId, cursor));
+    }
+
+    @Override
+    public void flush() {
+        client.flush();
+    }
+
+    @Override
+    public void close() {
+        client.close();
+    }
+
+    @Override
+    public void logOut(String why) {
+        client.logOut(why);
+    }
+
+    @Override
+    public void loggedOn(long venueMicros) {
+        router.loggedOn(venueMicros);
+    }
+
+    @Override
+    public void heartbeat(long venueMicros) {
+        router.heartbeat(venueMicros);
+    }
+
+    @Override
+    public void received(Reply reply) {
+        if (reply instanceof Reply.MassStatus page) {
+            router.statusPage(Replies.page(page));
+        } else if (reply instanceof Reply.Corrections page) {
+            router.correctionPage(Replies.page(page));
+        } else if (reply instanceof Reply.MassStatusRefused refused) {
+            router.pageRefused(Replies.trouble(refused.reason()));
+        } else {
+            router.report(Replies.read(reply));
+        }
+    }
+
+    @Override
+    public void closed(String why) {
+        router.closed(why);
+    }
+}

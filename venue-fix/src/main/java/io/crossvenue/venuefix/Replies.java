@@ -1,0 +1,130 @@
+package io.crossvenue.venuefix;
+
+import io.crossvenue.core.order.ChildState;
+import io.crossvenue.core.order.Execution;
+import io.crossvenue.core.order.LiquidityFlag;
+import io.crossvenue.core.order.Restatement;
+import io.crossvenue.core.order.Side;
+import io.crossvenue.core.venue.CorrectionPage;
+import io.crossvenue.core.venue.ListedChild;
+import io.crossvenue.core.venue.StatusPage;
+import io.crossvenue.core.venue.VenueReport;
+import io.crossvenue.core.venue.VenueReport.About;
+import io.crossvenue.core.venue.VenueReport.Trouble;
+import io.crossvenue.venuefix.orders.Reply;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a venue's replies as what they prove. Safety rule 3: a reject is final only if its reason is known to be. */
+final class Replies {
+    private Replies() {}
+
+    static VenueReport read(Reply reply) {
+        String id = reply.id();
+        long at = reply.atMicros();
+        if (reply instanceof Reply.Execution report) {
+            ChildState state = state(report.state());
+            List<Reply.Trade> trades = report.trade() == null ? List.of() : List.of(report.trade());
+            if (state == null || (state == ChildState.REJECTED && !rejectsForGood(report.reason()))) {
+                return new VenueReport.Unclear(id, at, About.ORDER, trouble(report.reason()));
+            }
+            String reason = words(report.reason());
+            return new VenueReport.Found(
+                    id, at, 0, at, state, report.filled(), executions(trades), trouble(report.reason()), reason);
+        } else if (reply instanceof Reply.Status answer) {
+            ChildState state = state(answer.state());
+
+            return state == null
+                    ? new VenueReport.NotFound(id, at, answer.queryId(), answer.asOfMicros())
+                    : new VenueReport.Found(
+                            id,
+                            at,
+                            answer.queryId(),
+                            answer.asOfMicros(),
+                            state,
+                            answer.filled(),
+                            executions(answer.trades()),
+                            Trouble.NONE,
+                            words(answer.reason()));
+        } else if (reply instanceof Reply.CancelRefused refused) {
+            return new VenueReport.Unclear(id, at, About.CANCEL, trouble(refused.reason()));
+        }
+        return new VenueReport.Unclear(id, at, About.QUERY, trouble(((Reply.QueryRefused) reply).reason()));
+    }
+
+    static StatusPage page(Reply.MassStatus page) {
+        List<ListedChild> children = page.orders().stream()
+                .map(order -> new ListedChild(
+                        order.id(),
+                        order.symbol(),
+                        order.buy() ? Side.BUY : Side.SELL,
+                        order.state() == Reply.State.WORKING,
+                        order.state() == Reply.State.CANCELLED && order.reason() == Reply.Reason.REQUESTED,
+                        order.filled()))
+                .toList();
+        return new StatusPage(page.id(), page.atMicros(), page.asOfMicros(), children, page.nextCursor());
+    }
+
+    static CorrectionPage page(Reply.Corrections page) {
+        long at = page.atMicros();
+        List<VenueReport.Found> reports = page.trades().stream()
+                .map(each -> new VenueReport.Found(
+                        each.id(),
+                        at,
+                        0,
+                        at,
+                        ChildState.PENDING,
+                        each.filled(),
+                        List.of(execution(each.trade())),
+                        Trouble.NONE,
+                        ""))
+                .toList();
+        return new CorrectionPage(page.id(), at, reports, page.nextCursor());
+    }
+
+    private static String words(Reply.Reason reason) {
+        return reason == Reply.Reason.NONE
+                ? ""
+                : reason.name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+
+    private static boolean rejectsForGood(Reply.Reason reason) {
+        return switch (reason) {
+            case REFUSED, RATE_LIMIT, HALTED, CLOSED, TOO_LATE, INVALID, SELF_TRADE, WOULD_TAKE -> true;
+            case NONE, UNKNOWN_ORDER, DUPLICATE, UNAVAILABLE, REQUESTED, UNRECOGNISED -> false;
+        };
+    }
+
+    private static @Nullable ChildState state(Reply.State state) {
+        return switch (state) {
+            case WORKING -> ChildState.WORKING;
+            case FILLED -> ChildState.FILLED;
+            case CANCELLED -> ChildState.CANCELLED;
+            case REJECTED -> ChildState.REJECTED;
+            case NOT_FOUND -> null;
+        };
+    }
+
+    static Trouble trouble(Reply.Reason reason) {
+        return reason == Reply.Reason.RATE_LIMIT
+                ? Trouble.RATE_LIMIT
+                : reason == Reply.Reason.HALTED ? Trouble.HALTED : Trouble.NONE;
+    }
+
+    private static List<Execution> executions(List<Reply.Trade> trades) {
+        return trades.stream().map(Replies::execution).toList();
+    }
+
+    private static Execution execution(Reply.Trade trade) {
+        Reply.Correction how = trade.correction();
+        return new Execution(
+                trade.execId(),
+                trade.price(),
+                trade.size(),
+                trade.feeMicros(),
+                trade.atMicros(),
+                trade.maker() ? LiquidityFlag.MAKER : LiquidityFlag.TAKER,
+                how == null ? null : new Restatement(how.id(), how.bust(), how.atMicros()));
+    }
+}

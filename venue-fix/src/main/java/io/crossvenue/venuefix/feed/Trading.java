@@ -1,0 +1,8 @@
+package io.crossvenue.venuefix.feed;
+
+/** Whether a venue trades a symbol. */
+public enum Trading {
+    OPEN,
+    CLOSED,
+    UNLISTED
+}

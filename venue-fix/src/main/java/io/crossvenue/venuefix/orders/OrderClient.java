@@ -1,0 +1,119 @@
+package io.crossvenue.venuefix.orders;
+
+import io.crossvenue.fix.FixConnection;
+import io.crossvenue.fix.FixFields;
+import io.crossvenue.fix.FixSettings;
+import io.crossvenue.fix.Tag;
+import io.crossvenue.platform.Address;
+import io.crossvenue.platform.Loop;
+import io.crossvenue.platform.Network;
+
+/** Connects to a venue's FIX port and logs on. It never reconnects, and never sends anything twice. */
+public final class OrderClient {
+    private static final FixSettings SETTINGS = Dialect.settings(2000, 1);
+
+    private final Loop loop;
+    private final String senderCompId;
+    private final String targetCompId;
+    private final Listener listener;
+    private final FixConnection fix;
+    private final MassStatusCodec massStatus = new MassStatusCodec();
+    private boolean loggedOn;
+    private boolean givesLists;
+
+    private OrderClient(Loop loop, String senderCompId, String targetCompId, Listener listener) {
+        this.loop = loop;
+        this.senderCompId = senderCompId;
+        this.targetCompId = targetCompId;
+        this.listener = listener;
+        this.fix = new FixConnection(loop, SETTINGS, loop::wallMicros, new Inbound());
+    }
+
+    /** The venue knows the session by {@code senderCompId}; {@code targetCompId} is the venue's name. */
+    public static OrderClient connect(
+            Network network, Loop loop, Address address, String senderCompId, String targetCompId, Listener listener) {
+        OrderClient client = new OrderClient(loop, senderCompId, targetCompId, listener);
+        network.connect(loop, address, client.fix);
+        return client;
+    }
+
+    /** Never blocks. Once too much is waiting for the socket, it closes the connection instead. */
+    public void send(Request request) {
+        if (!loggedOn) {
+            throw new IllegalStateException("a request for " + request.id() + " before the logon was answered");
+        }
+        RequestCodec.send(fix, request, loop.wallMicros());
+    }
+
+    /** Whether the venue, at its logon, offered mass status and corrections. One that did not would hang up on them. */
+    public boolean givesLists() {
+        return givesLists;
+    }
+
+    /** Makes what was sent leave now, and not at the end of this turn of the loop. */
+    public void flush() {
+        fix.flush();
+    }
+
+    /** Closes, and first tells the venue why. */
+    public void logOut(String why) {
+        if (loggedOn) {
+            fix.logout(why);
+        } else {
+            close();
+        }
+    }
+
+    /** Also abandons a connection or logon that is still under way. */
+    public void close() {
+        fix.close("closed by this end");
+    }
+
+    private final class Inbound implements FixConnection.Listener {
+        @Override
+        public void opened() {
+            Dialect.sendLogon(fix, senderCompId, targetCompId);
+        }
+
+        @Override
+        public void logon(FixFields logon) {
+            long venueMicros = logon.micros(Tag.SENDING_TIME);
+            givesLists = Dialect.givesLists(logon);
+            loggedOn = true;
+            listener.loggedOn(venueMicros);
+        }
+
+        @Override
+        public void message(FixFields message) {
+            if (MassStatusCodec.isReply(message)) {
+                massStatus.read(message, listener::received);
+            } else {
+                listener.received(ReplyReader.read(message));
+            }
+        }
+
+        @Override
+        public void heartbeat(FixFields heartbeat) {
+            listener.heartbeat(heartbeat.micros(Tag.SENDING_TIME));
+        }
+
+        @Override
+        public void closed(String why) {
+            listener.closed(why);
+        }
+    }
+
+    /** What the desk hears, on its loop. */
+    public interface Listener {
+        /** The venue has answered the logon, at this time on its clock. */
+        void loggedOn(long venueMicros);
+
+        /** The venue's clock, from a heartbeat. */
+        void heartbeat(long venueMicros);
+
+        void received(Reply reply);
+
+        /** Called once: a failed connect, a refused logon, silence, an inbound gap, garbage, or either end's close. */
+        void closed(String why);
+    }
+}

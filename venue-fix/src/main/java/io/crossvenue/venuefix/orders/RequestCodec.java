@@ -1,0 +1,93 @@
+package io.crossvenue.venuefix.orders;
+
+import io.crossvenue.fix.FixConnection;
+import io.crossvenue.fix.FixFields;
+import io.crossvenue.fix.FixWriter;
+import io.crossvenue.fix.MalformedException;
+import io.crossvenue.fix.Tag;
+
+/** Requests as FIX messages. */
+public final class RequestCodec {
+    private static final char LIMIT = '2';
+    private static final char IMMEDIATE = '3';
+    private static final char UNTIL_CANCELLED = '1';
+    private static final char PARTICIPATE_DONT_INITIATE = '6';
+
+    private RequestCodec() {}
+
+    public static void send(FixConnection fix, Request request, long nowMicros) {
+        if (request instanceof Request.NewOrder order) {
+            FixWriter out = Dialect.instrument(
+                            fix.begin('D').text(Tag.CL_ORD_ID, order.id()), order.symbol(), order.buy())
+                    .micros(Tag.TRANSACT_TIME, nowMicros)
+                    .number(Tag.ORDER_QTY, order.size())
+                    .character(Tag.ORD_TYPE, LIMIT)
+                    .decimal(Tag.PRICE, order.price(), Dialect.PRICE_DECIMALS)
+                    .character(Tag.TIME_IN_FORCE, order.immediate() ? IMMEDIATE : UNTIL_CANCELLED);
+            if (order.postOnly()) {
+                out.character(Tag.EXEC_INST, PARTICIPATE_DONT_INITIATE);
+            }
+            if (order.lastEntryMicros() != 0) {
+                out.micros(Tag.VALID_UNTIL_TIME, order.lastEntryMicros());
+            }
+            out.send();
+        } else if (request instanceof Request.Cancel cancel) {
+            FixWriter out = fix.begin('F').text(Tag.ORIG_CL_ORD_ID, cancel.id()).text(Tag.CL_ORD_ID, cancel.id());
+            Dialect.instrument(out, cancel.symbol(), cancel.buy())
+                    .micros(Tag.TRANSACT_TIME, nowMicros)
+                    .send();
+        } else if (request instanceof Request.Query query) {
+            FixWriter out =
+                    fix.begin('H').text(Tag.CL_ORD_ID, query.id()).number(Tag.ORD_STATUS_REQ_ID, query.queryId());
+            if (query.afterSize() != 0) {
+                out.number(Tag.PAGE_CURSOR, query.afterSize());
+            }
+            Dialect.instrument(out, query.symbol(), query.buy()).send();
+        } else if (request instanceof Request.MassStatus list) {
+            MassStatusCodec.send(fix, list);
+        } else if (request instanceof Request.Corrections list) {
+            TradeCodec.send(fix, list);
+        }
+    }
+
+    /** Throws {@link MalformedException} for anything else. */
+    public static Request read(FixFields in) {
+        if (MassStatusCodec.isRequest(in)) {
+            return MassStatusCodec.request(in);
+        }
+        if (TradeCodec.isRequest(in)) {
+            return TradeCodec.request(in);
+        }
+        return switch (in.type()) {
+            case 'D' -> order(in);
+            case 'F' -> new Request.Cancel(in.text(Tag.ORIG_CL_ORD_ID), in.text(Tag.SYMBOL), buy(in));
+            case 'H' ->
+                new Request.Query(
+                        in.text(Tag.CL_ORD_ID),
+                        in.text(Tag.SYMBOL),
+                        buy(in),
+                        in.number(Tag.ORD_STATUS_REQ_ID),
+                        in.has(Tag.PAGE_CURSOR) ? in.number(Tag.PAGE_CURSOR) : 0);
+            default -> throw new MalformedException("MsgType " + in.text(Tag.MSG_TYPE) + " is not a request");
+        };
+    }
+
+    private static Request.NewOrder order(FixFields in) {
+        if (in.character(Tag.ORD_TYPE) != LIMIT) {
+            throw new MalformedException("only limit orders (40=2) are taken");
+        }
+        return new Request.NewOrder(
+                in.text(Tag.CL_ORD_ID),
+                in.text(Tag.SYMBOL),
+                buy(in),
+                Dialect.price(in, Tag.PRICE),
+                in.number(Tag.ORDER_QTY),
+                Dialect.either(in, Tag.TIME_IN_FORCE, IMMEDIATE, UNTIL_CANCELLED),
+                in.has(Tag.VALID_UNTIL_TIME) ? in.micros(Tag.VALID_UNTIL_TIME) : 0,
+                in.has(Tag.EXEC_INST) && in.character(Tag.EXEC_INST) == PARTICIPATE_DONT_INITIATE);
+    }
+
+    private static boolean buy(FixFields in) {
+        return Dialect.either(in, Tag.SIDE, '1', '2');
+    }
+}

@@ -1,0 +1,67 @@
+package io.crossvenue.venuefix;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossvenue.adapter.ReportCheck;
+import io.crossvenue.core.order.ChildState;
+import io.crossvenue.core.venue.VenueReport;
+import io.crossvenue.core.venue.VenueReport.About;
+import io.crossvenue.core.venue.VenueReport.Trouble;
+import io.crossvenue.venuefix.orders.Reply;
+import io.crossvenue.venuefix.orders.Reply.Reason;
+import io.crossvenue.venuefix.orders.Reply.State;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Safety rule 3, where a venue's words become what they prove. */
+class RepliesTest {
+    private static final Set<Reason> FINAL = Set.of(
+            Reason.REFUSED,
+            Reason.RATE_LIMIT,
+            Reason.HALTED,
+            Reason.CLOSED,
+            Reason.TOO_LATE,
+            Reason.INVALID,
+            Reason.SELF_TRADE);
+
+    @ParameterizedTest
+    @EnumSource
+    void aRejectEndsAChildOnlyIfItsReasonIsKnownToBeFinal(Reason reason) {
+        VenueReport report = Replies.read(new Reply.Execution("c1", 5, State.REJECTED, 0, null, reason));
+
+        if (FINAL.contains(reason)) {
+            assertThat(((VenueReport.Found) report).state()).isEqualTo(ChildState.REJECTED);
+        } else {
+            assertThat(report).isEqualTo(new VenueReport.Unclear("c1", 5, About.ORDER, Trouble.NONE));
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aRefusedCancelOrQuerySaysNothingOfTheChild(Reason reason) {
+        assertThat(Replies.read(new Reply.CancelRefused("c1", 5, reason))).isInstanceOf(VenueReport.Unclear.class);
+        assertThat(Replies.read(new Reply.QueryRefused("c1", 5, 7, reason))).isInstanceOf(VenueReport.Unclear.class);
+    }
+
+    @Test
+    void notFoundKeepsItsQueryAndTheTimeAsOfWhichItHolds() {
+        Reply answer = new Reply.Status("c1", 900, 7, 100, State.NOT_FOUND, 0, List.of());
+
+        assertThat(Replies.read(answer)).isEqualTo(new VenueReport.NotFound("c1", 900, 7, 100));
+    }
+
+    @Test
+    void aFillThatNoOrderCouldHaveLeavesTheChildAtRisk() {
+        Reply.Trade impossible = new Reply.Trade("x", 10_001, 100, 0, false, 0, null);
+
+        assertThat(ReportCheck.vetted(
+                        Replies.read(new Reply.Execution("c1", 5, State.FILLED, 100, impossible, Reason.NONE))))
+                .isInstanceOf(VenueReport.Unclear.class);
+        assertThat(ReportCheck.vetted(
+                        Replies.read(new Reply.Status("c1", 5, 7, 5, State.FILLED, 100, List.of(impossible)))))
+                .isInstanceOf(VenueReport.Unclear.class);
+    }
+}

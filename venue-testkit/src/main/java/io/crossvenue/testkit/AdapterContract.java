@@ -1,0 +1,227 @@
+package io.crossvenue.testkit;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.crossvenue.adapter.FeedSession;
+import io.crossvenue.adapter.OrderSession;
+import io.crossvenue.adapter.VenueAccess;
+import io.crossvenue.adapter.VenueAdapter;
+import io.crossvenue.core.order.ChildState;
+import io.crossvenue.core.order.Execution;
+import io.crossvenue.core.order.Side;
+import io.crossvenue.core.venue.CorrectionPage;
+import io.crossvenue.core.venue.ListedChild;
+import io.crossvenue.core.venue.StatusPage;
+import io.crossvenue.core.venue.VenueOrder;
+import io.crossvenue.core.venue.VenueReport;
+import io.crossvenue.core.venue.VenueReport.Found;
+import io.crossvenue.platform.real.RealHost;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What a router relies on in an adapter. To test yours, extend this with your adapter and a mock of its venue. */
+@SuppressWarnings("NullAway.Init") // JUnit calls start first.
+public abstract class AdapterContract {
+    private static final int OFFER_PRICE = 5_000;
+    private static final int LOW_PRICE = 4_000;
+    private static final long MINUTE_MICROS = 60_000_000;
+
+    private RealHost host;
+    private TestVenue venue;
+    private VenueAdapter adapter;
+    private VenueAccess access;
+
+    private record Logon(OrderSession session, SessionEvents events, long venueMicros) {}
+
+    protected abstract VenueAdapter newAdapter();
+
+    protected abstract TestVenue startVenue() throws Exception;
+
+    @BeforeEach
+    public final void start() throws Exception {
+        host = new RealHost();
+        venue = startVenue();
+        adapter = newAdapter();
+        adapter.check(venue.address());
+        access = new VenueAccess(venue.address(), host.newLoop("router"), host.network(null));
+    }
+
+    @AfterEach
+    public final void stop() {
+        host.close();
+        venue.close();
+    }
+
+    @Test
+    public final void noOrderIsSentAgainAfterAReconnect() throws InterruptedException {
+        Logon first = logOn();
+        rest(first, "A-1");
+        venue.dropConnections();
+        first.events.await(SessionEvents.Closed.class, any -> true);
+
+        rest(logOn(), "B-1");
+
+        assertEquals(List.of("A-1", "B-1"), venue.ordersRead(), "the orders that the venue read");
+    }
+
+    @Test
+    public final void aFillHasALastingIdAndTheEndHasTheCumulativeSize() throws InterruptedException {
+        venue.offer(60);
+        Logon logon = logOn();
+        VenueOrder child = place(logon, "A-1", OFFER_PRICE, true);
+
+        Execution fill = logon.events
+                .await(Found.class, report -> !report.executions().isEmpty())
+                .executions()
+                .get(0);
+        Found end = queryUntil(logon, child, ChildState.CANCELLED);
+
+        assertEquals(List.of(OFFER_PRICE, 60L), List.of(fill.price(), fill.size()));
+        assertEquals(60, end.filled());
+        assertEquals(
+                List.of(fill.execId()),
+                end.executions().stream().map(Execution::execId).toList());
+    }
+
+    @Test
+    public final void aSuccessorFindsAndCancelsAChildByTheRoutersIdAlone() throws InterruptedException {
+        Logon first = logOn();
+        VenueOrder child = rest(first, "A-1");
+        run(first.session::close);
+        adapter = newAdapter();
+        Logon successor = logOn();
+
+        queryUntil(successor, child, ChildState.WORKING);
+        run(() -> successor.session.cancel(child));
+
+        assertEquals(0, queryUntil(successor, child, ChildState.CANCELLED).filled());
+    }
+
+    @Test
+    public final void aQueryNeverCreatesOrEndsAnOrder() throws InterruptedException {
+        Logon logon = logOn();
+        VenueOrder unsent = child(logon, "A-1", LOW_PRICE, false);
+
+        run(() -> logon.session.query(unsent, 7, 0));
+        VenueReport answer =
+                logon.events.await(VenueReport.class, report -> report.childId().equals("A-1"));
+
+        assertFalse(answer instanceof Found, "an order that was never sent was reported as " + answer);
+        assertTrue(!(answer instanceof VenueReport.NotFound notFound) || notFound.queryId() == 7, "the query's id");
+        assertEquals(List.of(), venue.ordersRead());
+    }
+
+    @Test
+    public final void aVenueThatIsSaidToListOrdersListsARestingOne() throws InterruptedException {
+        Logon logon = logOn();
+        assumeTrue(call(logon.session::guarantees).listsOrders());
+        queryUntil(logon, rest(logon, "A-1"), ChildState.WORKING);
+
+        run(() -> logon.session.list("L1", logon.venueMicros, 0));
+
+        assertEquals(
+                List.of(new ListedChild("A-1", venue.symbol(), Side.BUY, true, false, 0)),
+                logon.events
+                        .await(StatusPage.class, page -> page.requestId().equals("L1"))
+                        .children());
+    }
+
+    @Test
+    public final void aVenueThatIsSaidToReportBustsAnswersForThem() throws InterruptedException {
+        Logon logon = logOn();
+        assumeTrue(call(logon.session::guarantees).reportsBusts());
+
+        run(() -> logon.session.corrections("C1", 0));
+
+        assertEquals(
+                List.of(),
+                logon.events
+                        .await(CorrectionPage.class, page -> page.requestId().equals("C1"))
+                        .reports());
+    }
+
+    @Test
+    public final void theFeedGivesASnapshotAndThenChanges() throws InterruptedException {
+        venue.offer(60);
+        SessionEvents events = new SessionEvents(call(Thread::currentThread));
+        FeedSession feed = call(() -> adapter.openFeed(access, events));
+        events.await(SessionEvents.Opened.class, any -> true);
+
+        run(() -> feed.subscribe(Map.of(3, venue.symbol())));
+        assertEquals(FeedSession.SymbolState.OPEN, events.await(FeedSession.SymbolState.class, any -> true));
+        assertEquals(
+                new SessionEvents.Level(3, false, OFFER_PRICE, 60),
+                events.await(SessionEvents.Level.class, any -> true));
+        events.await(SessionEvents.CaughtUp.class, any -> true);
+        place(logOn(), "A-1", OFFER_PRICE, true);
+
+        assertEquals(
+                new SessionEvents.Level(3, false, OFFER_PRICE, 0),
+                events.await(SessionEvents.Level.class, any -> true));
+    }
+
+    private Logon logOn() throws InterruptedException {
+        SessionEvents events = new SessionEvents(call(Thread::currentThread));
+        OrderSession session = call(() -> adapter.openOrders(access, 0, events));
+        return new Logon(
+                session,
+                events,
+                events.await(SessionEvents.Opened.class, any -> true).venueMicros());
+    }
+
+    private VenueOrder child(Logon logon, String id, int price, boolean immediate) {
+        return new VenueOrder(
+                id,
+                venue.symbol(),
+                Side.BUY,
+                price,
+                100,
+                immediate,
+                logon.venueMicros + MINUTE_MICROS,
+                false,
+                call(logon.session::fence));
+    }
+
+    private VenueOrder place(Logon logon, String id, int price, boolean immediate) {
+        VenueOrder child = child(logon, id, price, immediate);
+        run(() -> logon.session.place(child));
+        return child;
+    }
+
+    private VenueOrder rest(Logon logon, String id) throws InterruptedException {
+        VenueOrder child = place(logon, id, LOW_PRICE, false);
+        logon.events.await(Found.class, report -> report.childId().equals(id) && report.state() == ChildState.WORKING);
+        return child;
+    }
+
+    /** A venue's status may lag, so it asks as a router would. */
+    private Found queryUntil(Logon logon, VenueOrder child, ChildState state) throws InterruptedException {
+        for (long queryId = 1; queryId <= 100; queryId++) {
+            long asked = queryId;
+            run(() -> logon.session.query(child, asked, 0));
+            VenueReport answer = logon.events.await(
+                    VenueReport.class, report -> !(report instanceof Found found) || found.queryId() == asked);
+            if (answer instanceof Found found && found.state() == state) {
+                return found;
+            }
+            Thread.sleep(100);
+        }
+        throw new AssertionError(child.childId() + " was never found " + state);
+    }
+
+    private <T> T call(Supplier<T> onLoop) {
+        return CompletableFuture.supplyAsync(onLoop, access.loop()).join();
+    }
+
+    private void run(Runnable onLoop) {
+        CompletableFuture.runAsync(onLoop, access.loop()).join();
+    }
+}

@@ -1,0 +1,93 @@
+package io.crossvenue.venue.gateway;
+
+import io.crossvenue.venue.child.VenueChild;
+import io.crossvenue.venue.config.Fault;
+import io.crossvenue.venue.engine.Engine;
+import io.crossvenue.venue.engine.EngineReport;
+import io.crossvenue.venue.engine.StatusStore;
+import io.crossvenue.venue.runtime.Context;
+import io.crossvenue.venuefix.orders.Reply;
+import io.crossvenue.venuefix.orders.Reply.Reason;
+import io.crossvenue.venuefix.orders.Request;
+import java.util.List;
+
+/** What happens to a request between the socket and the engine: message limits, and the faults of orders. */
+final class RequestPath {
+    private final Context context;
+    private final OrderGateway gateway;
+    private final Engine engine;
+    private final StatusStore statuses;
+    private final ReplyPath replies;
+    private final MessageLimits limits;
+
+    RequestPath(Context context, OrderGateway gateway, Engine engine, StatusStore statuses, ReplyPath replies) {
+        this.context = context;
+        this.gateway = gateway;
+        this.engine = engine;
+        this.statuses = statuses;
+        this.replies = replies;
+        this.limits = new MessageLimits(context);
+    }
+
+    /** Takes a request off the socket, and returns what to do once it has traveled. */
+    Runnable read(OrderLink link, String session, Request request) {
+        if (request instanceof Request.NewOrder order) {
+            VenueChild child = engine.see(session, link.number, order);
+            return () -> arrive(link, child);
+        }
+        if (request instanceof Request.Cancel cancel) {
+            return () -> replies.toCancel(
+                    link,
+                    session,
+                    limits.admit(false) ? engine.cancel(cancel) : engine.refuse(cancel, Reason.RATE_LIMIT));
+        }
+        if (request instanceof Request.MassStatus list) {
+            return () -> replies.toQuery(
+                    link,
+                    List.of(
+                            limits.admit(true)
+                                    ? statuses.list(session, list)
+                                    : statuses.refuse(list, Reason.RATE_LIMIT)));
+        }
+        if (request instanceof Request.Corrections list) {
+            return () -> replies.toQuery(
+                    link,
+                    List.of(statuses.corrections(session, list, limits.admit(true) ? Reason.NONE : Reason.RATE_LIMIT)));
+        }
+        Request.Query query = (Request.Query) request;
+        return () -> replies.toQuery(
+                link, limits.admit(true) ? statuses.answer(query) : List.of(statuses.refuse(query, Reason.RATE_LIMIT)));
+    }
+
+    private void arrive(OrderLink link, VenueChild child) {
+        if (!limits.admit(false)) {
+            replies.toArrival(link, child, List.of(engine.reject(child, Reason.RATE_LIMIT)));
+        } else if (context.strikes(Fault.LOST_ORDER)) {
+            engine.lose(child);
+        } else if (!context.ordered() && context.strikes(Fault.LATE_ORDER)) {
+            context.late(() -> gateway.unlessStalled(() -> reachEngine(link, child)));
+        } else {
+            reachEngine(link, child);
+        }
+    }
+
+    private void reachEngine(OrderLink link, VenueChild child) {
+        if (context.strikes(Fault.REJECT)) {
+            replies.toArrival(link, child, List.of(engine.reject(child, Reason.REFUSED)));
+        } else if (!context.strikes(Fault.VAGUE_REJECT)) {
+            replies.toArrival(link, child, enter(child));
+        } else if (context.uniform() < 0.5) {
+            replies.toArrival(link, child, List.of(engine.reject(child, Reason.UNAVAILABLE)));
+        } else {
+            EngineReport vague = engine.report(child, Reply.State.REJECTED, null, Reason.UNAVAILABLE);
+            List<EngineReport> truth = enter(child);
+            replies.toArrival(link, child, List.of(vague));
+            context.late(() -> replies.toArrival(link, child, truth));
+        }
+        gateway.cancelIfDisconnected(link);
+    }
+
+    private List<EngineReport> enter(VenueChild child) {
+        return engine.enter(child, context.strikes(Fault.PARTIAL_FILL) ? context.uniform() : 1);
+    }
+}

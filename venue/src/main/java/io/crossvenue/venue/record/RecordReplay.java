@@ -1,0 +1,189 @@
+package io.crossvenue.venue.record;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.crossvenue.platform.Disk;
+import io.crossvenue.venue.child.CorrectionLog;
+import io.crossvenue.venue.child.FinishedChildren;
+import io.crossvenue.venue.child.VenueChild;
+import io.crossvenue.venue.child.VenueFill;
+import io.crossvenue.venue.runtime.Context;
+import io.crossvenue.venuefix.orders.Reply;
+import io.crossvenue.venuefix.orders.Reply.Reason;
+import io.crossvenue.venuefix.orders.Request;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+
+/** What a venue knew when it last stopped, read back from its record. A last line that was cut short is removed. */
+public final class RecordReplay {
+    private static final int CHUNK_BYTES = 1 << 20;
+
+    private final Context context;
+    private final FinishedChildren finished;
+    private final Map<Long, VenueChild> unfinished = new LinkedHashMap<>();
+    private final Map<Long, VenueChild> resting = new LinkedHashMap<>();
+    private final List<String> closed = new ArrayList<>();
+    private final CorrectionLog corrections = new CorrectionLog();
+    private long lastArrival;
+    private long lastFill;
+
+    /** Adds the children that had finished to {@code finished}. */
+    public RecordReplay(Context context, Disk.File file, FinishedChildren finished) {
+        this.context = context;
+        this.finished = finished;
+        if (file.size() > 0) {
+            read(file);
+        }
+    }
+
+    /** Children that were on their way to the engine, or whose last lines were not written. */
+    public Collection<VenueChild> interrupted() {
+        return unfinished.values().stream()
+                .filter(child -> !resting.containsKey(child.arrival()))
+                .toList();
+    }
+
+    /** In time priority. */
+    public Collection<VenueChild> resting() {
+        return resting.values();
+    }
+
+    public List<String> closedContracts() {
+        return closed;
+    }
+
+    public CorrectionLog corrections() {
+        return corrections;
+    }
+
+    public long lastArrival() {
+        return lastArrival;
+    }
+
+    public long lastFill() {
+        return lastFill;
+    }
+
+    private void read(Disk.File file) {
+        ObjectMapper json = new ObjectMapper();
+        ByteBuffer chunk = ByteBuffer.allocate(CHUNK_BYTES);
+        ByteArrayOutputStream line = new ByteArrayOutputStream();
+        long position = 0;
+        long number = 0;
+        for (int count; (count = file.read(chunk.clear(), position)) > 0; position += count) {
+            int start = 0;
+            for (int i = 0; i < count; i++) {
+                if (chunk.get(i) == '\n') {
+                    line.write(chunk.array(), start, i - start);
+                    apply(json, line.toByteArray(), ++number);
+                    line.reset();
+                    start = i + 1;
+                }
+            }
+            line.write(chunk.array(), start, count - start);
+        }
+        file.truncate(position - line.size());
+    }
+
+    private void apply(ObjectMapper json, byte[] line, long number) {
+        try {
+            apply(json.readTree(line));
+        } catch (IOException | IllegalArgumentException | ArithmeticException e) {
+            throw new IllegalArgumentException(
+                    "cannot read line " + number + " of " + context.config().record() + ": " + e.getMessage(), e);
+        }
+    }
+
+    private void apply(JsonNode line) {
+        long atMicros = context.clock().fromTrue(line.path("t").asLong());
+        switch (text(line, "event")) {
+            case "start" -> {
+                if (line.required("version").asInt() > RecordFormat.VERSION) {
+                    throw new IllegalArgumentException("it was written by a later version");
+                }
+            }
+            case "order" -> order(line, atMicros);
+            case "rest" -> resting.put(child(line).arrival(), child(line));
+            case "fill" -> fill(line, atMicros);
+            case "bust", "correct" -> correction(line, atMicros);
+            case "done" ->
+                done(child(line), text(line, "status"), line.path("reason").asText(), atMicros);
+            case "close" -> closed.add(text(line, "contract"));
+            default -> {}
+        }
+    }
+
+    private void order(JsonNode line, long atMicros) {
+        Request.NewOrder order = new Request.NewOrder(
+                text(line, "id"),
+                text(line, "contract"),
+                text(line, "side").equals("buy"),
+                price(line),
+                line.required("size").asLong(),
+                text(line, "timeInForce").equals("ioc"),
+                0);
+        lastArrival = line.required("arrival").asLong();
+        VenueChild child = new VenueChild(
+                lastArrival, text(line, "session"), VenueChild.NO_CONNECTION, order, context.contract(order.symbol()));
+        child.history().enter(atMicros);
+        unfinished.put(lastArrival, child);
+    }
+
+    private void fill(JsonNode line, long atMicros) {
+        VenueFill fill = fillIn(line, atMicros);
+        lastFill = fill.number();
+        child(line).history().add(fill);
+    }
+
+    private void correction(JsonNode line, long atMicros) {
+        Reply.Trade trade = fillIn(line, line.required("tradedAt").asLong())
+                .asTrade(context.config().name())
+                .corrected(new Reply.Correction(
+                        text(line, "correctionId"), text(line, "event").equals("bust"), atMicros));
+        corrections.add(text(line, "session"), new CorrectionLog.Entry(text(line, "id"), trade, atMicros));
+    }
+
+    private static VenueFill fillIn(JsonNode line, long atMicros) {
+        String execId = text(line, "execId");
+        return new VenueFill(
+                Long.parseLong(execId.substring(execId.lastIndexOf('-') + 1)),
+                atMicros,
+                price(line),
+                line.required("size").asLong(),
+                RecordFormat.scaled(text(line, "fee"), 6),
+                text(line, "liquidity").equals("maker"));
+    }
+
+    private void done(VenueChild child, String status, String reason, long atMicros) {
+        unfinished.remove(child.arrival());
+        resting.remove(child.arrival());
+        if (!status.equals("lost")) {
+            Reason why = reason.equals(RecordFormat.of(Reason.REQUESTED)) ? Reason.REQUESTED : Reason.NONE;
+            child.history().end(Reply.State.valueOf(status.toUpperCase(Locale.ROOT)), why, atMicros);
+            finished.add(child);
+        }
+    }
+
+    private VenueChild child(JsonNode line) {
+        VenueChild child = unfinished.get(line.required("arrival").asLong());
+        if (child == null) {
+            throw new IllegalArgumentException("its child is not open");
+        }
+        return child;
+    }
+
+    private static int price(JsonNode line) {
+        return Math.toIntExact(RecordFormat.scaled(text(line, "price"), 4));
+    }
+
+    private static String text(JsonNode line, String key) {
+        return line.required(key).asText();
+    }
+}

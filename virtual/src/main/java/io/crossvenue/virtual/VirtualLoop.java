@@ -1,0 +1,133 @@
+package io.crossvenue.virtual;
+
+import io.crossvenue.platform.Loop;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * One simulated thread. A task always runs to its end at once. If it blocks on the way, this thread's clock runs ahead
+ * of the world's: whatever the task does next is dated later, and other tasks wait until the world has caught up.
+ */
+final class VirtualLoop implements Loop {
+    private static final Delay RESUMING = Delay.micros(1, 500);
+    private static final long TIMER_MIN_NS = 1_000;
+    private static final int TASKS_AT_ONE_INSTANT_MAX = 5_000_000;
+
+    final VirtualHost process;
+    long busyUntilNs;
+
+    private final World world;
+    private final String name;
+    private final boolean worker;
+    private final Deque<Runnable> ready = new ArrayDeque<>();
+    private final Map<VirtualLoop, long[]> lastHandoffsNs = new HashMap<>();
+    private boolean wakeDue;
+    private boolean timersLast;
+
+    VirtualLoop(World world, VirtualHost process, String name, boolean worker) {
+        this.world = world;
+        this.process = process;
+        this.name = name;
+        this.worker = worker;
+    }
+
+    @Override
+    public long nowNs() {
+        return process.originNs + world.nowNs();
+    }
+
+    @Override
+    public long wallMicros() {
+        return process.wallMicros();
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        VirtualLoop caller = world.running;
+        if (caller == this) {
+            ready.add(task);
+        } else if (caller == null) {
+            world.at(world.nowNs(), this, task);
+        } else if (caller.process.alive()) {
+            Delay delay = worker ? world.conditions.worker() : world.conditions.handoff();
+            world.at(caller.handOff(this, world.nowNs() + delay.drawNs(world.random)), this, task);
+        }
+    }
+
+    @Override
+    public Timer schedule(long delayNs, Runnable task) {
+        ScheduledEvent event =
+                world.at(world.nowNs() + Math.min(Math.max(delayNs, TIMER_MIN_NS), Long.MAX_VALUE / 2), this, task);
+        event.timer = true;
+        return event;
+    }
+
+    void arrive(Runnable task) {
+        if (process.alive()) {
+            ready.add(task);
+            drain();
+        }
+    }
+
+    /** Threads come out of a pause one by one, and may see what has arrived before the timers that are overdue. */
+    void resume() {
+        busyUntilNs = Math.max(busyUntilNs, world.settledNs() + RESUMING.drawNs(world.random));
+        timersLast = world.random.nextBoolean();
+        wake();
+    }
+
+    private void wake() {
+        if (!wakeDue && !ready.isEmpty()) {
+            wakeDue = true;
+            world.at(Math.max(busyUntilNs, world.settledNs()), null, () -> {
+                wakeDue = false;
+                if (timersLast) {
+                    timersLast = false;
+                    List<Runnable> timers =
+                            ready.stream().filter(VirtualLoop::isTimer).toList();
+                    ready.removeIf(VirtualLoop::isTimer);
+                    ready.addAll(timers);
+                }
+                drain();
+            });
+        }
+    }
+
+    void block(long forNs) {
+        busyUntilNs = world.nowNs() + forNs;
+    }
+
+    private void drain() {
+        world.running = this;
+        try {
+            for (int ran = 0; process.runnable() && busyUntilNs <= world.settledNs() && !ready.isEmpty(); ran++) {
+                if (ran == TASKS_AT_ONE_INSTANT_MAX) {
+                    process.halt("thread " + name + " spins", null);
+                }
+                process.step(Step.TASK, process.machine());
+                ready.remove().run();
+            }
+        } catch (Throwable e) {
+            process.failed("a task on " + name + " failed", e);
+        } finally {
+            world.running = null;
+        }
+        if (process.runnable()) {
+            wake();
+        }
+    }
+
+    private static boolean isTimer(Runnable task) {
+        return task instanceof ScheduledEvent event && event.timer;
+    }
+
+    /** What one thread hands to another arrives in order. */
+    private long handOff(VirtualLoop target, long atNs) {
+        long[] last = lastHandoffsNs.computeIfAbsent(target, unused -> new long[1]);
+        last[0] = Math.max(last[0], atNs);
+        return last[0];
+    }
+}
