@@ -24,6 +24,7 @@
     <module>venue</module>
     <module>lab</module>
     <module>cli</module>
+    <module>outside</module>
   </modules>
 
   <properties>

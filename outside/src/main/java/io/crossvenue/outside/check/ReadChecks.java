@@ -1,0 +1,67 @@
+package io.crossvenue.outside.check;
+
+import io.crossvenue.outside.record.Action;
+import io.crossvenue.outside.record.Event.Listing;
+import io.crossvenue.outside.record.Event.Push;
+import io.crossvenue.outside.record.OrderView;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+
+/** Reads, lists and streams never go back and miss nothing, whichever routers serve them. */
+final class ReadChecks {
+    private ReadChecks() {}
+
+    static void readsGoForward(History history, Tally tally) {
+        for (OrderHistory order : history.entered()) {
+            for (Sighting read : order.askedAfter(Sighting.PUSHED)) {
+                order.sightings.stream()
+                        .filter(earlier -> earlier.heard() < read.asked())
+                        .max(Comparator.comparingLong(earlier -> earlier.order().version()))
+                        .ifPresent(newest -> tally.expect(
+                                read.order().version() >= newest.order().version(), "went back", order, newest, read));
+            }
+        }
+    }
+
+    static void listsComplete(History history, Tally tally) {
+        for (Listing listing : history.all(Listing.class)) {
+            Set<String> listed = new HashSet<>();
+            for (OrderView view : listing.orders()) {
+                tally.expect(listed.add(view.clientOrderId()), "listed twice", view.orderId(), listing.sent());
+            }
+            for (OrderHistory order : history.ordersOf(listing.trader())) {
+                if (order.acknowledgedAt() < listing.sent()) {
+                    tally.expect(
+                            listed.contains(order.terms.clientOrderId()), "left out of a list", order, listing.sent());
+                }
+            }
+        }
+    }
+
+    static void streamGoesForward(History history, Tally tally) {
+        Map<String, Push> latest = new HashMap<>();
+        for (Push push : history.all(Push.class)) {
+            Push before = latest.put(push.order().orderId(), push);
+            if (before != null) {
+                tally.expect(push.order().version() >= before.order().version(), "went back", before, push);
+            }
+        }
+    }
+
+    static void streamComplete(History history, Tally tally) {
+        // A drill's trader has a stream only for the key that it loses.
+        Set<String> drilled = history.subjectsOf(Action.KILL);
+        for (OrderHistory order : history.entered()) {
+            OrderView closing = order.closing;
+            if (closing != null && !drilled.contains(order.intent.trader())) {
+                boolean heard = order.sightings.stream()
+                        .anyMatch(seen ->
+                                seen.asked() == Sighting.PUSHED && seen.order().version() >= closing.version());
+                tally.expect(heard, "its last state never came on the stream", order, closing.version());
+            }
+        }
+    }
+}

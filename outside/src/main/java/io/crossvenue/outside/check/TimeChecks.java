@@ -1,0 +1,70 @@
+package io.crossvenue.outside.check;
+
+import io.crossvenue.outside.record.Event.Call;
+import io.crossvenue.outside.record.Micros;
+
+/** Deadlines and timestamps, against the client's own clock. A majority of the routers must have the right time. */
+final class TimeChecks {
+    /** The log's clock follows the majority's by messages, so it may trail the true time a little. */
+    private static final long LAG_MAX = Micros.SECOND;
+
+    private TimeChecks() {}
+
+    static void enterBy(History history, Tally tally) {
+        for (OrderHistory order : history.orders()) {
+            String enterBy = order.terms.enterBy();
+            if (enterBy == null) {
+                continue;
+            }
+            long deadline = Micros.parse(enterBy);
+            boolean gone = order.calls.stream().anyMatch(call -> call.status() == 410);
+            boolean sentLate = order.intent.t() > deadline + LAG_MAX + history.clockSlack;
+            tally.expect(
+                    !((gone || sentLate) && order.entered()), "entered after a 410, or when first sent late", order);
+            if (order.closing != null) {
+                tally.expect(
+                        Micros.parse(order.closing.createdAt()) <= deadline,
+                        "created after enterBy",
+                        enterBy,
+                        order.closing);
+            }
+        }
+    }
+
+    static void majorityTime(History history, Tally tally) {
+        long slack = history.clockSlack;
+        for (OrderHistory order : history.orders()) {
+            String enterBy = order.terms.enterBy();
+            for (Call call : order.calls) {
+                if (call.status() == 410) {
+                    tally.expect(
+                            enterBy != null && call.t() + slack >= Micros.parse(enterBy),
+                            "410 before enterBy",
+                            order.terms,
+                            call);
+                }
+            }
+            long expired = order.firstHeard(view -> view.status().equals("expired"), report -> report.has(39, "C"));
+            if (expired != VenueChild.NEVER) {
+                String expireAt = order.terms.expireAt();
+                tally.expect(
+                        expireAt != null && expired + slack >= Micros.parse(expireAt),
+                        "expired early",
+                        order.terms,
+                        Micros.format(expired));
+            }
+            if (order.closing != null) {
+                long created = Micros.parse(order.closing.createdAt());
+                boolean plausible =
+                        created >= order.intent.t() - LAG_MAX - slack && created <= order.acknowledgedAt() + slack;
+                tally.expect(
+                        plausible,
+                        "createdAt is not between its submit and its answer",
+                        order,
+                        order.closing.createdAt(),
+                        Micros.format(order.intent.t()),
+                        Micros.format(order.acknowledgedAt()));
+            }
+        }
+    }
+}

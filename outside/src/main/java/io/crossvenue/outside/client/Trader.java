@@ -1,0 +1,51 @@
+package io.crossvenue.outside.client;
+
+import io.crossvenue.outside.record.Action;
+import io.crossvenue.outside.record.Event.Intent;
+import io.crossvenue.outside.record.Micros;
+import io.crossvenue.outside.record.Terms;
+import org.jspecify.annotations.Nullable;
+
+/** A trader with a WebSocket, and perhaps a FIX session too. Each hears of all the trader's orders. */
+record Trader(Caller caller, OrderStream stream, @Nullable FixSession fix) {
+    void awaitConnections() throws InterruptedException {
+        stream.awaitLive();
+        if (fix != null) {
+            fix.awaitLogon();
+        }
+    }
+
+    void trade(Terms terms, Trader colleague, Tasks tasks) {
+        caller.record(new Intent(Micros.now(), caller.trader(), terms));
+        FixSession session = fix;
+        if (session != null && Chance.percent(70)) {
+            tasks.start(() -> session.play(terms));
+            return;
+        }
+        tasks.start(new HttpOrder(caller, colleague.caller(), terms)::play);
+        if (Chance.percent(15)) {
+            tasks.start(() -> caller.once(Request.submit(Action.SUBMIT, terms)));
+        }
+    }
+
+    void awaitAnswers() throws InterruptedException {
+        if (fix != null) {
+            fix.awaitAnswers();
+        }
+    }
+
+    void dropAConnection() {
+        if (fix != null && Chance.percent(40)) {
+            fix.drop();
+        } else {
+            stream.drop();
+        }
+    }
+
+    void disconnect() {
+        stream.stop();
+        if (fix != null) {
+            fix.stop();
+        }
+    }
+}

@@ -1,0 +1,25 @@
+package io.crossvenue.outside.record;
+
+/** Why the client made an HTTP call. */
+public enum Action {
+    SUBMIT,
+    /** A submit that reuses an acknowledged order's id with another size. */
+    SUBMIT_OTHER_TERMS,
+    /** A submit above the trader's size limit. */
+    SUBMIT_TOO_LARGE,
+    READ,
+    /** A read of an order that belongs to another trader. */
+    READ_AS_OTHER,
+    AMEND,
+    CANCEL,
+    /** A cancel of an order that was still working when the run ended. */
+    SWEEP,
+    /** A read of a book, a page of orders or an export. */
+    BROWSE,
+    /** An operator's call that creates a trader, a key or a limit. */
+    SET_UP,
+    KILL,
+    UNKILL,
+    REVOKE,
+    USE_REVOKED_KEY
+}

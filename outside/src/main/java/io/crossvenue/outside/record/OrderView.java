@@ -1,0 +1,42 @@
+package io.crossvenue.outside.record;
+
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The fields of the API's order that the promises speak of. */
+public record OrderView(
+        String orderId,
+        String clientOrderId,
+        String timeInForce,
+        long version,
+        String status,
+        @Nullable String reason,
+        long size,
+        BigDecimal limit,
+        @Nullable Amending amending,
+        long filled,
+        String createdAt,
+        List<ChildView> children,
+        List<Execution> fills,
+        List<Execution> corrections) {
+
+    public record Amending(long size, BigDecimal limit) {}
+
+    public record ChildView(String id) {}
+
+    public OrderView {
+        corrections = Objects.requireNonNullElse(corrections, List.of());
+    }
+
+    public boolean ended() {
+        return Set.of("filled", "cancelled", "expired").contains(status);
+    }
+
+    /** Whether the order may still send children. */
+    public boolean routing() {
+        return !ended() && !status.equals("cancelling");
+    }
+}

@@ -1,0 +1,60 @@
+package io.crossvenue.outside.check;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvFileSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class PromiseTest {
+    @TempDir
+    Path folder;
+
+    @ParameterizedTest
+    @EnumSource
+    void theCleanRecordTestsAndKeepsEveryPromise(Promise promise) throws IOException {
+        Tally tally = promise.judge(new Records().read(folder));
+
+        assertThat(tally.examples()).isEmpty();
+        assertThat(tally.verdict()).isEqualTo("held");
+    }
+
+    @ParameterizedTest(name = "{0}: {1}")
+    @CsvFileSource(resources = "/spoils.csv", delimiter = '|', quoteCharacter = '\'')
+    void aSpoiledRecordBreaksItsPromise(Promise promise, String complaint, long t, String from, String to)
+            throws IOException {
+        Records records = new Records();
+        if (from == null) {
+            records.drop(t);
+        } else {
+            records.replace(t, from, to);
+        }
+
+        Tally tally = promise.judge(records.read(folder));
+
+        assertThat(tally.verdict()).isEqualTo("BROKEN");
+        assertThat(tally.examples()).anyMatch(example -> example.startsWith(complaint));
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void everyPromiseHasASpoiledRecordAndALineInTheDocs(Promise promise) throws IOException {
+        assertThat(Files.readAllLines(Path.of("src/test/resources/spoils.csv")))
+                .anyMatch(line -> line.startsWith(promise + " |"));
+        assertThat(Path.of("../docs/outside-check.md")).content().contains("| `" + promise + "` |");
+    }
+
+    @Test
+    void aRunInWhichNothingTradedProvesNothing() throws IOException {
+        Records records = new Records();
+        records.dropVenueRecord();
+
+        assertThatIOException().isThrownBy(() -> records.read(folder)).withMessageContaining("prove nothing");
+    }
+}
