@@ -7,6 +7,7 @@ import io.crossvenue.core.market.Ladder;
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.order.Arrival;
 import io.crossvenue.core.order.Level;
+import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.PassedOver;
 import io.crossvenue.core.order.PassedOver.Why;
 import io.crossvenue.core.order.Side;
@@ -17,7 +18,9 @@ import io.crossvenue.core.plan.Planner;
 import io.crossvenue.core.plan.Quote;
 import io.crossvenue.core.settle.Availability;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Describes the market that an order meets, for its quote and its explanation. It changes nothing. */
 final class MarketSurvey {
@@ -75,15 +78,24 @@ final class MarketSurvey {
 
     private Arrival arrival(String contract, Terms terms, SteppingAside.Choice choice) {
         List<Book> books = liquidity.books(contract);
-        List<Level> seen = liquidity.levels(books, terms.outcome(), terms.side(), 1);
+        List<Level> seen = new ArrayList<>();
         List<PassedOver> passedOver = new ArrayList<>(0);
         for (Book book : books) {
+            Level top = othersBest(book, terms, false);
+            if (top != null) {
+                seen.add(top);
+            }
             boolean hidden = choice.hidden().contains(book);
-            if (hidden
-                    || choice.offers().stream().noneMatch(offer -> offer.book().equals(book))) {
-                addBestPassedOver(passedOver, book, terms, hidden);
+            Level passed = hidden ? othersBest(book, terms, true) : top;
+            if (passed != null
+                    && withinLimit(passed, terms)
+                    && (hidden
+                            || choice.offers().stream()
+                                    .noneMatch(offer -> offer.book().equals(book)))) {
+                passedOver.add(new PassedOver(book.venue(), passed.price(), passed.size(), why(book, terms, passed)));
             }
         }
+        seen.sort(Comparator.comparingLong(level -> terms.side().cost(level.netMicros())));
         Offer best = Planner.bestSingle(choice.offers(), terms);
         return best == null
                 ? new Arrival(seen, "", 0, 0, passedOver, 0)
@@ -96,30 +108,30 @@ final class MarketSurvey {
                         choice.savingMicros());
     }
 
-    /** Adds other firms' best level within the limit, if there is one. With {@code hidden}, the best behind the desk's own. */
-    private void addBestPassedOver(List<PassedOver> all, Book book, Terms terms, boolean hidden) {
+    /** Other firms' best level, or their best behind the desk's own orders. */
+    private @Nullable Level othersBest(Book book, Terms terms, boolean onlyBehindOwn) {
         Side taker = terms.yesSide();
         Ladder ladder = book.side(taker.opposite());
-        long clear = taker.cost(liquidity.own(book.contract()).takingReach(book.venue(), taker));
         for (int rank = 0; rank < ladder.depth(); rank++) {
             int yesPrice = ladder.price(rank);
-            Level level = Offer.level(book, liquidity.rules(book), terms.outcome(), terms.side(), yesPrice, 0);
-            if (terms.side().cost(level.netMicros() - terms.limit() * Dollars.MICROS_PER_PRICE_UNIT) > 0) {
-                return;
-            }
             long size = liquidity.othersSize(book, taker.opposite(), yesPrice, ladder.size(rank));
-            if (size > 0 && (!hidden || taker.cost(yesPrice) > clear)) {
-                all.add(new PassedOver(
-                        book.venue(),
-                        level.price(),
-                        size,
-                        why(book, terms, yesPrice, size, taker.cost(yesPrice) > clear)));
-                return;
+            if (size > 0 && (!onlyBehindOwn || behindOwn(book, taker, yesPrice))) {
+                return Offer.level(book, liquidity.rules(book), terms.outcome(), terms.side(), yesPrice, size);
             }
         }
+        return null;
     }
 
-    private Why why(Book book, Terms terms, int yesPrice, long size, boolean behindOwn) {
+    private boolean behindOwn(Book book, Side taker, int yesPrice) {
+        return taker.cost(yesPrice) > taker.cost(liquidity.own(book.contract()).takingReach(book.venue(), taker));
+    }
+
+    private static boolean withinLimit(Level level, Terms terms) {
+        return terms.side().cost(level.netMicros() - terms.limit() * Dollars.MICROS_PER_PRICE_UNIT) <= 0;
+    }
+
+    private Why why(Book book, Terms terms, Level level) {
+        int yesPrice = terms.outcome().price(level.price(), Outcome.YES);
         if (!terms.options().allows(book.venue())) {
             return Why.NOT_CHOSEN;
         } else if (terms.options().postOnly()) {
@@ -130,9 +142,10 @@ final class MarketSurvey {
             return Why.HALTED;
         } else if (liquidity.availability(book) == Availability.AWAY) {
             return Why.NO_CONTACT;
-        } else if (liquidity.claims(book.contract()).unclaimed(book.venue(), terms.yesSide(), yesPrice, size) == 0) {
+        } else if (liquidity.claims(book.contract()).unclaimed(book.venue(), terms.yesSide(), yesPrice, level.size())
+                == 0) {
             return Why.CLAIMED;
         }
-        return behindOwn ? Why.OWN_ORDER_AHEAD : Why.TERMS;
+        return behindOwn(book, terms.yesSide(), yesPrice) ? Why.OWN_ORDER_AHEAD : Why.TERMS;
     }
 }

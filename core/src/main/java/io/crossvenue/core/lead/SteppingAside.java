@@ -28,7 +28,11 @@ import java.util.function.Predicate;
  * in the queue, the order is cancelled, the taker goes once the cancel is confirmed, and the order rests again.
  */
 final class SteppingAside {
-    private static final int CHILDREN_MAX = 20;
+    /** So many children may step aside on any venue. On one with messages to spare more may, up to the maximum. */
+    private static final int FEW_CHILDREN = 20;
+
+    private static final int CHILDREN_MAX = 1_000;
+    private static final int MESSAGES_PER_SEC_PER_CHILD = 4;
     /** What a contract is worth to an order that would otherwise not fill it, besides what it saves against the limit. */
     private static final long FILL_EACH_MICROS = 5_000;
     /** What it costs to cancel and rest a child. It rises for an order that has had many, which have a bound. */
@@ -223,12 +227,13 @@ final class SteppingAside {
         long delayMicros = passesOwn(book) || !terms.immediate() ? 0 : aim.roundTripMicros(book, wanted);
         List<Offer> best = offers;
         long bestWorth = worthMicros(plain, terms);
+        long mostGainMicros = worthMicros(split(with(offers, all), terms, wanted), terms) - bestWorth - delayMicros;
         for (int depth = 1; depth <= all.levels().size(); depth++) {
             Offer part = new Offer(book, all.rules(), all.levels().subList(0, depth));
             List<Offer> with = with(offers, part);
             List<Offer> legs = split(with, terms, wanted);
             // An order does not go unfilled only to save two messages.
-            long costMicros = costMicros(part, terms, size(legs) > size(plain));
+            long costMicros = costMicros(part, terms, size(legs) > size(plain), mostGainMicros);
             if (costMicros < 0) {
                 break;
             }
@@ -241,13 +246,16 @@ final class SteppingAside {
         return best;
     }
 
-    /** What stepping aside for this offer costs the desk's resting orders, or -1 if they cannot. */
-    private long costMicros(Offer offer, Terms terms, boolean messagesFree) {
+    /** What stepping aside for this offer costs the desk's resting orders, or -1 if they cannot or it is over the most. */
+    private long costMicros(Offer offer, Terms terms, boolean fillsMore, long mostMicros) {
         Book book = offer.book();
         long micros = 0;
         int children = 0;
+        int childrenMax = Math.max(
+                FEW_CHILDREN,
+                Math.min(CHILDREN_MAX, liquidity.gateway(book).terms().messagesPerSec() / MESSAGES_PER_SEC_PER_CHILD));
         for (Set<Own> level : inTheWay(offer, terms)) {
-            if ((children += level.size()) > CHILDREN_MAX) {
+            if ((children += level.size()) > childrenMax || micros >= mostMicros) {
                 return -1;
             }
             Own first = level.iterator().next();
@@ -263,7 +271,7 @@ final class SteppingAside {
                 if (!leaving.containsKey(child.id())) {
                     micros += QUEUE_EACH_MICROS * Math.min(others, liquidity.sizeOf(child))
                             + CHILD_MICROS
-                                    * ((messagesFree ? 0 : 1)
+                                    * ((fillsMore && children <= FEW_CHILDREN ? 0 : 1)
                                             + resting.children().size() / CHILDREN_PER_RISE);
                 }
             }

@@ -18,6 +18,7 @@ import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.desk.SelfTrade;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.order.Execution;
+import io.crossvenue.core.order.Level;
 import io.crossvenue.core.order.Note;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.PassedOver;
@@ -72,6 +73,24 @@ class OwnOrdersTest {
         assertThat(shard.order(buy).notes())
                 .extracting(Note::text)
                 .containsExactly("asked 1 of the desk's resting orders on A to step aside, to save 349.30");
+    }
+
+    @Test
+    void manyColleaguesStepAsideTogether() {
+        shard.a.asks(5_500, 10_000);
+        for (int i = 0; i < 200; i++) {
+            shard.submit(on("A", terms(SELL, 1, 5_400, GTC)));
+            shard.a.reports(WORKING, 0);
+        }
+        shard.a.asks(5_400, 200);
+
+        long buy = shard.submit(terms(BUY, 5_000, 7_500, IOC));
+        List.copyOf(shard.a.cancels).forEach(child -> tell(shard.a, child, CANCELLED, ""));
+
+        assertThat(shard.a.cancels).hasSize(200);
+        assertThat(List.<Object>of(shard.a.child().price(), shard.a.child().size()))
+                .containsExactly(5_500, 5_000L);
+        assertThat(shard.order(buy).arrival().seen()).extracting(Level::price).containsExactly(5_500);
     }
 
     @Test
