@@ -11,23 +11,23 @@ public final class CutOff {
 
     private static final int SECONDS = 10;
 
-    private final ApiThread lane;
+    private final ApiThread apiThread;
     private final Runnable then;
     private int seconds;
 
-    private CutOff(ApiThread lane, Runnable then) {
-        this.lane = lane;
+    private CutOff(ApiThread apiThread, Runnable then) {
+        this.apiThread = apiThread;
         this.then = then;
     }
 
-    /** Call it on the lane's loop. The task runs there, again and again while the router stays cut off. */
-    public static void watch(ApiThread lane, Runnable then) {
-        new CutOff(lane, then).checkLater();
+    /** Call it on the API thread's loop. The task runs there, again and again while the router stays cut off. */
+    public static void watch(ApiThread apiThread, Runnable then) {
+        new CutOff(apiThread, then).checkLater();
     }
 
     private void checkLater() {
-        lane.loop().schedule(TimeUnit.SECONDS.toNanos(1), () -> {
-            seconds = lane.front().anyLeaderInReach() ? 0 : seconds + 1;
+        apiThread.loop().schedule(TimeUnit.SECONDS.toNanos(1), () -> {
+            seconds = apiThread.front().anyLeaderInReach() ? 0 : seconds + 1;
             if (seconds == SECONDS) {
                 seconds = 0;
                 then.run();

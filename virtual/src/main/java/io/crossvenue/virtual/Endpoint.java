@@ -150,7 +150,7 @@ final class Endpoint implements Connection {
     }
 
     private void dispatch(@Nullable ByteBuffer bytes) {
-        lastArrivalNs = Math.max(lastArrivalNs, world.nowNs() + world.wires.latencyNs());
+        lastArrivalNs = Math.max(lastArrivalNs, world.nowNs() + world.virtualNetwork.latencyNs());
         Piece piece = new Piece(lastArrivalNs, bytes);
         travelling.add(piece);
         unreadBytes += piece.size();
@@ -159,7 +159,7 @@ final class Endpoint implements Connection {
 
     private void arrive() {
         if (!reachable()) {
-            world.wires.stall(this);
+            world.virtualNetwork.stall(this);
             return;
         }
         long nowNs = world.settledNs();

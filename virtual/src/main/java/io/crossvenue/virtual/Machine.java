@@ -38,7 +38,7 @@ public final class Machine {
     public VirtualHost start() {
         if (!powered) {
             powered = true;
-            world.wires.retransmit();
+            world.virtualNetwork.retransmit();
         }
         processes.removeIf(process -> !process.alive());
         VirtualHost process = new VirtualHost(world, this);

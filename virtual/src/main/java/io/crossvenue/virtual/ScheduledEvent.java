@@ -6,15 +6,15 @@ import org.jspecify.annotations.Nullable;
 /** Something due. Events due at the same time run in the order in which they were made. */
 final class ScheduledEvent implements Comparable<ScheduledEvent>, Loop.Timer, Runnable {
     final long atNs;
-    final @Nullable VirtualLoop strand;
+    final @Nullable VirtualLoop virtualLoop;
     boolean timer;
     private final long sequence;
     private @Nullable Runnable task;
 
-    ScheduledEvent(long atNs, long sequence, @Nullable VirtualLoop strand, Runnable task) {
+    ScheduledEvent(long atNs, long sequence, @Nullable VirtualLoop virtualLoop, Runnable task) {
         this.atNs = atNs;
         this.sequence = sequence;
-        this.strand = strand;
+        this.virtualLoop = virtualLoop;
         this.task = task;
     }
 

@@ -25,7 +25,7 @@ public final class VirtualHost implements Host {
 
     private final World world;
     private final Machine machine;
-    private final List<VirtualLoop> strands = new ArrayList<>();
+    private final List<VirtualLoop> virtualLoops = new ArrayList<>();
     private final SplittableRandom random;
     private boolean alive = true;
     private int pauses;
@@ -61,7 +61,7 @@ public final class VirtualHost implements Host {
     public void kill() {
         if (alive) {
             alive = false;
-            world.wires.unbind(this);
+            world.virtualNetwork.unbind(this);
             List.copyOf(endpoints).forEach(Endpoint::abandon);
             onDeath.run();
         }
@@ -79,7 +79,7 @@ public final class VirtualHost implements Host {
 
     public void resume() {
         if (pauses > 0 && --pauses == 0) {
-            strands.forEach(VirtualLoop::resume);
+            virtualLoops.forEach(VirtualLoop::resume);
         }
     }
 
@@ -114,18 +114,18 @@ public final class VirtualHost implements Host {
 
     @Override
     public Loop newLoop(String name) {
-        return newStrand(name, false);
+        return newVirtualLoop(name, false);
     }
 
     @Override
     public Executor newWorker(String name) {
-        return newStrand(name, true);
+        return newVirtualLoop(name, true);
     }
 
     /** TLS is not simulated. */
     @Override
     public Network network(@Nullable Tls tls) {
-        return world.wires;
+        return world.virtualNetwork;
     }
 
     @Override
@@ -192,10 +192,10 @@ public final class VirtualHost implements Host {
         }
     }
 
-    private VirtualLoop newStrand(String name, boolean worker) {
-        VirtualLoop strand = new VirtualLoop(world, this, name, worker);
-        strands.add(strand);
-        return strand;
+    private VirtualLoop newVirtualLoop(String name, boolean worker) {
+        VirtualLoop virtualLoop = new VirtualLoop(world, this, name, worker);
+        virtualLoops.add(virtualLoop);
+        return virtualLoop;
     }
 
     private static final class Trap {

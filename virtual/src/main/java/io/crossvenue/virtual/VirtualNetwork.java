@@ -32,13 +32,13 @@ final class VirtualNetwork implements Network {
 
     @Override
     public Listener listen(Loop loop, Address address, Supplier<Connection.Handler> handlers) {
-        VirtualLoop strand = (VirtualLoop) loop;
-        strand.process.checkAlive();
-        Machine machine = strand.process.machine();
+        VirtualLoop virtualLoop = (VirtualLoop) loop;
+        virtualLoop.process.checkAlive();
+        Machine machine = virtualLoop.process.machine();
         Address bound = new Address(
                 address.host().equals("0.0.0.0") ? machine.name() : address.host(),
                 address.port() == 0 ? nextFreePort++ : address.port());
-        Port port = new Port(bound, strand, handlers);
+        Port port = new Port(bound, virtualLoop, handlers);
         if (ports.putIfAbsent(bound, port) != null) {
             throw new UncheckedIOException("cannot listen on " + address, new BindException("Address already in use"));
         }
@@ -67,10 +67,10 @@ final class VirtualNetwork implements Network {
             dialler.schedule(latencyNs(), () -> handler.closed("connection refused"));
         } else {
             Endpoint client = new Endpoint(world, dialler);
-            Endpoint server = new Endpoint(world, port.strand);
+            Endpoint server = new Endpoint(world, port.virtualLoop);
             client.join(server);
             dialler.schedule(latencyNs(), () -> client.open(handler));
-            port.strand.schedule(2 * latencyNs(), () -> server.open(port.handlers.get()));
+            port.virtualLoop.schedule(2 * latencyNs(), () -> server.open(port.handlers.get()));
         }
     }
 
@@ -79,7 +79,7 @@ final class VirtualNetwork implements Network {
     }
 
     void unbind(VirtualHost process) {
-        ports.values().removeIf(port -> port.strand.process == process);
+        ports.values().removeIf(port -> port.virtualLoop.process == process);
     }
 
     void stall(Endpoint receiver) {
@@ -93,12 +93,12 @@ final class VirtualNetwork implements Network {
 
     private final class Port implements Listener {
         final Address address;
-        final VirtualLoop strand;
+        final VirtualLoop virtualLoop;
         final Supplier<Connection.Handler> handlers;
 
-        Port(Address address, VirtualLoop strand, Supplier<Connection.Handler> handlers) {
+        Port(Address address, VirtualLoop virtualLoop, Supplier<Connection.Handler> handlers) {
             this.address = address;
-            this.strand = strand;
+            this.virtualLoop = virtualLoop;
             this.handlers = handlers;
         }
 

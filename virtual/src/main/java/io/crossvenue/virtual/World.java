@@ -23,7 +23,7 @@ public final class World {
     public static final long EPOCH_MICROS = 1_893_456_000_000_000L;
 
     final SplittableRandom random;
-    final VirtualNetwork wires = new VirtualNetwork(this);
+    final VirtualNetwork virtualNetwork = new VirtualNetwork(this);
     Conditions conditions = Conditions.CALM;
     /** The thread whose task is running, or null while the world's driver is. */
     @Nullable
@@ -91,10 +91,10 @@ public final class World {
             }
             nowNs = next.atNs;
             witness(nowNs);
-            if (next.strand == null) {
+            if (next.virtualLoop == null) {
                 next.run();
             } else {
-                next.strand.arrive(next);
+                next.virtualLoop.arrive(next);
             }
         }
         return true;
@@ -107,7 +107,7 @@ public final class World {
 
     public void heal(Machine from, Machine to) {
         from.cutsTo.remove(to);
-        wires.retransmit();
+        virtualNetwork.retransmit();
     }
 
     /** Cuts both ways. */
@@ -118,7 +118,7 @@ public final class World {
 
     public void healAll() {
         machines.values().forEach(machine -> machine.cutsTo.clear());
-        wires.retransmit();
+        virtualNetwork.retransmit();
     }
 
     /** How often each event has been counted, by all processes together. */
@@ -149,8 +149,8 @@ public final class World {
         return fingerprint;
     }
 
-    ScheduledEvent at(long atNs, @Nullable VirtualLoop strand, Runnable task) {
-        ScheduledEvent event = new ScheduledEvent(atNs, eventsMade++, strand, task);
+    ScheduledEvent at(long atNs, @Nullable VirtualLoop virtualLoop, Runnable task) {
+        ScheduledEvent event = new ScheduledEvent(atNs, eventsMade++, virtualLoop, task);
         events.add(event);
         return event;
     }

@@ -12,24 +12,29 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One cancel or replacement, until it is saved or refused. The order's own reports tell the rest. */
-record CancelReplace(SessionContext seat, OrderRef ref, Runnable done) {
+record CancelReplace(SessionContext sessionContext, OrderRef ref, Runnable done) {
     void cancel(ApplicationRequest.Cancel request) {
-        if (!seat.reporter().expectCancel(ref, request)) {
+        if (!sessionContext.reporter().expectCancel(ref, request)) {
             done.run();
             return;
         }
-        seat.calls()
+        sessionContext
+                .calls()
                 .change(
-                        () -> seat.front().cancel(seat.trader(), ref),
+                        () -> sessionContext.front().cancel(sessionContext.trader(), ref),
                         request.origin().resent(),
                         accepted -> {
-                            seat.reporter().cancelSaved(ref, accepted.order());
+                            sessionContext.reporter().cancelSaved(ref, accepted.order());
                             done.run();
                         },
                         refusal -> {
-                            if (seat.reporter().dropCancel(ref)) {
-                                seat.answers()
-                                        .rejectChange(request, seat.stories().get(ref), refusal);
+                            if (sessionContext.reporter().dropCancel(ref)) {
+                                sessionContext
+                                        .answers()
+                                        .rejectChange(
+                                                request,
+                                                sessionContext.reportedOrders().get(ref),
+                                                refusal);
                             }
                             done.run();
                         });
@@ -37,65 +42,68 @@ record CancelReplace(SessionContext seat, OrderRef ref, Runnable done) {
 
     /** A replacement restates the whole order, so the order is needed to see what would change. */
     void replace(ApplicationRequest.Replace request) {
-        ReportedOrder known = seat.stories().get(ref);
+        ReportedOrder known = sessionContext.reportedOrders().get(ref);
         // A replay may be of a replacement that has been saved, and that this session has yet to hear of.
         if (known != null && !request.origin().replayed()) {
             amend(request, known);
             return;
         }
-        seat.calls()
+        sessionContext
+                .calls()
                 .change(
-                        () -> seat.front().order(seat.trader(), ref),
+                        () -> sessionContext.front().order(sessionContext.trader(), ref),
                         request.origin().resent(),
-                        order -> amend(request, seat.reporter().answered(order)),
+                        order -> amend(request, sessionContext.reporter().answered(order)),
                         refusal -> refuse(request, null, refusal));
     }
 
-    private void amend(ApplicationRequest.Replace request, ReportedOrder story) {
+    private void amend(ApplicationRequest.Replace request, ReportedOrder reported) {
         Amendment amendment;
         try {
-            amendment =
-                    request.ticket().amendmentOf(story.order(), request.origin().id());
-            checkStillWanted(request.origin(), story.order(), amendment);
+            amendment = request.orderFields()
+                    .amendmentOf(reported.order(), request.origin().id());
+            checkStillWanted(request.origin(), reported.order(), amendment);
         } catch (Refusal refusal) {
-            refuse(request, story, refusal);
+            refuse(request, reported, refusal);
             return;
         }
-        seat.calls()
+        sessionContext
+                .calls()
                 .change(
-                        () -> seat.front().amend(seat.trader(), ref, amendment),
+                        () -> sessionContext.front().amend(sessionContext.trader(), ref, amendment),
                         request.origin().resent(),
                         accepted -> {
-                            ReportedOrder told = seat.reporter().answered(accepted.order());
+                            ReportedOrder told = sessionContext.reporter().answered(accepted.order());
                             if (!accepted.changed()) {
-                                seat.answers().status(told);
+                                sessionContext.answers().status(told);
                             }
                             done.run();
                         },
-                        refusal -> refuse(request, story, refusal));
+                        refusal -> refuse(request, reported, refusal));
     }
 
     /** A stale replacement is taken only if it asks for less, which like a cancel is safe at any time. */
     private void checkStillWanted(Origin origin, Order order, Amendment amendment) {
         Terms now = Objects.requireNonNullElse(order.amending(), order.terms());
-        boolean stale = seat.front().clockMicros() > origin.staleAtMicros()
+        boolean stale = sessionContext.front().clockMicros() > origin.staleAtMicros()
                 && ReportedOrder.widens(now, amendment.applyTo(now));
-        if ((stale || seat.checkpoints().mayHaveRefused(origin.sequence()))
+        if ((stale || sessionContext.checkpoints().mayHaveRefused(origin.sequence()))
                 && !order.amendments().contains(amendment)) {
-            seat.host().count(FixEvent.STALE_REQUEST);
+            sessionContext.host().count(FixEvent.STALE_REQUEST);
             throw new Refusal(
                     Refusal.Kind.NOT_ALLOWED, "stale: the replacement came too late in a replay; send a new one");
         }
     }
 
-    private void refuse(ApplicationRequest.Replace request, @Nullable ReportedOrder story, Refusal refusal) {
-        seat.checkpoints()
+    private void refuse(ApplicationRequest.Replace request, @Nullable ReportedOrder reported, Refusal refusal) {
+        sessionContext
+                .checkpoints()
                 .refuse(
                         request.origin().sequence(),
                         () -> {
-                            seat.answers().rejectChange(request, story, refusal);
+                            sessionContext.answers().rejectChange(request, reported, refusal);
                             done.run();
                         },
-                        () -> seat.calls().retry(() -> replace(request)));
+                        () -> sessionContext.calls().retry(() -> replace(request)));
     }
 }

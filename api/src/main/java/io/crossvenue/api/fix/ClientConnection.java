@@ -24,7 +24,7 @@ final class ClientConnection implements AcceptorSession.Application {
 
     private final Host host;
     private final Front front;
-    private final ConnectionCounts census;
+    private final ConnectionCounts counts;
     private final SessionSaver saver;
     private final long id;
     private final Consumer<ClientConnection> left;
@@ -41,20 +41,20 @@ final class ClientConnection implements AcceptorSession.Application {
 
     ClientConnection(
             Host host,
-            ApiThread lane,
-            ConnectionCounts census,
+            ApiThread apiThread,
+            ConnectionCounts counts,
             SessionSaver saver,
             long id,
             Consumer<ClientConnection> left) {
         this.host = host;
-        this.front = lane.front();
-        this.census = census;
+        this.front = apiThread.front();
+        this.counts = counts;
         this.saver = saver;
         this.id = id;
         this.left = left;
-        session = new AcceptorSession(lane.loop(), front::clockMicros, this);
-        tasks = new SessionTasks(host, lane.loop(), session);
-        evict = () -> lane.loop().execute(() -> session.close("it had not logged on, and its place was needed"));
+        session = new AcceptorSession(apiThread.loop(), front::clockMicros, this);
+        tasks = new SessionTasks(host, apiThread.loop(), session);
+        evict = () -> apiThread.loop().execute(() -> session.close("it had not logged on, and its place was needed"));
     }
 
     /** Closes the connection. Any thread may run it. */
@@ -77,7 +77,7 @@ final class ClientConnection implements AcceptorSession.Application {
                     Refusal.Kind.NOT_ALLOWED,
                     "Password(554) is not a key of the trader named in Username(553), or else in SenderCompID(49)");
         }
-        census.addSession(known.name(), evict);
+        counts.addSession(known.name(), evict);
         trader = known.name();
         keyHash = hash;
         front.openSession(new FixSession.Id(trader, logon.senderCompId()), id, logon.restarts())
@@ -155,7 +155,7 @@ final class ClientConnection implements AcceptorSession.Application {
             saver.saveNow(checkpoints, saved -> {});
         }
         if (!trader.isEmpty()) {
-            census.removeSession(trader);
+            counts.removeSession(trader);
             LOG.debug("A FIX session of {} ended: {}", trader, why);
         }
         left.accept(this);

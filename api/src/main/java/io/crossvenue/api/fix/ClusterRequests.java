@@ -10,7 +10,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** A session's calls to the cluster. */
-record ClusterRequests(SessionTasks tasks, ReportedOrders stories, Reporter reporter) {
+record ClusterRequests(SessionTasks tasks, ReportedOrders reportedOrders, Reporter reporter) {
     private static final long RETRY_NS = TimeUnit.MILLISECONDS.toNanos(250);
 
     /** Whether asking again later could give another answer. */
@@ -30,7 +30,7 @@ record ClusterRequests(SessionTasks tasks, ReportedOrders stories, Reporter repo
 
     @SuppressWarnings("FutureReturnValueIgnored")
     <T> void call(Supplier<CompletableFuture<T>> request, Consumer<T> answered, Consumer<Refusal> refused) {
-        long call = stories.callBegan();
+        long call = reportedOrders.callBegan();
         request.get()
                 .whenComplete((answer, failure) -> tasks.run(() -> {
                     if (failure == null) {
@@ -38,7 +38,7 @@ record ClusterRequests(SessionTasks tasks, ReportedOrders stories, Reporter repo
                     } else {
                         refused.accept(refusalIn(failure));
                     }
-                    stories.callEnded(call);
+                    reportedOrders.callEnded(call);
                     reporter.forget();
                 }));
     }

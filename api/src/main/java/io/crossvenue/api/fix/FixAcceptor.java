@@ -22,31 +22,31 @@ import org.jspecify.annotations.Nullable;
 public final class FixAcceptor implements AutoCloseable {
     private final Host host;
     private final List<Room> rooms;
-    private final ConnectionCounts census;
+    private final ConnectionCounts counts;
     private final RandomGenerator random;
     private final Network.Listener listener;
     private int nextRoom;
 
-    private FixAcceptor(Host host, List<ApiThread> lanes, Address address, @Nullable Tls tls, int connectionsMax) {
+    private FixAcceptor(Host host, List<ApiThread> apiThreads, Address address, @Nullable Tls tls, int connectionsMax) {
         this.host = host;
-        census = new ConnectionCounts(connectionsMax);
+        counts = new ConnectionCounts(connectionsMax);
         random = host.newRandom();
-        rooms = lanes.stream()
-                .map(lane -> new Room(lane, new SessionSaver(lane), new LinkedHashSet<>()))
+        rooms = apiThreads.stream()
+                .map(apiThread -> new Room(apiThread, new SessionSaver(apiThread), new LinkedHashSet<>()))
                 .toList();
         for (Room room : rooms) {
-            room.lane().loop().execute(() -> {
-                room.lane().front().onDeskChange(room::checkKeys);
-                CutOff.watch(room.lane(), () -> room.empty(CutOff.WHY));
+            room.apiThread().loop().execute(() -> {
+                room.apiThread().front().onDeskChange(room::checkKeys);
+                CutOff.watch(room.apiThread(), () -> room.empty(CutOff.WHY));
             });
         }
-        listener = host.network(tls).listen(lanes.get(0).loop(), address, Door::new);
+        listener = host.network(tls).listen(apiThreads.get(0).loop(), address, Door::new);
     }
 
     /** Binds before it returns. Call it from outside any loop. */
     public static FixAcceptor start(
-            Host host, List<ApiThread> lanes, Address address, @Nullable Tls tls, int connectionsMax) {
-        return new FixAcceptor(host, lanes, address, tls, connectionsMax);
+            Host host, List<ApiThread> apiThreads, Address address, @Nullable Tls tls, int connectionsMax) {
+        return new FixAcceptor(host, apiThreads, address, tls, connectionsMax);
     }
 
     public Address address() {
@@ -55,25 +55,25 @@ public final class FixAcceptor implements AutoCloseable {
 
     /** How many sessions are logged on. Any thread may ask. */
     public int sessions() {
-        return census.sessions();
+        return counts.sessions();
     }
 
     /** Stops listening, and has each loop log its traders out. */
     @Override
     public void close() {
         listener.close();
-        rooms.forEach(
-                room -> room.lane().loop().execute(() -> room.empty("this router is stopping; connect to another")));
+        rooms.forEach(room ->
+                room.apiThread().loop().execute(() -> room.empty("this router is stopping; connect to another")));
     }
 
-    /** One lane's connections, used only on its loop. */
-    private record Room(ApiThread lane, SessionSaver saver, Set<ClientConnection> visitors) {
+    /** One API thread's connections, used only on its loop. */
+    private record Room(ApiThread apiThread, SessionSaver saver, Set<ClientConnection> clients) {
         void checkKeys() {
-            visitors.forEach(ClientConnection::checkKey);
+            clients.forEach(ClientConnection::checkKey);
         }
 
         void empty(String why) {
-            visitors.forEach(visitor -> visitor.session().end(why));
+            clients.forEach(client -> client.session().end(why));
         }
     }
 
@@ -83,18 +83,18 @@ public final class FixAcceptor implements AutoCloseable {
         public void opened(Connection connection) {
             Room room = rooms.get(nextRoom);
             nextRoom = (nextRoom + 1) % rooms.size();
-            ClientConnection visitor =
-                    new ClientConnection(host, room.lane(), census, room.saver(), random.nextLong() | 1, left -> {
-                        room.visitors().remove(left);
-                        census.removeConnection(left.evict());
+            ClientConnection client =
+                    new ClientConnection(host, room.apiThread(), counts, room.saver(), random.nextLong() | 1, left -> {
+                        room.clients().remove(left);
+                        counts.removeConnection(left.evict());
                     });
-            if (!census.addConnection(visitor.evict())) {
+            if (!counts.addConnection(client.evict())) {
                 host.count(FixEvent.CONNECTION_REFUSED);
                 connection.close();
                 return;
             }
-            room.lane().loop().execute(() -> room.visitors().add(visitor));
-            connection.moveTo(room.lane().loop(), visitor.session());
+            room.apiThread().loop().execute(() -> room.clients().add(client));
+            connection.moveTo(room.apiThread().loop(), client.session());
         }
 
         @Override

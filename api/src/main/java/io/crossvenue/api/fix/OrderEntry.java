@@ -23,7 +23,7 @@ final class OrderEntry {
     /** By then the order is stale by any router's idea of the majority's time. */
     private static final long CLOCKS_APART_MICROS = TimeUnit.SECONDS.toMicros(5);
 
-    private final SessionContext seat;
+    private final SessionContext sessionContext;
     private final ApplicationRequest.NewOrder request;
     private final Origin origin;
     private final OrderKey key;
@@ -33,12 +33,17 @@ final class OrderEntry {
     private boolean toldPending;
 
     /** The token differs from that of every other message. */
-    OrderEntry(SessionContext seat, ApplicationRequest.NewOrder request, OrderKey key, long token, Runnable done) {
-        this.seat = seat;
+    OrderEntry(
+            SessionContext sessionContext,
+            ApplicationRequest.NewOrder request,
+            OrderKey key,
+            long token,
+            Runnable done) {
+        this.sessionContext = sessionContext;
         this.request = request;
         this.key = key;
         this.done = () -> {
-            seat.reporter().entering(key, false);
+            sessionContext.reporter().entering(key, false);
             done.run();
         };
         origin = request.origin();
@@ -46,16 +51,17 @@ final class OrderEntry {
         inDoubt = origin.resent();
     }
 
-    static void reject(SessionContext seat, ApplicationRequest.NewOrder request, Refusal refusal) {
-        boolean listed = seat.front().desk().contract(request.ticket().symbol()) != null;
-        seat.answers().rejectOrder(request, listed, refusal);
+    static void reject(SessionContext sessionContext, ApplicationRequest.NewOrder request, Refusal refusal) {
+        boolean listed =
+                sessionContext.front().desk().contract(request.orderFields().symbol()) != null;
+        sessionContext.answers().rejectOrder(request, listed, refusal);
     }
 
     /** {@code startAgain} has the request started afresh after so many nanoseconds. */
     void start(LongConsumer startAgain) {
         Terms terms;
         try {
-            Terms stated = request.ticket().terms();
+            Terms stated = request.orderFields().terms();
             terms = stated.with(stated.options().withFix(message));
         } catch (Refusal refusal) {
             lookUp(refusal, () -> reject(refusal), () -> rejectMessage(Answers.NOT_ACCEPTED, refusal));
@@ -63,31 +69,31 @@ final class OrderEntry {
         }
         long freshMicros = terms.options().deadlineMicros()
                 + CLOCKS_APART_MICROS
-                - seat.front().clockMicros();
-        if (freshMicros > 0 && seat.checkpoints().mayHaveRefused(origin.sequence())) {
+                - sessionContext.front().clockMicros();
+        if (freshMicros > 0 && sessionContext.checkpoints().mayHaveRefused(origin.sequence())) {
             awaitStale(() -> startAgain.accept(TimeUnit.MICROSECONDS.toNanos(freshMicros + 1)));
         } else {
-            seat.reporter().entering(key, !inDoubt);
+            sessionContext.reporter().entering(key, !inDoubt);
             submit(terms);
         }
     }
 
     /** The trader may think this order dead, so it is not entered. Nor is it rejected while an earlier copy could be. */
     private void awaitStale(Runnable startWhenStale) {
-        seat.calls().change(this::named, true, order -> found(order, "its terms differ"), unknown -> {
+        sessionContext.calls().change(this::named, true, order -> found(order, "its terms differ"), unknown -> {
             startWhenStale.run();
             done.run();
         });
     }
 
     private void submit(Terms terms) {
-        seat.calls().call(() -> seat.front().submit(key, terms), this::accepted, refusal -> {
+        sessionContext.calls().call(() -> sessionContext.front().submit(key, terms), this::accepted, refusal -> {
             Runnable rejectMessage = () -> refuse(
                     terms,
                     () -> rejectMessage(
                             ClusterRequests.passing(refusal) ? Answers.NOT_AVAILABLE : Answers.NOT_ACCEPTED, refusal));
             if (refusal.kind() == Refusal.Kind.NEVER_ENTERED) {
-                seat.host().count(FixEvent.STALE_REQUEST);
+                sessionContext.host().count(FixEvent.STALE_REQUEST);
                 reject(new Refusal(refusal.kind(), "stale: " + lateness(terms) + "; the order was never entered"));
             } else if (refusal.kind() == Refusal.Kind.FORGOTTEN) {
                 String why =
@@ -114,12 +120,12 @@ final class OrderEntry {
 
     /** A replay could still enter the order unless the refusal is saved, so then the truth is that it is pending. */
     private void refuse(Terms terms, Runnable refusal) {
-        seat.checkpoints().refuse(origin.sequence(), refusal, () -> keepTrying(terms));
+        sessionContext.checkpoints().refuse(origin.sequence(), refusal, () -> keepTrying(terms));
     }
 
     private void accepted(Front.Accepted accepted) {
         if (accepted.changed()) {
-            seat.reporter().created(accepted.order());
+            sessionContext.reporter().created(accepted.order());
             done.run();
         } else {
             found(accepted.order(), "its terms differ");
@@ -128,22 +134,23 @@ final class OrderEntry {
 
     private void keepTrying(Terms terms) {
         if (!toldPending) {
-            seat.host().count(FixEvent.OUTCOME_UNKNOWN);
-            if (!seat.stories().toldOf(key)) {
-                seat.answers().pendingNew(request, terms);
+            sessionContext.host().count(FixEvent.OUTCOME_UNKNOWN);
+            if (!sessionContext.reportedOrders().toldOf(key)) {
+                sessionContext.answers().pendingNew(request, terms);
             }
         }
         toldPending = true;
         inDoubt = true;
-        seat.calls().retry(() -> submit(terms));
+        sessionContext.calls().retry(() -> submit(terms));
     }
 
     private CompletableFuture<Order> named() {
-        return seat.front().order(seat.trader(), new OrderRef.ByKey(key));
+        return sessionContext.front().order(sessionContext.trader(), new OrderRef.ByKey(key));
     }
 
     private void lookUp(Refusal refusal, Runnable unknown, Runnable unanswered) {
-        seat.calls()
+        sessionContext
+                .calls()
                 .call(
                         this::named,
                         order -> found(order, refusal.detail()),
@@ -152,30 +159,31 @@ final class OrderEntry {
 
     /** The ClOrdID names an order, which an earlier attempt with this very message may have made. */
     private void found(Order order, String whyNot) {
-        boolean noCheckpoint = origin.replayed() && seat.checkpoints().firstWanted() == 1;
-        ReportedOrder story =
-                noCheckpoint ? seat.reporter().retold(order) : seat.reporter().answered(order);
+        boolean noCheckpoint = origin.replayed() && sessionContext.checkpoints().firstWanted() == 1;
+        ReportedOrder reported = noCheckpoint
+                ? sessionContext.reporter().retold(order)
+                : sessionContext.reporter().answered(order);
         if (!origin.resent() && !message.equals(order.submitted().options().fix())) {
-            seat.host().count(FixEvent.CLIENT_ID_REUSED);
-            seat.answers().rejectDuplicate(request, story);
+            sessionContext.host().count(FixEvent.CLIENT_ID_REUSED);
+            sessionContext.answers().rejectDuplicate(request, reported);
         } else {
-            if (!request.ticket().states(order.submitted()) || !order.key().equals(key)) {
-                seat.host().count(FixEvent.CLIENT_ID_REUSED);
+            if (!request.orderFields().states(order.submitted()) || !order.key().equals(key)) {
+                sessionContext.host().count(FixEvent.CLIENT_ID_REUSED);
                 String text = "ClOrdID(11) already names order " + order.id() + ", which is unchanged: " + whyNot;
-                seat.answers().rejectMessage(origin, Answers.NOT_ACCEPTED, text);
+                sessionContext.answers().rejectMessage(origin, Answers.NOT_ACCEPTED, text);
             }
-            seat.answers().status(story);
+            sessionContext.answers().status(reported);
         }
         done.run();
     }
 
     private void reject(Refusal refusal) {
-        reject(seat, request, refusal);
+        reject(sessionContext, request, refusal);
         done.run();
     }
 
     private void rejectMessage(int reason, Refusal refusal) {
-        seat.answers().rejectMessage(origin, reason, refusal.detail());
+        sessionContext.answers().rejectMessage(origin, reason, refusal.detail());
         done.run();
     }
 }

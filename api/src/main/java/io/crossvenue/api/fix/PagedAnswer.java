@@ -14,7 +14,7 @@ final class PagedAnswer {
     private static final int PAGE_SIZE = 100;
     private static final long CROWDED_WAIT_NS = TimeUnit.MILLISECONDS.toNanos(10);
 
-    private final SessionContext seat;
+    private final SessionContext sessionContext;
     private final Consumer<Refusal> failed;
     private @Nullable Line waiting;
     private int lines;
@@ -24,14 +24,14 @@ final class PagedAnswer {
         void send(boolean last);
     }
 
-    PagedAnswer(SessionContext seat, Consumer<Refusal> failed) {
-        this.seat = seat;
+    PagedAnswer(SessionContext sessionContext, Consumer<Refusal> failed) {
+        this.sessionContext = sessionContext;
         this.failed = failed;
     }
 
     /** Visits orders, newest first, until there are no more or the visitor returns false. */
-    void walk(boolean openOnly, Predicate<Order> visitor, Runnable then) {
-        page(openOnly, Cursor.START, visitor, then);
+    void walk(boolean openOnly, Predicate<Order> client, Runnable then) {
+        page(openOnly, Cursor.START, client, then);
     }
 
     void add(Line line) {
@@ -50,19 +50,26 @@ final class PagedAnswer {
         return lines;
     }
 
-    private void page(boolean openOnly, Cursor from, Predicate<Order> visitor, Runnable then) {
-        if (seat.outbox().crowded()) {
-            seat.calls().tasks().later(CROWDED_WAIT_NS, () -> page(openOnly, from, visitor, then));
+    private void page(boolean openOnly, Cursor from, Predicate<Order> client, Runnable then) {
+        if (sessionContext.sink().crowded()) {
+            sessionContext.calls().tasks().later(CROWDED_WAIT_NS, () -> page(openOnly, from, client, then));
             return;
         }
         Consumer<Front.Page> visit = page -> {
             Cursor next = page.next();
-            if (page.orders().stream().allMatch(visitor) && next != null) {
-                seat.calls().tasks().soon(() -> page(openOnly, next, visitor, then));
+            if (page.orders().stream().allMatch(client) && next != null) {
+                sessionContext.calls().tasks().soon(() -> page(openOnly, next, client, then));
             } else {
                 then.run();
             }
         };
-        seat.calls().call(() -> seat.front().orders(seat.trader().name(), openOnly, from, PAGE_SIZE), visit, failed);
+        sessionContext
+                .calls()
+                .call(
+                        () -> sessionContext
+                                .front()
+                                .orders(sessionContext.trader().name(), openOnly, from, PAGE_SIZE),
+                        visit,
+                        failed);
     }
 }

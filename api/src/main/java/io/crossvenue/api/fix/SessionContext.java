@@ -18,8 +18,8 @@ record SessionContext(
         Host host,
         Front front,
         ClusterRequests calls,
-        MessageSink outbox,
+        MessageSink sink,
         Answers answers,
-        ReportedOrders stories,
+        ReportedOrders reportedOrders,
         Reporter reporter,
         Checkpoints checkpoints) {}

@@ -9,20 +9,20 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
-/** Saves one lane's sessions together, so that however many there are, they cost the log a few entries a second. */
+/** Saves one API thread's sessions together, so that however many there are, they cost the log a few entries a second. */
 final class SessionSaver {
     private static final long SOON_NS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final int BATCH_MAX = 200;
 
-    private final ApiThread lane;
+    private final ApiThread apiThread;
     /** Sessions that have changed, each with those who wait to hear whether it was saved. */
     private final Map<Checkpoints, List<Consumer<Boolean>>> changed = new LinkedHashMap<>();
 
     private boolean timed;
     private boolean hurried;
 
-    SessionSaver(ApiThread lane) {
-        this.lane = lane;
+    SessionSaver(ApiThread apiThread) {
+        this.apiThread = apiThread;
     }
 
     /** It is tried until it succeeds. */
@@ -30,7 +30,7 @@ final class SessionSaver {
         changed.putIfAbsent(session, List.of());
         if (!timed) {
             timed = true;
-            lane.loop().schedule(SOON_NS, () -> {
+            apiThread.loop().schedule(SOON_NS, () -> {
                 timed = false;
                 flush();
             });
@@ -43,7 +43,7 @@ final class SessionSaver {
                 .add(saved);
         if (!hurried) {
             hurried = true;
-            lane.loop().execute(() -> {
+            apiThread.loop().execute(() -> {
                 hurried = false;
                 flush();
             });
@@ -63,7 +63,8 @@ final class SessionSaver {
     private void save(List<Map.Entry<Checkpoints, List<Consumer<Boolean>>>> batch) {
         List<FixSession> sessions =
                 batch.stream().map(each -> each.getKey().next()).toList();
-        lane.front()
+        apiThread
+                .front()
                 .saveSessions(sessions)
                 .whenComplete((unused, failure) -> batch.forEach(each -> {
                     if (failure != null) {

@@ -15,25 +15,30 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** One question about orders or fills. Anything that it finds and the session has not yet told is told first. */
-record StatusRequest(SessionContext seat, Runnable done) {
+record StatusRequest(SessionContext sessionContext, Runnable done) {
     private static final long RECENT_MICROS = TimeUnit.HOURS.toMicros(24);
     private static final int FOR_A_SECURITY = 1;
     private static final int FOR_ALL_ORDERS = 7;
     private static final int MATCHED_TRADES = 1;
 
     void status(ApplicationRequest.Status request, OrderRef ref) {
-        seat.calls()
+        sessionContext
+                .calls()
                 .call(
-                        () -> seat.front().order(seat.trader(), ref),
+                        () -> sessionContext.front().order(sessionContext.trader(), ref),
                         order -> {
-                            seat.answers().status(seat.reporter().answered(order), reference(request));
+                            sessionContext
+                                    .answers()
+                                    .status(sessionContext.reporter().answered(order), reference(request));
                             done.run();
                         },
                         refusal -> {
                             if (ClusterRequests.passing(refusal)) {
-                                seat.answers().rejectMessage(request.origin(), Answers.NOT_AVAILABLE, refusal.detail());
+                                sessionContext
+                                        .answers()
+                                        .rejectMessage(request.origin(), Answers.NOT_AVAILABLE, refusal.detail());
                             } else {
-                                seat.answers().unknownOrder(request, reference(request), refusal.detail());
+                                sessionContext.answers().unknownOrder(request, reference(request), refusal.detail());
                             }
                             done.run();
                         });
@@ -47,21 +52,21 @@ record StatusRequest(SessionContext seat, Runnable done) {
             return;
         }
         PagedAnswer listing =
-                new PagedAnswer(seat, refusal -> refuse(request, Answers.NOT_AVAILABLE, refusal.detail()));
+                new PagedAnswer(sessionContext, refusal -> refuse(request, Answers.NOT_AVAILABLE, refusal.detail()));
         Consumer<Order> report = order -> {
             if (request.filter().wants(order)) {
-                ReportedOrder story = seat.reporter().answered(order);
-                listing.add(last -> seat.answers().status(story, reference(request, last)));
+                ReportedOrder reported = sessionContext.reporter().answered(order);
+                listing.add(last -> sessionContext.answers().status(reported, reference(request, last)));
             }
         };
         Runnable end = () -> {
             if (listing.end() == 0) {
-                seat.answers().noOrders(request, reference(request, true));
+                sessionContext.answers().noOrders(request, reference(request, true));
             }
             done.run();
         };
         Set<String> open = new HashSet<>();
-        long sinceMicros = seat.front().clockMicros() - RECENT_MICROS;
+        long sinceMicros = sessionContext.front().clockMicros() - RECENT_MICROS;
         listing.walk(
                 true,
                 order -> {
@@ -82,7 +87,7 @@ record StatusRequest(SessionContext seat, Runnable done) {
     }
 
     void trades(ApplicationRequest.Trades request) {
-        TradeCapture capture = new TradeCapture(seat.outbox(), request);
+        TradeCapture capture = new TradeCapture(sessionContext.sink(), request);
         Consumer<String> refuse = why -> {
             capture.rejected(why);
             done.run();
@@ -92,13 +97,13 @@ record StatusRequest(SessionContext seat, Runnable done) {
             return;
         }
         capture.accepted();
-        PagedAnswer listing = new PagedAnswer(seat, refusal -> refuse.accept(refusal.detail()));
+        PagedAnswer listing = new PagedAnswer(sessionContext, refusal -> refuse.accept(refusal.detail()));
         listing.walk(
                 false,
                 order -> {
                     if (request.filter().wants(order)) {
-                        for (Trade trade :
-                                Trade.allOf(seat.reporter().answered(order).order())) {
+                        for (Trade trade : Trade.allOf(
+                                sessionContext.reporter().answered(order).order())) {
                             if (request.wants(trade.figures())) {
                                 listing.add(last -> capture.report(order, trade, last));
                             }
@@ -113,7 +118,7 @@ record StatusRequest(SessionContext seat, Runnable done) {
     }
 
     private void refuse(ApplicationRequest request, int reason, String why) {
-        seat.answers().rejectMessage(request.origin(), reason, why);
+        sessionContext.answers().rejectMessage(request.origin(), reason, why);
         done.run();
     }
 

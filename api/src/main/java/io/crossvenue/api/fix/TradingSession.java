@@ -24,7 +24,7 @@ final class TradingSession implements Front.StreamListener {
     static final int REQUESTS_MAX = 2_000;
     /** Higher, so that a trader who has been told to wait can still cancel. */
     private static final int REQUESTS_AND_CANCELS_MAX = 10_000;
-    /** Finished orders whose stories one logon keeps in memory until its replay ends. */
+    /** Finished orders whose reported states one logon keeps in memory until its replay ends. */
     static final int OPENING_ORDERS_MAX = 20_000;
     /** Far longer than any call takes. */
     private static final long LONG_AGO_MICROS = TimeUnit.MINUTES.toMicros(1);
@@ -34,8 +34,8 @@ final class TradingSession implements Front.StreamListener {
     private static final String LISTING = "listing";
 
     private final SessionTasks tasks;
-    private final RequestSequencer turns;
-    private final SessionContext seat;
+    private final RequestSequencer sequencer;
+    private final SessionContext sessionContext;
     /** The cursor in the Logon, if it had one. */
     private final Cursor claimed;
 
@@ -52,18 +52,18 @@ final class TradingSession implements Front.StreamListener {
         this.claimed = claimed;
         lastToken = connection;
         Cursor from = checkpoints.from();
-        turns = new RequestSequencer(tasks::soon);
+        sequencer = new RequestSequencer(tasks::soon);
         Answers answers = new Answers(tasks.session(), Long.toUnsignedString(connection, Character.MAX_RADIX));
-        ReportedOrders stories = new ReportedOrders();
-        Reporter reporter = new Reporter(tasks.session(), answers, stories, from, front::shardOf);
-        seat = new SessionContext(
+        ReportedOrders reportedOrders = new ReportedOrders();
+        Reporter reporter = new Reporter(tasks.session(), answers, reportedOrders, from, front::shardOf);
+        sessionContext = new SessionContext(
                 new Trader(trader.name(), false, List.of(), trader.limits()),
                 tasks.host(),
                 front,
-                new ClusterRequests(tasks, stories, reporter),
+                new ClusterRequests(tasks, reportedOrders, reporter),
                 tasks.session(),
                 answers,
-                stories,
+                reportedOrders,
                 reporter,
                 checkpoints);
         subscription = front.stream(trader.name(), from, this);
@@ -75,20 +75,20 @@ final class TradingSession implements Front.StreamListener {
             if (!live
                     && order.isFinal()
                     && ++openingOrders > OPENING_ORDERS_MAX
-                    && order.updatedAtMicros() < seat.front().clockMicros() - LONG_AGO_MICROS) {
-                seat.reporter().streamedLongAfterItsEnd(order, after);
+                    && order.updatedAtMicros() < sessionContext.front().clockMicros() - LONG_AGO_MICROS) {
+                sessionContext.reporter().streamedLongAfterItsEnd(order, after);
             } else {
-                seat.reporter().streamed(order, after);
+                sessionContext.reporter().streamed(order, after);
             }
             if (live) {
-                seat.checkpoints().reached(after);
+                sessionContext.checkpoints().reached(after);
             }
         });
     }
 
     @Override
     public void whenReady(Runnable nextPage) {
-        if (seat.outbox().crowded()) {
+        if (sessionContext.sink().crowded()) {
             tasks.later(WAIT_NS, () -> whenReady(nextPage));
         } else {
             nextPage.run();
@@ -102,8 +102,8 @@ final class TradingSession implements Front.StreamListener {
         if (IntStream.range(0, claimed.positions().size())
                 .allMatch(shard -> at.covers(shard, claimed.positions().get(shard)))) {
             tasks.run(() -> {
-                seat.reporter().live(at);
-                seat.checkpoints().reached(at);
+                sessionContext.reporter().live(at);
+                sessionContext.checkpoints().reached(at);
             });
         } else {
             tasks.session().end("the cursor in RawData(96) is not from this cluster");
@@ -120,7 +120,7 @@ final class TradingSession implements Front.StreamListener {
             if (!paused) {
                 pauseWhileBusy();
             }
-        } else if (turns.unfinished()
+        } else if (sequencer.unfinished()
                 >= (request instanceof ApplicationRequest.Cancel ? REQUESTS_AND_CANCELS_MAX : REQUESTS_MAX)) {
             refuseAsTooMany(request.origin());
             return;
@@ -133,17 +133,20 @@ final class TradingSession implements Front.StreamListener {
     }
 
     private void start(ApplicationRequest request) {
-        String trader = seat.trader().name();
+        String trader = sessionContext.trader().name();
         if (request instanceof ApplicationRequest.NewOrder order) {
             OrderKey key = order.target().key(trader);
             take(
                     request,
                     List.of(key),
-                    done -> new OrderEntry(seat, order, key, ++lastToken, done)
+                    done -> new OrderEntry(sessionContext, order, key, ++lastToken, done)
                             .start(delayNs -> startLater(order, delayNs)));
         } else if (request instanceof ApplicationRequest.Cancel cancel) {
             OrderRef ref = cancel.target().ref(trader);
-            take(request, namesOf(cancel.target()), done -> new CancelReplace(seat, ref, done).cancel(cancel));
+            take(
+                    request,
+                    namesOf(cancel.target()),
+                    done -> new CancelReplace(sessionContext, ref, done).cancel(cancel));
         } else if (request instanceof ApplicationRequest.Replace replace) {
             OrderRef ref = replace.target().ref(trader);
             OrderTarget renamed =
@@ -151,24 +154,28 @@ final class TradingSession implements Front.StreamListener {
             take(
                     request,
                     namesOf(replace.target(), renamed),
-                    done -> new CancelReplace(seat, ref, done).replace(replace));
+                    done -> new CancelReplace(sessionContext, ref, done).replace(replace));
         } else if (request instanceof ApplicationRequest.Status status) {
             OrderRef ref = status.target().ref(trader);
-            take(request, namesOf(status.target()), done -> new StatusRequest(seat, done).status(status, ref));
+            take(
+                    request,
+                    namesOf(status.target()),
+                    done -> new StatusRequest(sessionContext, done).status(status, ref));
         } else if (request instanceof ApplicationRequest.MassStatus mass) {
-            take(request, List.of(LISTING), done -> new StatusRequest(seat, done).massStatus(mass));
+            take(request, List.of(LISTING), done -> new StatusRequest(sessionContext, done).massStatus(mass));
         } else if (request instanceof ApplicationRequest.Trades trades) {
-            take(request, List.of(LISTING), done -> new StatusRequest(seat, done).trades(trades));
+            take(request, List.of(LISTING), done -> new StatusRequest(sessionContext, done).trades(trades));
         } else if (!request.origin().type().equals("j")) {
-            seat.answers()
+            sessionContext
+                    .answers()
                     .rejectMessage(
                             request.origin(), Answers.UNSUPPORTED_TYPE, "MsgType(35) must be D, F, G, H, AF or AD");
         }
     }
 
     private void take(ApplicationRequest request, List<?> names, Consumer<Runnable> work) {
-        Runnable answered = seat.checkpoints().began(request.origin().sequence());
-        turns.take(
+        Runnable answered = sessionContext.checkpoints().began(request.origin().sequence());
+        sequencer.take(
                 names,
                 done -> work.accept(() -> {
                     answered.run();
@@ -178,7 +185,7 @@ final class TradingSession implements Front.StreamListener {
 
     /** Others may take the request's turn meanwhile. */
     private void startLater(ApplicationRequest request, long delayNs) {
-        Runnable started = seat.checkpoints().began(request.origin().sequence());
+        Runnable started = sessionContext.checkpoints().began(request.origin().sequence());
         tasks.later(delayNs, () -> {
             start(request);
             started.run();
@@ -186,9 +193,9 @@ final class TradingSession implements Front.StreamListener {
     }
 
     private void pauseWhileBusy() {
-        boolean busy = turns.unfinished() >= REQUESTS_MAX / 2
-                || seat.checkpoints().unanswered() >= REQUESTS_AND_CANCELS_MAX
-                || seat.outbox().crowded();
+        boolean busy = sequencer.unfinished() >= REQUESTS_MAX / 2
+                || sessionContext.checkpoints().unanswered() >= REQUESTS_AND_CANCELS_MAX
+                || sessionContext.sink().crowded();
         if (busy != paused) {
             paused = busy;
             tasks.session().pause(busy);
@@ -199,14 +206,17 @@ final class TradingSession implements Front.StreamListener {
     }
 
     private void refuseAsTooMany(Origin origin) {
-        seat.host().count(FixEvent.TOO_MANY_REQUESTS);
-        String why = turns.unfinished() + " requests of this session await an answer";
-        Runnable answered = seat.checkpoints().began(origin.sequence());
-        seat.checkpoints()
+        sessionContext.host().count(FixEvent.TOO_MANY_REQUESTS);
+        String why = sequencer.unfinished() + " requests of this session await an answer";
+        Runnable answered = sessionContext.checkpoints().began(origin.sequence());
+        sessionContext
+                .checkpoints()
                 .refuse(
                         origin.sequence(),
                         () -> {
-                            seat.answers().rejectMessage(origin, Answers.NOT_AVAILABLE, why + "; send this one later");
+                            sessionContext
+                                    .answers()
+                                    .rejectMessage(origin, Answers.NOT_AVAILABLE, why + "; send this one later");
                             answered.run();
                         },
                         () -> tasks.session().end(why + "; connect to another router"));
@@ -214,15 +224,15 @@ final class TradingSession implements Front.StreamListener {
 
     private List<OrderKey> namesOf(OrderTarget... targets) {
         return Stream.of(targets)
-                .map(target -> target.key(seat.trader().name()))
+                .map(target -> target.key(sessionContext.trader().name()))
                 .toList();
     }
 
     private void refuse(ApplicationRequest request, Refusal refusal) {
         if (request instanceof ApplicationRequest.NewOrder order) {
-            OrderEntry.reject(seat, order, refusal);
+            OrderEntry.reject(sessionContext, order, refusal);
         } else {
-            seat.answers().rejectMessage(request.origin(), Answers.NOT_ACCEPTED, refusal.detail());
+            sessionContext.answers().rejectMessage(request.origin(), Answers.NOT_ACCEPTED, refusal.detail());
         }
     }
 }

@@ -16,7 +16,7 @@ public final class Capacity {
 
     private final Pool traders;
     private final Pool operators;
-    private final PendingConnections lobby;
+    private final PendingConnections pendingConnections;
     private final ConnectionWatch.Patience patience;
     private final Pool requests;
     private final Pool streams;
@@ -27,7 +27,7 @@ public final class Capacity {
         int shared = connectionsMax - 2 * kept;
         traders = new Pool("connections", shared, Math.max(1, shared / 2));
         operators = new Pool("operators' connections", kept, kept);
-        lobby = new PendingConnections(() -> Math.max(kept, connectionsMax - seated()));
+        pendingConnections = new PendingConnections(() -> Math.max(kept, connectionsMax - seated()));
         this.patience = patience;
         this.requests = requests;
         this.streams = streams;
@@ -44,8 +44,8 @@ public final class Capacity {
     }
 
     /** Connections that have shown no key. They have whatever room the others leave. */
-    PendingConnections lobby() {
-        return lobby;
+    PendingConnections pendingConnections() {
+        return pendingConnections;
     }
 
     ConnectionWatch.Patience patience() {
@@ -53,9 +53,9 @@ public final class Capacity {
     }
 
     /** Returns what gives the place back, or throws a {@link Refusal}. */
-    Runnable seat(Channel connection, Trader trader) {
+    Runnable sessionContext(Channel connection, Trader trader) {
         Runnable giveBack = (trader.operator() ? operators : traders).take(trader.name());
-        lobby.leave(connection);
+        pendingConnections.leave(connection);
         return giveBack;
     }
 
@@ -76,7 +76,8 @@ public final class Capacity {
     }
 
     void report(Metrics metrics) {
-        metrics.gauge("http.connections", "Open HTTP and WebSocket connections", () -> seated() + lobby.size());
+        metrics.gauge(
+                "http.connections", "Open HTTP and WebSocket connections", () -> seated() + pendingConnections.size());
         metrics.gauge("http.in.flight", "Requests that count against the limit", requests.taken::get);
         metrics.gauge("http.streams", "Open order streams", streams.taken::get);
     }

@@ -16,19 +16,20 @@ final class ClusterCalls {
     private static final Logger LOG = LoggerFactory.getLogger(ClusterCalls.class);
     private static final long SKEW_MILLIS_MAX = TimeUnit.DAYS.toMillis(3_650);
 
-    private final ApiThread lane;
+    private final ApiThread apiThread;
     private final LocalRouter local;
     private final LatencySeries latency;
 
-    ClusterCalls(ApiThread lane, LocalRouter local, LatencySeries latency) {
-        this.lane = lane;
+    ClusterCalls(ApiThread apiThread, LocalRouter local, LatencySeries latency) {
+        this.apiThread = apiThread;
         this.local = local;
         this.latency = latency;
     }
 
     CompletableFuture<HttpAnswer> health(HttpCall call) {
-        return ShardReports.ask(lane, IntStream.range(0, local.shards()).boxed().toList())
-                .thenApply(reports -> HttpAnswer.ok(lane.front(), (out, front) -> {
+        return ShardReports.ask(
+                        apiThread, IntStream.range(0, local.shards()).boxed().toList())
+                .thenApply(reports -> HttpAnswer.ok(apiThread.front(), (out, front) -> {
                     out.list("replicas", front.replicas(), HealthJson::replica)
                             .list("shards", reports.heard(), HealthJson::shard)
                             .list(

@@ -82,10 +82,10 @@ final class ConnectionWatch {
         requested();
     }
 
-    /** Moves the connection out of the lobby, where others could displace it. Throws a {@link Refusal} if it must stay. */
-    void seat(Trader trader) {
+    /** Moves the connection out of the pending ones, where others could displace it. Throws a {@link Refusal} if it must stay. */
+    void sessionContext(Trader trader) {
         if (giveBack == null && channel.isOpen()) {
-            giveBack = capacity.seat(channel, trader);
+            giveBack = capacity.sessionContext(channel, trader);
         }
     }
 

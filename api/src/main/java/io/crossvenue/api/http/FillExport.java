@@ -32,7 +32,7 @@ final class FillExport {
 
     private static final HttpAnswer HEAD = new HttpAnswer(200, "text/csv; charset=utf-8", Buffer.buffer(0));
 
-    private final ApiThread lane;
+    private final ApiThread apiThread;
     private final HttpCall call;
     private final HttpServerResponse response;
     private final long fromMicros;
@@ -47,8 +47,8 @@ final class FillExport {
     /** The desk's history has a final order again for each time that it was corrected. */
     private boolean ofHistory;
 
-    FillExport(ApiThread lane, HttpCall call) {
-        this.lane = lane;
+    FillExport(ApiThread apiThread, HttpCall call) {
+        this.apiThread = apiThread;
         this.call = call;
         this.response = call.request().response();
         Refusal.require(
@@ -61,7 +61,7 @@ final class FillExport {
     }
 
     CompletableFuture<HttpAnswer> ofTrader() {
-        sources.add(cursor -> lane.front().orders(call.trader().name(), false, cursor, PAGE));
+        sources.add(cursor -> apiThread.front().orders(call.trader().name(), false, cursor, PAGE));
         fetch(Cursor.START, 1);
         return done;
     }
@@ -69,9 +69,9 @@ final class FillExport {
     /** Open orders come first: one that finishes meanwhile is then still ahead of us, among the finished. */
     CompletableFuture<HttpAnswer> ofDesk() {
         ofHistory = true;
-        sources.add(cursor -> lane.front().allOpenOrders(cursor, PAGE));
-        sources.add(
-                cursor -> orFirstWanted(cursor).thenCompose(from -> lane.front().allFinishedOrders(from, PAGE)));
+        sources.add(cursor -> apiThread.front().allOpenOrders(cursor, PAGE));
+        sources.add(cursor ->
+                orFirstWanted(cursor).thenCompose(from -> apiThread.front().allFinishedOrders(from, PAGE)));
         fetch(Cursor.START, 1);
         return done;
     }
@@ -79,7 +79,7 @@ final class FillExport {
     /** An order that last changed before {@code from} has no row since, so older history is never read. */
     private CompletableFuture<Cursor> orFirstWanted(Cursor cursor) {
         return cursor.equals(Cursor.START) && fromMicros > CLOCK_SLACK_MICROS
-                ? lane.front().finishedSince(fromMicros - CLOCK_SLACK_MICROS)
+                ? apiThread.front().finishedSince(fromMicros - CLOCK_SLACK_MICROS)
                 : CompletableFuture.completedFuture(cursor);
     }
 
@@ -93,7 +93,7 @@ final class FillExport {
             } else if (!response.headWritten()) {
                 done.completeExceptionally(failure);
             } else if (failure.getCause() instanceof Refusal && attempt < TRIES_MAX) {
-                lane.loop().schedule(RETRY_NS, () -> fetch(from, attempt + 1));
+                apiThread.loop().schedule(RETRY_NS, () -> fetch(from, attempt + 1));
             } else {
                 call.request().connection().close();
                 done.completeExceptionally(failure);
@@ -115,7 +115,7 @@ final class FillExport {
 
     /** Completes when the page's rows are in the socket, or the socket has closed. */
     private CompletableFuture<Front.Page> write(Front.Page page) {
-        if (!call.keyValidIn(lane.front().desk())) {
+        if (!call.keyValidIn(apiThread.front().desk())) {
             throw new Problem(401, "the key has been revoked");
         }
         return call.offLoop(() -> rows(page)).thenCompose(rows -> {

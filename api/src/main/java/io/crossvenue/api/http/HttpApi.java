@@ -43,20 +43,21 @@ public final class HttpApi implements AutoCloseable {
     private static final Duration DRAIN = Duration.ofSeconds(1);
 
     private final Vertx vertx;
-    private final List<ApiThread> lanes = new CopyOnWriteArrayList<>();
+    private final List<ApiThread> apiThreads = new CopyOnWriteArrayList<>();
     private final List<HttpServer> servers = new CopyOnWriteArrayList<>();
 
     /**
-     * What the lanes share.
+     * What the API threads share.
      *
-     * @param lanes makes a lane of an event loop, on that loop
+     * @param apiThreads makes an API thread of an event loop, on that loop
      */
-    public record Parts(Function<EventLoop, ApiThread> lanes, LocalRouter local, Capacity capacity, Metrics metrics) {}
+    public record Parts(
+            Function<EventLoop, ApiThread> apiThreads, LocalRouter local, Capacity capacity, Metrics metrics) {}
 
     /** Binds before it returns. Port 0 picks a free one, and suits only a single loop. */
     public HttpApi(Address address, @Nullable Tls tls, int loops, Parts parts) {
         vertx = Vertx.builder()
-                .withTransport(LobbyTransport.of(parts.capacity().lobby()))
+                .withTransport(AdmittingTransport.of(parts.capacity().pendingConnections()))
                 .with(new VertxOptions()
                         .setEventLoopPoolSize(loops)
                         .setWorkerPoolSize(WORKERS)
@@ -79,8 +80,8 @@ public final class HttpApi implements AutoCloseable {
         }
     }
 
-    public List<ApiThread> lanes() {
-        return List.copyOf(lanes);
+    public List<ApiThread> apiThreads() {
+        return List.copyOf(apiThreads);
     }
 
     public int port() {
@@ -88,13 +89,13 @@ public final class HttpApi implements AutoCloseable {
     }
 
     private Future<HttpServer> listen(Context context, HttpServerOptions options, Parts parts) {
-        ApiThread lane = parts.lanes().apply(((ContextInternal) context).nettyEventLoop());
-        lanes.add(lane);
+        ApiThread apiThread = parts.apiThreads().apply(((ContextInternal) context).nettyEventLoop());
+        apiThreads.add(apiThread);
         Origins origins = new Origins(parts.local().urls().values());
-        Routes routes = new Routes(vertx, lane, parts.local(), parts.capacity(), parts.metrics());
+        Routes routes = new Routes(vertx, apiThread, parts.local(), parts.capacity(), parts.metrics());
         Handler<HttpServerRequest> handler = routes.build(new StaticFiles(origins.contentSecurityPolicy()), origins);
         return vertx.createHttpServer(options)
-                .connectionHandler(connection -> admit(connection, lane, parts.capacity()))
+                .connectionHandler(connection -> admit(connection, apiThread, parts.capacity()))
                 .invalidRequestHandler(HttpApi::refuseMalformed)
                 .exceptionHandler(HttpApi::connectionFailed)
                 .requestHandler(request -> {
@@ -134,9 +135,9 @@ public final class HttpApi implements AutoCloseable {
         return ((ConnectionBase) connection).channel();
     }
 
-    private static void admit(HttpConnection connection, ApiThread lane, Capacity capacity) {
+    private static void admit(HttpConnection connection, ApiThread apiThread, Capacity capacity) {
         connection.exceptionHandler(HttpApi::connectionFailed);
-        ConnectionWatch.start(channel(connection), lane.loop(), capacity);
+        ConnectionWatch.start(channel(connection), apiThread.loop(), capacity);
     }
 
     private static void connectionFailed(Throwable failure) {

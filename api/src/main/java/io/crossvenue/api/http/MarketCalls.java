@@ -23,8 +23,8 @@ final class MarketCalls {
 
     private final Front front;
 
-    MarketCalls(ApiThread lane) {
-        this.front = lane.front();
+    MarketCalls(ApiThread apiThread) {
+        this.front = apiThread.front();
     }
 
     CompletableFuture<HttpAnswer> book(HttpCall call) {

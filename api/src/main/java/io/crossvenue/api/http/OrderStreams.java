@@ -9,20 +9,20 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
-/** One lane's WebSocket streams: it opens them, keeps them alive, and ends those whose key has been revoked. */
+/** One API thread's WebSocket streams: it opens them, keeps them alive, and ends those whose key has been revoked. */
 final class OrderStreams {
     static final int UPGRADED = 101;
 
     private static final long TICK_NS = TimeUnit.SECONDS.toNanos(1);
 
-    private final ApiThread lane;
+    private final ApiThread apiThread;
     private final Set<OrderWebSocket> open = new LinkedHashSet<>();
 
-    OrderStreams(ApiThread lane) {
-        this.lane = lane;
-        lane.front().onDeskChange(() -> List.copyOf(open).forEach(OrderWebSocket::checkKey));
-        CutOff.watch(lane, () -> List.copyOf(open).forEach(OrderWebSocket::sendElsewhere));
-        lane.loop().schedule(TICK_NS, this::tick);
+    OrderStreams(ApiThread apiThread) {
+        this.apiThread = apiThread;
+        apiThread.front().onDeskChange(() -> List.copyOf(open).forEach(OrderWebSocket::checkKey));
+        CutOff.watch(apiThread, () -> List.copyOf(open).forEach(OrderWebSocket::sendElsewhere));
+        apiThread.loop().schedule(TICK_NS, this::tick);
     }
 
     /** Completes when the stream has ended. */
@@ -33,7 +33,7 @@ final class OrderStreams {
                 "/v1/stream is a WebSocket, and this request is no upgrade to one");
         // Following starts before the upgrade, so that a bad cursor gets a 400, and so that a client which submits as
         // soon as it is connected cannot be ahead of its own stream.
-        OrderWebSocket stream = new OrderWebSocket(lane, call, query);
+        OrderWebSocket stream = new OrderWebSocket(apiThread, call, query);
         open.add(stream);
         call.request().toWebSocket().onComplete(stream::upgraded, stream::notUpgraded);
         return stream.ended().whenComplete((answer, failure) -> open.remove(stream));
@@ -41,6 +41,6 @@ final class OrderStreams {
 
     private void tick() {
         List.copyOf(open).forEach(OrderWebSocket::secondPassed);
-        lane.loop().schedule(TICK_NS, this::tick);
+        apiThread.loop().schedule(TICK_NS, this::tick);
     }
 }

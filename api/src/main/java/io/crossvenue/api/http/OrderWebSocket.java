@@ -39,7 +39,7 @@ final class OrderWebSocket implements Front.StreamListener {
     /** The place in the queue of the one message that is no order. */
     private static final String LIVE = "";
 
-    private final ApiThread lane;
+    private final ApiThread apiThread;
     private final Channel channel;
     private final HttpCall call;
     private final boolean wantsLive;
@@ -53,13 +53,13 @@ final class OrderWebSocket implements Front.StreamListener {
     private int stalledSeconds;
     private int unansweredPings;
 
-    OrderWebSocket(ApiThread lane, HttpCall call, Query query) {
-        this.lane = lane;
+    OrderWebSocket(ApiThread apiThread, HttpCall call, Query query) {
+        this.apiThread = apiThread;
         this.channel = HttpApi.channel(call.request().connection());
         this.call = call;
         this.wantsLive = query.flag("live");
         this.wantsHeartbeat = query.flag("heartbeat");
-        this.subscription = lane.front().stream(call.trader().name(), query.cursor(), this);
+        this.subscription = apiThread.front().stream(call.trader().name(), query.cursor(), this);
     }
 
     CompletableFuture<HttpAnswer> ended() {
@@ -109,7 +109,7 @@ final class OrderWebSocket implements Front.StreamListener {
     }
 
     void checkKey() {
-        if (!call.keyValidIn(lane.front().desk())) {
+        if (!call.keyValidIn(apiThread.front().desk())) {
             close(KEY_REVOKED, "the key has been revoked");
         }
     }
@@ -128,7 +128,7 @@ final class OrderWebSocket implements Front.StreamListener {
         }
         if (wantsHeartbeat) {
             writable.writeTextMessage(JsonOut.render(
-                            lane.front(),
+                            apiThread.front(),
                             (out, front) -> out.flag("heartbeat", true).flag("serving", front.ready()))
                     .toString());
         }
@@ -173,7 +173,7 @@ final class OrderWebSocket implements Front.StreamListener {
         if (closing != null && !stopped) {
             stop();
             closing.close(code, reason);
-            lane.loop().schedule(CLOSING_NS, () -> PendingConnections.drop(channel));
+            apiThread.loop().schedule(CLOSING_NS, () -> PendingConnections.drop(channel));
         }
     }
 
@@ -187,7 +187,7 @@ final class OrderWebSocket implements Front.StreamListener {
         if (!stopped) {
             stopped = true;
             waiting.clear();
-            lane.loop().execute(subscription::close);
+            apiThread.loop().execute(subscription::close);
         }
     }
 }

@@ -12,16 +12,16 @@ import org.slf4j.LoggerFactory;
 final class PullCalls {
     private static final Logger LOG = LoggerFactory.getLogger(PullCalls.class);
 
-    private final ApiThread lane;
+    private final ApiThread apiThread;
     private final LocalRouter local;
 
-    PullCalls(ApiThread lane, LocalRouter local) {
-        this.lane = lane;
+    PullCalls(ApiThread apiThread, LocalRouter local) {
+        this.apiThread = apiThread;
         this.local = local;
     }
 
     CompletableFuture<HttpAnswer> start(HttpCall call) {
-        if (lane.front().ready()) {
+        if (apiThread.front().ready()) {
             throw new Problem(
                     409,
                     "every shard has a leader in reach, and a pull would only displace their logons; use: crossvenue admin kill desk");
@@ -30,7 +30,7 @@ final class PullCalls {
                 "Operator {} pulls the desk's children, which displaces any leader's logons",
                 call.trader().name());
         return local.pull(call.trader().name())
-                .thenApplyAsync(report -> HttpAnswer.json(202, report, PullCalls::write), lane.loop());
+                .thenApplyAsync(report -> HttpAnswer.json(202, report, PullCalls::write), apiThread.loop());
     }
 
     CompletableFuture<HttpAnswer> report(HttpCall call) {
@@ -42,7 +42,7 @@ final class PullCalls {
                             }
                             return HttpAnswer.ok(report, PullCalls::write);
                         },
-                        lane.loop());
+                        apiThread.loop());
     }
 
     private static void write(JsonOut out, PullReport report) throws IOException {

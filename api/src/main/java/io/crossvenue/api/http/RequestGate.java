@@ -31,15 +31,15 @@ final class RequestGate implements Handler<RoutingContext> {
     private static final int MIB = 1 << 20;
 
     private final Operation operation;
-    private final ApiThread lane;
+    private final ApiThread apiThread;
     private final LocalRouter local;
     private final Metrics metrics;
     private final Map<Integer, Timer> timers = new HashMap<>();
 
-    RequestGate(Operation operation, ApiThread lane, LocalRouter local, Metrics metrics) {
+    RequestGate(Operation operation, ApiThread apiThread, LocalRouter local, Metrics metrics) {
         this.local = local;
         this.operation = operation;
-        this.lane = lane;
+        this.apiThread = apiThread;
         this.metrics = metrics;
     }
 
@@ -57,7 +57,7 @@ final class RequestGate implements Handler<RoutingContext> {
     private final class Passage {
         private final RoutingContext context;
         private final ConnectionWatch watch;
-        private final long startNs = lane.loop().nowNs();
+        private final long startNs = apiThread.loop().nowNs();
         private final Buffer body = Buffer.buffer(0);
         private String keyHash = "";
         private Runnable giveBack = () -> {};
@@ -73,7 +73,7 @@ final class RequestGate implements Handler<RoutingContext> {
             HttpServerRequest request = context.request();
             if (operation.access() != Operation.Access.ANYONE) {
                 keyHash = Keys.hash(BearerKey.of(request));
-                seat(Objects.requireNonNull(authorize()));
+                sessionContext(Objects.requireNonNull(authorize()));
             }
             // A WebSocket's upgrade needs a request that has not been read yet, and no GET has a use for a body.
             if (request.method().equals(HttpMethod.GET)) {
@@ -84,11 +84,11 @@ final class RequestGate implements Handler<RoutingContext> {
             }
         }
 
-        /** A call that is never turned away is served from the lobby. Any other is refused, and its connection closed. */
+        /** A call that is never turned away is served while its connection is still pending. Any other is refused, and its connection closed. */
         @SuppressWarnings("FutureReturnValueIgnored")
-        private void seat(Trader trader) {
+        private void sessionContext(Trader trader) {
             try {
-                watch.seat(trader);
+                watch.sessionContext(trader);
             } catch (Refusal full) {
                 if (operation.pool() != null && !trader.operator()) {
                     context.response().putHeader(HttpHeaders.CONNECTION, HttpHeaders.CLOSE);
@@ -101,18 +101,18 @@ final class RequestGate implements Handler<RoutingContext> {
             if (operation.access() == Operation.Access.ANYONE) {
                 return null;
             }
-            Desk desk = lane.front().desk();
+            Desk desk = apiThread.front().desk();
             Trader trader = desk.traderWithKeyHash(keyHash);
             // A desk from a backup may not have the operator's key, and no leader can be asked.
-            boolean cannotJudge =
-                    desk.revision() == 0 || (trader == null && !lane.front().ready());
+            boolean cannotJudge = desk.revision() == 0
+                    || (trader == null && !apiThread.front().ready());
             if (cannotJudge && operation.access() == Operation.Access.RESCUER) {
                 return rescuer();
             } else if (desk.revision() == 0) {
                 throw new Problem(
                         503,
                         "this router has not reached a leader yet, so it cannot check keys; GET /v1/status says what it waits for");
-            } else if (trader == null && !lane.front().ready()) {
+            } else if (trader == null && !apiThread.front().ready()) {
                 throw new Problem(503, "this router does not know the key, but may be behind the others; try another");
             } else if (trader == null) {
                 throw new Problem(401, "the key is unknown, or has been revoked");
@@ -179,7 +179,8 @@ final class RequestGate implements Handler<RoutingContext> {
             if (upgrade) {
                 request.pause(); // Or it would have been read by the time of its upgrade.
             }
-            return lane.front()
+            return apiThread
+                    .front()
                     .confirmDesk()
                     .thenCompose(desk -> {
                         if (context.response().closed()) {
@@ -216,7 +217,7 @@ final class RequestGate implements Handler<RoutingContext> {
             }
             answer.send(context.response());
             timers.computeIfAbsent(answer.status(), status -> metrics.requests(operation.id(), status))
-                    .record(lane.loop().nowNs() - startNs, TimeUnit.NANOSECONDS);
+                    .record(apiThread.loop().nowNs() - startNs, TimeUnit.NANOSECONDS);
             if (trader != null
                     && operation.access() != Operation.Access.TRADER
                     && !context.request().method().equals(HttpMethod.GET)) {

@@ -17,20 +17,20 @@ import io.vertx.core.http.HttpServerRequest;
 import io.vertx.ext.web.Router;
 import java.util.stream.Stream;
 
-/** The API's table of contents, built once for each lane. */
+/** The API's table of contents, built once for each API thread. */
 final class Routes {
     private static final int BODY_BYTES_MAX = 64 << 10;
     private static final int UPLOAD_BYTES_MAX = 16 << 20;
 
     private final Router router;
-    private final ApiThread lane;
+    private final ApiThread apiThread;
     private final LocalRouter local;
     private final Capacity capacity;
     private final Metrics metrics;
 
-    Routes(Vertx vertx, ApiThread lane, LocalRouter local, Capacity capacity, Metrics metrics) {
+    Routes(Vertx vertx, ApiThread apiThread, LocalRouter local, Capacity capacity, Metrics metrics) {
         this.router = Router.router(vertx);
-        this.lane = lane;
+        this.apiThread = apiThread;
         this.local = local;
         this.capacity = capacity;
         this.metrics = metrics;
@@ -52,8 +52,8 @@ final class Routes {
     }
 
     private void trading() {
-        OrderCalls orders = new OrderCalls(lane.front());
-        MarketCalls market = new MarketCalls(lane);
+        OrderCalls orders = new OrderCalls(apiThread.front());
+        MarketCalls market = new MarketCalls(apiThread);
         trader(POST, "/v1/orders", "submitOrder", orders::submit);
         trader(GET, "/v1/orders", "listOrders", orders::list);
         trader(GET, "/v1/orders/:orderId", "getOrder", orders::get);
@@ -72,7 +72,7 @@ final class Routes {
         add(
                 GET,
                 "/v1/stream",
-                new Operation("streamOrders", Access.TRADER, capacity.streams(), 0, new OrderStreams(lane)::open));
+                new Operation("streamOrders", Access.TRADER, capacity.streams(), 0, new OrderStreams(apiThread)::open));
         add(
                 GET,
                 "/v1/fills",
@@ -81,7 +81,7 @@ final class Routes {
                         Access.TRADER,
                         capacity.exports(),
                         0,
-                        call -> new FillExport(lane, call).ofTrader()));
+                        call -> new FillExport(apiThread, call).ofTrader()));
         add(
                 GET,
                 "/v1/admin/fills",
@@ -90,16 +90,16 @@ final class Routes {
                         Access.OPERATOR,
                         capacity.exports(),
                         0,
-                        call -> new FillExport(lane, call).ofDesk()));
+                        call -> new FillExport(apiThread, call).ofDesk()));
         operator(GET, "/orders", "listOpenOrders", orders::listAllOpen);
         operator(POST, "/orders/:orderId/resume", "resumeOrder", orders::resume);
         operator(POST, "/children/:childId/settlement", "settleChild", orders::settleChild);
     }
 
     private void desk() {
-        DeskEditor editor = new DeskEditor(lane.front());
+        DeskEditor editor = new DeskEditor(apiThread.front());
         RiskCalls risk = new RiskCalls(editor);
-        ListingCalls listings = new ListingCalls(editor, lane.front()::clockMicros, new SymbolCheck(lane));
+        ListingCalls listings = new ListingCalls(editor, apiThread.front()::clockMicros, new SymbolCheck(apiThread));
         TraderCalls traders = new TraderCalls(editor);
         trader(GET, "/v1/me", "whoAmI", traders::me);
         operator(GET, "/history", "listChanges", editor::history);
@@ -125,7 +125,7 @@ final class Routes {
     }
 
     private void cluster() {
-        ClusterCalls cluster = new ClusterCalls(lane, local, metrics.latency());
+        ClusterCalls cluster = new ClusterCalls(apiThread, local, metrics.latency());
         operator(GET, "/health", "getHealth", cluster::health);
         operator(GET, "/latency", "getLatency", cluster::latency);
         operator(POST, "/handover", "handOver", cluster::handOver);
@@ -133,7 +133,7 @@ final class Routes {
                 POST,
                 "/v1/admin/vouch",
                 new Operation("vouchWithout", Access.RESCUER, null, BODY_BYTES_MAX, cluster::vouch));
-        PullCalls pull = new PullCalls(lane, local);
+        PullCalls pull = new PullCalls(apiThread, local);
         add(POST, "/v1/admin/pull", new Operation("pullChildren", Access.RESCUER, null, BODY_BYTES_MAX, pull::start));
         add(GET, "/v1/admin/pull", new Operation("getPull", Access.RESCUER, null, 0, pull::report));
         operator(PUT, "/faults/isolate", "isolate", cluster::isolate);
@@ -142,7 +142,7 @@ final class Routes {
     }
 
     private void open(StaticFiles files) {
-        StatusCalls status = new StatusCalls(lane, local, metrics);
+        StatusCalls status = new StatusCalls(apiThread, local, metrics);
         anyone("/v1/status", "getStatus", status::status);
         anyone("/v1/health", "checkAlive", call -> HttpAnswer.text("alive\n").now());
         anyone("/v1/ready", "checkReady", status::ready);
@@ -151,7 +151,7 @@ final class Routes {
         router.getWithRegex(StaticFiles.CONSOLE_PATHS)
                 .method(HEAD)
                 .handler(new RequestGate(
-                        new Operation("console", Access.ANYONE, null, 0, files::console), lane, local, metrics));
+                        new Operation("console", Access.ANYONE, null, 0, files::console), apiThread, local, metrics));
     }
 
     private void anyone(String path, String id, Operation.Work work) {
@@ -172,7 +172,7 @@ final class Routes {
     }
 
     private void add(HttpMethod method, String path, Operation operation) {
-        router.route(method, path).handler(new RequestGate(operation, lane, local, metrics));
+        router.route(method, path).handler(new RequestGate(operation, apiThread, local, metrics));
     }
 
     private void refuse(int status, String detail) {

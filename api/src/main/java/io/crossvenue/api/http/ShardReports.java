@@ -15,13 +15,13 @@ record ShardReports(List<ShardHealth> heard, Map<Integer, String> unreachable) {
     /** A page that shows a shard as unreachable soon is worth more than one that waits out its failover. */
     private static final long PATIENCE_NS = TimeUnit.SECONDS.toNanos(1);
 
-    /** Call it on the lane's loop. The future never fails. */
+    /** Call it on the API thread's loop. The future never fails. */
     @SuppressWarnings("FutureReturnValueIgnored")
-    static CompletableFuture<ShardReports> ask(ApiThread lane, List<Integer> shards) {
+    static CompletableFuture<ShardReports> ask(ApiThread apiThread, List<Integer> shards) {
         List<CompletableFuture<ShardHealth>> asked =
-                shards.stream().map(lane.front()::health).toList();
+                shards.stream().map(apiThread.front()::health).toList();
         CompletableFuture<Boolean> enough = new CompletableFuture<>();
-        Loop.Timer timer = lane.loop().schedule(PATIENCE_NS, () -> enough.complete(true));
+        Loop.Timer timer = apiThread.loop().schedule(PATIENCE_NS, () -> enough.complete(true));
         CompletableFuture.allOf(asked.toArray(CompletableFuture[]::new))
                 .whenComplete((all, failure) -> enough.complete(true));
         return enough.thenApply(unused -> {

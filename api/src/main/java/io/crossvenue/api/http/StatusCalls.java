@@ -14,13 +14,13 @@ import org.jspecify.annotations.Nullable;
 
 /** What load balancers and monitors may ask without a key. None of it tells of an order or a trader. */
 final class StatusCalls {
-    private final ApiThread lane;
+    private final ApiThread apiThread;
     private final LocalRouter local;
     private final Metrics metrics;
     private @Nullable CompletableFuture<HttpAnswer> scrape;
 
-    StatusCalls(ApiThread lane, LocalRouter local, Metrics metrics) {
-        this.lane = lane;
+    StatusCalls(ApiThread apiThread, LocalRouter local, Metrics metrics) {
+        this.apiThread = apiThread;
         this.local = local;
         this.metrics = metrics;
     }
@@ -31,8 +31,8 @@ final class StatusCalls {
                         replicas,
                         (out, shards) -> out.number("id", local.id())
                                 .flag("ready", whyNotReady(shards).isEmpty())
-                                .flag("serving", lane.front().ready())
-                                .time("time", lane.front().clockMicros())
+                                .flag("serving", apiThread.front().ready())
+                                .time("time", apiThread.front().clockMicros())
                                 .list("shards", shards, HealthJson::replica)
                                 .list(
                                         "routers",
@@ -43,7 +43,7 @@ final class StatusCalls {
 
     CompletableFuture<HttpAnswer> ready(HttpCall call) {
         return replicas().thenApply(replicas -> {
-            String why = lane.front().ready() ? whyNotReady(replicas) : "a shard has no leader in reach";
+            String why = apiThread.front().ready() ? whyNotReady(replicas) : "a shard has no leader in reach";
             return why.isEmpty() ? HttpAnswer.text("ready\n") : new Problem(503, why).answer();
         });
     }
@@ -61,9 +61,9 @@ final class StatusCalls {
                 .filter(replica -> replica.status().role().equals("leader"))
                 .map(Front.ReplicaView::shard)
                 .toList();
-        boolean serving = lane.front().ready();
-        Desk desk = lane.front().desk();
-        return ShardReports.ask(lane, led)
+        boolean serving = apiThread.front().ready();
+        Desk desk = apiThread.front().desk();
+        return ShardReports.ask(apiThread, led)
                 .thenCompose(reports -> call.offLoop(() -> metrics.scrape(serving, replicas, reports.heard(), desk)))
                 .thenApply(
                         text -> new HttpAnswer(200, "text/plain; version=0.0.4; charset=utf-8", Buffer.buffer(text)));
@@ -72,13 +72,13 @@ final class StatusCalls {
     private CompletableFuture<List<Front.ReplicaView>> replicas() {
         return local.replicas()
                 .thenApplyAsync(
-                        replicas -> replicas.stream().map(this::withRescueKey).toList(), lane.loop());
+                        replicas -> replicas.stream().map(this::withRescueKey).toList(), apiThread.loop());
     }
 
     /** A router that cannot check operators' keys spells out a command that works without one. */
     private Front.ReplicaView withRescueKey(Front.ReplicaView replica) {
         ReplicaStatus status = replica.status();
-        if (lane.front().desk().revision() > 0 || !NextStep.endsWithVouching(status.waitingFor())) {
+        if (apiThread.front().desk().revision() > 0 || !NextStep.endsWithVouching(status.waitingFor())) {
             return replica;
         }
         ReplicaStatus spelled = status.unready(status.waitingFor() + " " + local.rescueOptions());
@@ -92,6 +92,6 @@ final class StatusCalls {
                         + replica.status().waitingFor();
             }
         }
-        return lane.front().desk().revision() == 0 ? "no leader has answered yet" : "";
+        return apiThread.front().desk().revision() == 0 ? "no leader has answered yet" : "";
     }
 }

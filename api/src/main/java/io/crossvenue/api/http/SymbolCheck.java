@@ -13,10 +13,10 @@ final class SymbolCheck {
     private static final long POLL_NS = 50 * Time.MILLIS;
     private static final int POLLS = 20;
 
-    private final ApiThread lane;
+    private final ApiThread apiThread;
 
-    SymbolCheck(ApiThread lane) {
-        this.lane = lane;
+    SymbolCheck(ApiThread apiThread) {
+        this.apiThread = apiThread;
     }
 
     /** The contract is saved by now, so this never fails. */
@@ -31,12 +31,12 @@ final class SymbolCheck {
     }
 
     private CompletableFuture<List<ListingState>> listings(String contract, int polls) {
-        return lane.front().book(contract, Outcome.YES).thenCompose(book -> {
+        return apiThread.front().book(contract, Outcome.YES).thenCompose(book -> {
             if (polls == 0 || book.listings().stream().noneMatch(each -> each.state() == Book.State.AWAITED)) {
                 return CompletableFuture.completedFuture(book.listings());
             }
             CompletableFuture<Void> waited = new CompletableFuture<>();
-            lane.loop().schedule(POLL_NS, () -> waited.complete(null));
+            apiThread.loop().schedule(POLL_NS, () -> waited.complete(null));
             return waited.thenCompose(none -> listings(contract, polls - 1));
         });
     }

@@ -88,7 +88,7 @@ final class TestServer implements LocalRouter, AutoCloseable {
     }
 
     void onLoop(Runnable task) {
-        CompletableFuture.runAsync(task, api.lanes().get(0).loop()).join();
+        CompletableFuture.runAsync(task, api.apiThreads().get(0).loop()).join();
     }
 
     @Override

@@ -17,7 +17,7 @@ final class ChildEnds {
 
     private final Proposals proposals;
     private final Liquidity liquidity;
-    private final OrderScheduler agenda;
+    private final OrderScheduler scheduler;
     private final RestingPlacement resting;
     private final SteppingAside aside;
     private final Time time;
@@ -25,13 +25,13 @@ final class ChildEnds {
     ChildEnds(
             Proposals proposals,
             Liquidity liquidity,
-            OrderScheduler agenda,
+            OrderScheduler scheduler,
             RestingPlacement resting,
             SteppingAside aside,
             Time time) {
         this.proposals = proposals;
         this.liquidity = liquidity;
-        this.agenda = agenda;
+        this.scheduler = scheduler;
         this.resting = resting;
         this.aside = aside;
         this.time = time;
@@ -48,7 +48,7 @@ final class ChildEnds {
             learnTerms(order, child);
         }
         if (!order.isFinal()) {
-            inform(order, agenda.workOf(order), child, asked);
+            inform(order, scheduler.workOf(order), child, asked);
         }
     }
 
@@ -61,7 +61,7 @@ final class ChildEnds {
             work.backoff.failed(child.venue(), time.nowNs());
         } else if (child.state() != ChildState.ABANDONED) {
             work.backoff.taken(child.venue());
-            agenda.release(order, work);
+            scheduler.release(order, work);
         }
         if (order.stop() != null) {
             return;

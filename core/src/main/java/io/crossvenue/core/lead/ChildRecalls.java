@@ -34,7 +34,7 @@ final class ChildRecalls {
 
     private final Proposals proposals;
     private final Liquidity liquidity;
-    private final OrderScheduler agenda;
+    private final OrderScheduler scheduler;
     private final RestingPlacement resting;
     private final SteppingAside aside;
     private final Time time;
@@ -43,14 +43,14 @@ final class ChildRecalls {
     ChildRecalls(
             Proposals proposals,
             Liquidity liquidity,
-            OrderScheduler agenda,
+            OrderScheduler scheduler,
             RestingPlacement resting,
             SteppingAside aside,
             Time time,
             Consumer<RoutingEvent> events) {
         this.proposals = proposals;
         this.liquidity = liquidity;
-        this.agenda = agenda;
+        this.scheduler = scheduler;
         this.resting = resting;
         this.aside = aside;
         this.time = time;
@@ -75,7 +75,7 @@ final class ChildRecalls {
         }
         long reservedNs = RestingPlacement.RESERVED_NS - (time.nowNs() - work.reservedSinceNs);
         if (work.reserved != null && order.stop() == null && reservedNs > 0) {
-            agenda.later(order, work, reservedNs);
+            scheduler.later(order, work, reservedNs);
         } else {
             resting.release(order, work);
         }
@@ -100,9 +100,9 @@ final class ChildRecalls {
             return !terms.options().venues().isEmpty();
         }
         if (order.free() > 0) {
-            agenda.now(order);
+            scheduler.now(order);
         } else if (order.children().stream().noneMatch(this::comingBack)) {
-            move(order, agenda.workOf(order));
+            move(order, scheduler.workOf(order));
         }
         return true;
     }
@@ -127,7 +127,7 @@ final class ChildRecalls {
                     order,
                     work,
                     child.atRisk(),
-                    book -> !reaches(order, child, book) && agenda.usable(order, work, book));
+                    book -> !reaches(order, child, book) && scheduler.usable(order, work, book));
             List<Offer> legs = Planner.split(choice.offers(), order.terms().side(), child.atRisk());
             if (!legs.isEmpty() && legs.stream().mapToLong(Offer::size).sum() * MOVE_SHARE_DIVISOR >= child.atRisk()) {
                 events.accept(RoutingEvent.RESTING_CHILD_MOVED);
@@ -152,7 +152,7 @@ final class ChildRecalls {
             proposals.propose(new Command.Spare(order.number(), child.id() + " comes back to rest nearer the limit"));
             liquidity.gateway(child).cancel(child.id());
         } else {
-            agenda.later(order, work, LOOK_NS);
+            scheduler.later(order, work, LOOK_NS);
         }
     }
 

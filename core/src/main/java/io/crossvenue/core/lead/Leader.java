@@ -55,7 +55,7 @@ public final class Leader {
     private final Liquidity liquidity;
     private final Admission admission;
     private final Routing routing;
-    private final RestingOrders standing;
+    private final RestingOrders restingOrders;
     private final CorrectionHandler corrections;
     private final QueryPace pace = new QueryPace();
     private final Map<String, Gateway> gateways = new LinkedHashMap<>();
@@ -100,7 +100,7 @@ public final class Leader {
                 listener,
                 (venue, report) -> new Reports().report(venue, report, 0));
         admission = new Admission(proposals.ledger(), liquidity, routing::waiting, time);
-        standing = new RestingOrders(proposals, liquidity, routing, time, this::attend);
+        restingOrders = new RestingOrders(proposals, liquidity, routing, time, this::attend);
         committed.orders().open().forEach(this::inherit);
         committed.followUps().strays().values().forEach(corrections::chase);
     }
@@ -227,7 +227,7 @@ public final class Leader {
 
     /** The caller also stops this leader's timers and closes its connections. */
     public void close() {
-        standing.close();
+        restingOrders.close();
     }
 
     private void inherit(Order order) {
@@ -242,7 +242,7 @@ public final class Leader {
                 liquidity.opened(order, child);
             }
         }
-        standing.follow(order);
+        restingOrders.follow(order);
         attend(order.number());
     }
 
@@ -266,7 +266,7 @@ public final class Leader {
         @Override
         public void changed(Order order) {
             pressing |= order.isFinal();
-            standing.follow(order);
+            restingOrders.follow(order);
             attend(order.number());
         }
 

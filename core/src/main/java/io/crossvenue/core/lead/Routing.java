@@ -40,7 +40,7 @@ final class Routing {
 
     private final Proposals proposals;
     private final Liquidity liquidity;
-    private final OrderScheduler agenda;
+    private final OrderScheduler scheduler;
     private final RestingPlacement resting;
     private final ChildPlanner aim;
     private final SteppingAside aside;
@@ -62,13 +62,13 @@ final class Routing {
         this.tactics = tactics;
         this.time = time;
         this.events = events;
-        agenda = new OrderScheduler(proposals, liquidity, tactics, time, again);
+        scheduler = new OrderScheduler(proposals, liquidity, tactics, time, again);
         resting = new RestingPlacement(liquidity, proposals, time);
         aim = new ChildPlanner(liquidity, tactics);
         aside = new SteppingAside(proposals, liquidity, aim, time, events, again);
         survey = new MarketSurvey(proposals, liquidity, aside, tactics);
-        recalls = new ChildRecalls(proposals, liquidity, agenda, resting, aside, time, events);
-        ends = new ChildEnds(proposals, liquidity, agenda, resting, aside, time);
+        recalls = new ChildRecalls(proposals, liquidity, scheduler, resting, aside, time, events);
+        ends = new ChildEnds(proposals, liquidity, scheduler, resting, aside, time);
     }
 
     void committed(long tookNs) {
@@ -82,7 +82,7 @@ final class Routing {
 
     /** Decides for an order that has just been submitted, which always gets one round. */
     void arrive(long number) {
-        OrderWork work = agenda.workOf(proposals.order(number));
+        OrderWork work = scheduler.workOf(proposals.order(number));
         work.arriving = true;
         decide(number);
         work.arriving = false;
@@ -100,9 +100,9 @@ final class Routing {
         }
         order = proposals.order(number);
         if (!order.isFinal()) {
-            tend(order, agenda.workOf(order));
+            tend(order, scheduler.workOf(order));
         }
-        OrderWork finished = proposals.order(number).isFinal() ? agenda.remove(number) : null;
+        OrderWork finished = proposals.order(number).isFinal() ? scheduler.remove(number) : null;
         if (finished != null) {
             waiting -= finished.waitingForVenueSinceNs == OrderWork.NEVER ? 0 : 1;
             aside.endWaits(order, finished, true);
@@ -126,7 +126,7 @@ final class Routing {
         } else if (routes && !hasOpenChild(order)) {
             stop(order, Stop.TIME_UP);
         } else if (order.hold() != null && !hasPendingChild(order)) {
-            agenda.release(order, work);
+            scheduler.release(order, work);
         }
     }
 
@@ -144,7 +144,7 @@ final class Routing {
             }
             return;
         }
-        SteppingAside.Choice choice = aside.choose(order, work, wanted, book -> agenda.usable(order, work, book));
+        SteppingAside.Choice choice = aside.choose(order, work, wanted, book -> scheduler.usable(order, work, book));
         if (!choice.offers().isEmpty()) {
             take(order, work, wanted, choice);
         } else if (!work.waits.isEmpty()) {
@@ -152,9 +152,9 @@ final class Routing {
         } else if (terms.immediate()) {
             giveUpOrWait(order, work);
         } else if (order.children().stream().anyMatch(this::youngTaker)) {
-            agenda.later(order, work, TAKER_AGE_MICROS * 1_000);
+            scheduler.later(order, work, TAKER_AGE_MICROS * 1_000);
         } else if (resting.standsAside(order, work)) {
-            agenda.later(order, work, RETRY_NS);
+            scheduler.later(order, work, RETRY_NS);
         } else {
             rest(order, work);
         }
@@ -174,12 +174,12 @@ final class Routing {
             }
         }
         if (!order.terms().immediate()) {
-            agenda.later(order, work, TAKER_AGE_MICROS * 1_000);
+            scheduler.later(order, work, TAKER_AGE_MICROS * 1_000);
         }
     }
 
     private void rest(Order order, OrderWork work) {
-        Predicate<Book> usable = book -> agenda.usable(order, work, book);
+        Predicate<Book> usable = book -> scheduler.usable(order, work, book);
         RestingPlacement.Place place = resting.place(order, order.free(), usable);
         if (place != null) {
             resting.release(order, work);
@@ -192,7 +192,7 @@ final class Routing {
     /** The order is from before a start with no witness, and a venue has yet to say that the log knows all its children. */
     private void awaitLists(Order order, OrderWork work) {
         if (order.terms().immediate()) {
-            agenda.later(order, work, work.timeLeftNs(order.terms(), time.nowNs()));
+            scheduler.later(order, work, work.timeLeftNs(order.terms(), time.nowNs()));
         } else {
             unplaced(order, work, Hold.NO_VENUE);
         }
@@ -210,14 +210,14 @@ final class Routing {
         long leftNs = work.timeLeftNs(order.terms(), time.nowNs());
         if (OrderWork.patient(order.terms())) {
             // New size wakes it, but a claim that runs out changes no book.
-            agenda.later(order, work, liquidity.awaitsFeeds(order) ? Math.min(RETRY_NS, leftNs) : leftNs);
+            scheduler.later(order, work, liquidity.awaitsFeeds(order) ? Math.min(RETRY_NS, leftNs) : leftNs);
         } else if (leftNs > 0 && aim.worthAnotherLook(order, proposals.atMicros())) {
-            agenda.later(order, work, RETRY_NS);
+            scheduler.later(order, work, RETRY_NS);
         } else if (hasOpenChild(order)) {
             return;
         } else if (leftNs > 0 && venueComesSoon(order) && waitedNs(work) < PATIENCE_NS) {
             events.accept(RoutingEvent.ORDER_WAITED_FOR_VENUE);
-            agenda.later(order, work, RETRY_NS * (1 + waiting / WAITING_PER_RETRY));
+            scheduler.later(order, work, RETRY_NS * (1 + waiting / WAITING_PER_RETRY));
         } else {
             stop(order, liquidity.books(order).stream().anyMatch(liquidity::ready) ? Stop.NO_LIQUIDITY : Stop.NO_VENUE);
         }
@@ -273,7 +273,7 @@ final class Routing {
                     order.number(), new Intent(book.listing(), price, size, rests, lastEntry, tick, gateway.fence())));
         } catch (Refusal bug) {
             events.accept(RoutingEvent.INTENT_REFUSED);
-            agenda.later(order, work, Gateway.STUCK_NS);
+            scheduler.later(order, work, Gateway.STUCK_NS);
             return null;
         }
         Order routed = proposals.order(order.number());
@@ -283,7 +283,7 @@ final class Routing {
         work.backoff.sending(book.venue(), time.nowNs());
         // Another try proves nothing, so that hold lasts until a venue has taken a child.
         if (routed.hold() != Hold.VENUES_REJECTING) {
-            agenda.release(routed, work);
+            scheduler.release(routed, work);
         }
         return child;
     }

@@ -102,13 +102,13 @@ final class CorrectionMerge {
 
     /** The standing trade with the execution's id, or else the operator's only one, if it has the same size. */
     private @Nullable Fill counterpart(Execution execution) {
-        List<Fill> standing = standing();
-        for (Fill trade : standing) {
+        List<Fill> restingOrders = restingOrders();
+        for (Fill trade : restingOrders) {
             if (trade.execId().equals(execution.execId())) {
                 return trade;
             }
         }
-        List<Fill> given = standing.stream().filter(this::byHand).toList();
+        List<Fill> given = restingOrders.stream().filter(this::byHand).toList();
         return given.size() == 1
                         && given.get(0).size() == execution.size()
                         && draft.fill(child.id(), execution.execId()) == null
@@ -122,12 +122,13 @@ final class CorrectionMerge {
         if (left <= 0) {
             return;
         }
-        List<Fill> standing = standing();
-        standing.removeIf(trade -> !trade.execId().equals(execId) && !child.settledByHand());
-        standing.sort(Comparator.comparing((Fill trade) -> !trade.execId().equals(execId))
+        List<Fill> restingOrders = restingOrders();
+        restingOrders.removeIf(trade -> !trade.execId().equals(execId) && !child.settledByHand());
+        restingOrders.sort(Comparator.comparing((Fill trade) -> !trade.execId().equals(execId))
                 .thenComparing(trade -> !byHand(trade)));
-        for (int i = 0; i < standing.size() && left > 0; i++) {
-            Fill taken = part(standing.get(i), Math.min(left, standing.get(i).size()));
+        for (int i = 0; i < restingOrders.size() && left > 0; i++) {
+            Fill taken = part(
+                    restingOrders.get(i), Math.min(left, restingOrders.get(i).size()));
             add(Kind.BUST, id, taken, venueAtMicros);
             left -= taken.size();
         }
@@ -174,10 +175,10 @@ final class CorrectionMerge {
                 && fill.atMicros() == child.endedAtMicros();
     }
 
-    private List<Fill> standing() {
-        List<Fill> standing = new ArrayList<>(Correction.net(draft.fills, draft.corrections));
-        standing.removeIf(trade -> !trade.childId().equals(child.id()));
-        return standing;
+    private List<Fill> restingOrders() {
+        List<Fill> restingOrders = new ArrayList<>(Correction.net(draft.fills, draft.corrections));
+        restingOrders.removeIf(trade -> !trade.childId().equals(child.id()));
+        return restingOrders;
     }
 
     private List<Fill> corrections(Kind kind) {

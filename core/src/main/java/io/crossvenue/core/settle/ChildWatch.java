@@ -13,7 +13,7 @@ final class ChildWatch {
     static final long NEVER = Long.MIN_VALUE;
 
     final long order;
-    final VenueOrder ticket;
+    final VenueOrder venueOrder;
     final FillCursor fills = new FillCursor();
 
     /** How old its parent was when it was made, if that is an immediate order; else negative. */
@@ -47,7 +47,7 @@ final class ChildWatch {
 
     ChildWatch(Order order, Child child, long nowNs) {
         this.order = order.number();
-        ticket = VenueOrder.of(order.terms(), child);
+        venueOrder = VenueOrder.of(order.terms(), child);
         parentAgeNs =
                 order.terms().immediate() ? Math.abs(child.createdAtMicros() - order.createdAtMicros()) * 1_000 : -1;
         proposedNs = nowNs;
@@ -62,7 +62,7 @@ final class ChildWatch {
 
     /** Resting, as far as we know, with nothing outstanding. */
     boolean quiet() {
-        return acknowledged && !ended && !ticket.immediate() && !cancelWanted && !doubted;
+        return acknowledged && !ended && !venueOrder.immediate() && !cancelWanted && !doubted;
     }
 
     long waitedNs(long nowNs) {

@@ -18,7 +18,7 @@ public final class CorrectionPoller {
     private static final long SOON_NS = 50 * Time.MILLIS;
 
     private final Time time;
-    private final StatusPoller chaser;
+    private final StatusPoller poller;
     private @Nullable Reader reader;
     private Time.Alarm alarm = Time.Alarm.NONE;
     private String requestId = "";
@@ -32,9 +32,9 @@ public final class CorrectionPoller {
         void read(CorrectionPage page, Runnable done);
     }
 
-    CorrectionPoller(Time time, StatusPoller chaser) {
+    CorrectionPoller(Time time, StatusPoller poller) {
         this.time = time;
-        this.chaser = chaser;
+        this.poller = poller;
     }
 
     public void start(Reader pages) {
@@ -49,29 +49,29 @@ public final class CorrectionPoller {
     }
 
     private void poll(long sinceNs) {
-        VenueConnection line = chaser.line();
-        if (line == null) {
+        VenueConnection session = poller.session();
+        if (session == null) {
             pollAfter(UNANSWERED_NS);
-        } else if (chaser.outbox.takeSpareQuery()) {
-            send(line);
+        } else if (poller.scheduler.takeSpareQuery()) {
+            send(session);
         } else if (time.nowNs() - sinceNs < EVERY_NS) {
             alarm = time.after(SOON_NS, () -> poll(sinceNs));
         } else {
             // Queries may stay scarce all day, so this one now takes its turn with the urgent ones.
             pollAfter(EVERY_NS);
-            chaser.outbox.askAside(this, () -> send(line));
+            poller.scheduler.askAside(this, () -> send(session));
         }
     }
 
-    private void send(VenueConnection line) {
+    private void send(VenueConnection session) {
         long cursor = Objects.requireNonNull(reader).cursor();
         // The same question keeps its id, so that an answer which comes late is still of use.
         if (requestId.isEmpty() || askedAfter != cursor) {
-            requestId = "C" + chaser.newQueryId();
+            requestId = "C" + poller.newQueryId();
             askedAfter = cursor;
         }
-        if (line.guarantees().reportsBusts()) {
-            line.corrections(requestId, cursor);
+        if (session.guarantees().reportsBusts()) {
+            session.corrections(requestId, cursor);
         }
         pollAfter(UNANSWERED_NS);
     }

@@ -29,10 +29,10 @@ public final class Gateway {
     public static final long STUCK_NS = 1_000 * Time.MILLIS;
 
     private final Time time;
-    private final QueryTiming asking;
+    private final QueryTiming queryTiming;
     private final Listener listener;
     private final int shards;
-    private final StatusPoller chaser;
+    private final StatusPoller poller;
     private final VenueTiming timing;
     private final MassStatus massStatus;
     private final StrayPoller strays;
@@ -58,18 +58,24 @@ public final class Gateway {
     }
 
     public Gateway(
-            VenueTerms venue, int shards, long term, Time time, QueryTiming asking, QueryPace pace, Listener listener) {
+            VenueTerms venue,
+            int shards,
+            long term,
+            Time time,
+            QueryTiming queryTiming,
+            QueryPace pace,
+            Listener listener) {
         this.venue = venue;
         this.shards = shards;
         this.time = time;
-        this.asking = asking;
+        this.queryTiming = queryTiming;
         this.listener = listener;
-        chaser = new StatusPoller(venue, shards, term, time, asking, pace, listener);
-        timing = chaser.timing;
-        strays = new StrayPoller(time, chaser);
-        liveCheck = new LiveCheck(time, chaser);
-        corrections = new CorrectionPoller(time, chaser);
-        massStatus = new MassStatus(time, chaser);
+        poller = new StatusPoller(venue, shards, term, time, queryTiming, pace, listener);
+        timing = poller.timing;
+        strays = new StrayPoller(time, poller);
+        liveCheck = new LiveCheck(time, poller);
+        corrections = new CorrectionPoller(time, poller);
+        massStatus = new MassStatus(time, poller);
     }
 
     public VenueTerms terms() {
@@ -97,75 +103,75 @@ public final class Gateway {
     }
 
     public Availability availability() {
-        Availability reach = chaser.contact.availability();
-        return reach == Availability.READY && !chaser.outbox.roomForChild() ? Availability.SOON : reach;
+        Availability reach = poller.health.availability();
+        return reach == Availability.READY && !poller.scheduler.roomForChild() ? Availability.SOON : reach;
     }
 
     /** Whether only the venue's message limit keeps a child from going. */
     public boolean outOfMessages() {
-        return chaser.contact.availability() == Availability.READY && !chaser.outbox.roomForChild();
+        return poller.health.availability() == Availability.READY && !poller.scheduler.roomForChild();
     }
 
     public boolean loggedOn() {
-        return chaser.line() != null;
+        return poller.session() != null;
     }
 
     public int watched() {
-        return chaser.watched();
+        return poller.watched();
     }
 
     /** How long a child has waited for an answer; negative if it is not waiting. */
     public long waitedNs(String childId) {
-        ChildWatch watch = chaser.watch(childId);
+        ChildWatch watch = poller.watch(childId);
         return watch == null ? -1 : watch.waitedNs(time.nowNs());
     }
 
     public int asked(String childId) {
-        ChildWatch watch = chaser.watch(childId);
+        ChildWatch watch = poller.watch(childId);
         return watch == null ? 0 : watch.asked;
     }
 
     public boolean cancelling(String childId) {
-        ChildWatch watch = chaser.watch(childId);
+        ChildWatch watch = poller.watch(childId);
         return watch != null && watch.cancelWanted;
     }
 
     /** For a child proposed now, whose commit may take this long. It comes from the venue's clock, never from ours. */
     public long lastEntryMicros(long commitNs) {
         return venue.finality() == Finality.DEADLINE
-                ? timing.venueMicros(time.nowNs()) + (commitNs + asking.entryWindowNs(timing)) / 1_000
+                ? timing.venueMicros(time.nowNs()) + (commitNs + queryTiming.entryWindowNs(timing)) / 1_000
                 : 0;
     }
 
     /** For a child proposed now. */
     public String fence() {
-        return Objects.requireNonNull(chaser.line()).fence();
+        return Objects.requireNonNull(poller.session()).fence();
     }
 
     /** Whether the venue cancels the desk's resting order when a new one reaches it. */
     public boolean cancelsResting() {
         return venue.selfTrade() == SelfTrade.CANCEL_RESTING
-                && chaser.guarantees().selfTrades().contains(SelfTrade.CANCEL_RESTING);
+                && poller.guarantees().selfTrades().contains(SelfTrade.CANCEL_RESTING);
     }
 
     public void revise(VenueTerms terms) {
         if (terms.messagesPerSec() != venue.messagesPerSec() || terms.queriesPerSec() != venue.queriesPerSec()) {
-            chaser.outbox.limit(terms, shards);
+            poller.scheduler.limit(terms, shards);
         }
         venue = terms;
     }
 
     /** This leader has proposed the child, and binds it to the connection that is logged on now. */
     public void proposed(Order order, Child child) {
-        Invariant.check(chaser.line() != null, "a child was planned for a venue that is not logged on");
+        Invariant.check(poller.session() != null, "a child was planned for a venue that is not logged on");
         ChildWatch watch = new ChildWatch(order, child, time.nowNs());
-        watch.boundTo = chaser.line();
-        chaser.proposed(watch);
+        watch.boundTo = poller.session();
+        poller.proposed(watch);
     }
 
     /** The child is on a majority's disks. This is the only place where one is written. */
     public void committed(String childId) {
-        ChildWatch watch = chaser.watch(childId);
+        ChildWatch watch = poller.watch(childId);
         VenueConnection bound = watch == null ? null : watch.boundTo;
         if (watch == null || bound == null) {
             return;
@@ -173,30 +179,30 @@ public final class Gateway {
         watch.boundTo = null;
         long now = time.nowNs();
         listener.committed(now - watch.proposedNs);
-        long lastEntry = watch.ticket.lastEntryMicros();
-        if (!bound.equals(chaser.line())
+        long lastEntry = watch.venueOrder.lastEntryMicros();
+        if (!bound.equals(poller.session())
                 || watch.cancelWanted
                 || (lastEntry != 0 && timing.venueMicros(now) >= lastEntry)) {
             listener.count(RoutingEvent.INTENT_ABANDONED);
             conclude(watch, ChildState.ABANDONED, 0, "never sent");
             return;
         }
-        bound.place(watch.ticket);
-        chaser.written(watch);
+        bound.place(watch.venueOrder);
+        poller.written(watch);
     }
 
     /** Sends one cancel for a child that the ledger does not have. A later list shows whether it worked. */
     public void cancelListed(ListedChild child) {
-        VenueConnection line = chaser.line();
-        if (line != null) {
-            chaser.outbox.cancelStray(
-                    child.childId(), () -> line.cancel(child.childId(), child.symbol(), child.side()));
+        VenueConnection session = poller.session();
+        if (session != null) {
+            poller.scheduler.cancelStray(
+                    child.childId(), () -> session.cancel(child.childId(), child.symbol(), child.side()));
         }
     }
 
     /** How many such cancels wait for the message limit. */
     public int cancelsWaiting() {
-        return chaser.outbox.strayCancelsWaiting();
+        return poller.scheduler.strayCancelsWaiting();
     }
 
     /** Someone else proposed the child. It may have been sent or may yet be, so we only ask. */
@@ -204,41 +210,41 @@ public final class Gateway {
         if (child.state() == ChildState.PENDING) {
             listener.count(RoutingEvent.INTENT_INHERITED);
         }
-        chaser.inherited(new ChildWatch(order, child, time.nowNs()));
+        poller.inherited(new ChildWatch(order, child, time.nowNs()));
     }
 
     /** Logs the cancel, asks the venue for it once that has committed, and goes on asking until the child has ended. */
     public void cancel(String childId) {
-        ChildWatch watch = chaser.watch(childId);
+        ChildWatch watch = poller.watch(childId);
         if (watch != null && !watch.cancelWanted && !watch.ended) {
             watch.cancelWanted = true;
             // A child that has not been written never will be.
             if (watch.boundTo == null) {
-                listener.logCancel(watch.order, venue.name(), childId, () -> chaser.cancel(watch));
+                listener.logCancel(watch.order, venue.name(), childId, () -> poller.cancel(watch));
             }
         }
     }
 
     /** The feed shows less at the child's price than we think it has there. Its fill may have been lost. */
     public void doubt(String childId) {
-        chaser.doubt(childId);
+        poller.doubt(childId);
     }
 
     /** The ledger has settled the child without the venue's help. */
     public void forget(String childId) {
-        chaser.forget(childId);
+        poller.forget(childId);
     }
 
     /** The venue has answered a logon. */
     public void connected(VenueConnection connection, long venueMicros) {
         clock(venueMicros);
-        chaser.connected(connection);
+        poller.connected(connection);
         strays.connected();
         massStatus.connected(venueMicros);
     }
 
     public void disconnected() {
-        chaser.disconnected();
+        poller.disconnected();
     }
 
     public void clock(long venueMicros) {
@@ -262,9 +268,9 @@ public final class Gateway {
 
     public void received(VenueReport report) {
         clock(report.atMicros());
-        ChildWatch watch = chaser.watch(report.childId());
+        ChildWatch watch = poller.watch(report.childId());
         if (isReply(report, watch)) {
-            chaser.contact.heard();
+            poller.health.heard();
         }
         if (watch != null && watch.boundTo != null) {
             // Ours is not yet written. We have been deposed, and our successor gave the same id to a child of its own.
@@ -304,16 +310,17 @@ public final class Gateway {
         if (answer && !watch.acknowledged) {
             listener.count(RoutingEvent.CHILD_FOUND_BY_QUERY);
         }
-        chaser.heard(watch, child, answer, venue.finality());
+        poller.heard(watch, child, answer, venue.finality());
         if (watch.fills.heard(report)) {
-            chaser.readOn(watch);
+            poller.readOn(watch);
         }
     }
 
     private void notFound(ChildWatch watch, VenueReport.NotFound answer) {
         answered(watch, answer.queryId(), answer.atMicros(), answer.asOfMicros());
         boolean ours = answer.queryId() >= watch.firstQueryId && answer.queryId() <= watch.lastQueryId;
-        boolean cannotArrive = watch.ticket.cannotArrive(answer.asOfMicros(), venue.finality(), chaser.guarantees());
+        boolean cannotArrive =
+                watch.venueOrder.cannotArrive(answer.asOfMicros(), venue.finality(), poller.guarantees());
         if (ours && cannotArrive && !watch.acknowledged) {
             listener.count(RoutingEvent.NOT_FOUND_FINAL);
             conclude(watch, ChildState.LOST, answer.asOfMicros(), "not found");
@@ -327,7 +334,7 @@ public final class Gateway {
         if (reply.about() != About.QUERY) {
             listener.count(reply.about() == About.CANCEL ? RoutingEvent.CANCEL_REFUSED : RoutingEvent.OUTCOME_VAGUE);
             if (watch != null && watch.asked == 0 && reply.trouble() == Trouble.NONE) {
-                chaser.askNow(watch);
+                poller.askNow(watch);
             }
         }
     }
@@ -342,14 +349,14 @@ public final class Gateway {
     private void trouble(Trouble trouble, boolean query) {
         if (trouble == Trouble.RATE_LIMIT) {
             listener.count(RoutingEvent.RATE_LIMITED);
-            chaser.outbox.overLimit(query);
+            poller.scheduler.overLimit(query);
         } else if (trouble == Trouble.HALTED) {
-            chaser.contact.halted();
+            poller.health.halted();
         }
     }
 
     private void conclude(ChildWatch watch, ChildState state, long asOfMicros, String reason) {
-        String childId = watch.ticket.childId();
+        String childId = watch.venueOrder.childId();
         forget(childId);
         listener.report(
                 venue.name(),

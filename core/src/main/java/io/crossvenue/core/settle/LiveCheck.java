@@ -18,31 +18,31 @@ public final class LiveCheck {
     private static final long PATIENCE_NS = 3_000 * Time.MILLIS;
 
     private final Time time;
-    private final StatusPoller chaser;
+    private final StatusPoller poller;
     private final List<Check> checks = new ArrayList<>();
 
     private static final class Check {
-        final VenueOrder ticket;
+        final VenueOrder venueOrder;
         final Child child;
         final Consumer<Boolean> then;
         int queries;
         Time.Alarm alarm = Time.Alarm.NONE;
 
-        Check(VenueOrder ticket, Child child, Consumer<Boolean> then) {
-            this.ticket = ticket;
+        Check(VenueOrder venueOrder, Child child, Consumer<Boolean> then) {
+            this.venueOrder = venueOrder;
             this.child = child;
             this.then = then;
         }
     }
 
-    LiveCheck(Time time, StatusPoller chaser) {
+    LiveCheck(Time time, StatusPoller poller) {
         this.time = time;
-        this.chaser = chaser;
+        this.poller = poller;
     }
 
     /** Tells whether the venue reports the child as live. One that is out of reach or stays silent does not. */
-    public void ask(VenueOrder ticket, Child child, Consumer<Boolean> then) {
-        Check check = new Check(ticket, child, then);
+    public void ask(VenueOrder venueOrder, Child child, Consumer<Boolean> then) {
+        Check check = new Check(venueOrder, child, then);
         checks.add(check);
         round(check, time.nowNs() + PATIENCE_NS);
     }
@@ -64,15 +64,15 @@ public final class LiveCheck {
     }
 
     private void round(Check check, long deadlineNs) {
-        boolean away = chaser.line() == null && chaser.contact.availability() == Availability.AWAY;
+        boolean away = poller.session() == null && poller.health.availability() == Availability.AWAY;
         if (away || check.queries >= QUERIES_MAX || time.nowNs() - deadlineNs >= 0) {
             end(check, false);
             return;
         }
-        ChildWatch watch = chaser.watch(check.child.id());
+        ChildWatch watch = poller.watch(check.child.id());
         boolean written = watch == null || watch.boundTo == null;
         if (written) {
-            chaser.askAside(check.ticket, queryId -> {
+            poller.askAside(check.venueOrder, queryId -> {
                 check.queries++;
                 return 0;
             });

@@ -16,7 +16,7 @@ public final class MassStatus {
     private static final int DOUBLINGS_MAX = 4;
 
     private final Time time;
-    private final StatusPoller chaser;
+    private final StatusPoller poller;
     private @Nullable Reader reader;
 
     /** Of the page that is awaited; empty if none is. */
@@ -55,9 +55,9 @@ public final class MassStatus {
         void ended(long asOfMicros, boolean current);
     }
 
-    MassStatus(Time time, StatusPoller chaser) {
+    MassStatus(Time time, StatusPoller poller) {
         this.time = time;
-        this.chaser = chaser;
+        this.poller = poller;
     }
 
     /** Starts now, or at the next logon. It replaces a list that is being read. */
@@ -80,7 +80,7 @@ public final class MassStatus {
         asOfMicros = Math.min(asOfMicros, page.asOfMicros());
         long turn = requests;
         reading.page(page.children(), () -> {
-            if (turn != requests || chaser.line() == null) {
+            if (turn != requests || poller.session() == null) {
                 return;
             }
             if (page.nextCursor() != 0 && !reading.enough()) {
@@ -94,11 +94,11 @@ public final class MassStatus {
 
     private void begin() {
         stopAsking();
-        VenueConnection line = chaser.line();
-        if (reader != null && line != null && !line.guarantees().listsOrders()) {
-            reader.unavailable(chaser.timing.venueMicros(time.nowNs()));
-        } else if (reader != null && line != null) {
-            sinceMicros = reader.sinceMicros(chaser.timing.venueMicros(time.nowNs()));
+        VenueConnection session = poller.session();
+        if (reader != null && session != null && !session.guarantees().listsOrders()) {
+            reader.unavailable(poller.timing.venueMicros(time.nowNs()));
+        } else if (reader != null && session != null) {
+            sinceMicros = reader.sinceMicros(poller.timing.venueMicros(time.nowNs()));
             asOfMicros = Long.MAX_VALUE;
             request(reader, 0);
         }
@@ -110,12 +110,12 @@ public final class MassStatus {
     }
 
     private void ask(Reader reading, long cursor, int asked) {
-        VenueConnection line = chaser.line();
-        if (line != null) {
-            chaser.outbox.page(reading.urgent(), () -> {
-                long delayNs = ASK_AGAIN_NS + 2 * chaser.timing.roundTripNs(0.9);
+        VenueConnection session = poller.session();
+        if (session != null) {
+            poller.scheduler.page(reading.urgent(), () -> {
+                long delayNs = ASK_AGAIN_NS + 2 * poller.timing.roundTripNs(0.9);
                 alarm = time.after(delayNs << Math.min(asked, DOUBLINGS_MAX), () -> ask(reading, cursor, asked + 1));
-                line.list(requestId, sinceMicros, cursor);
+                session.list(requestId, sinceMicros, cursor);
             });
         }
     }
@@ -123,6 +123,6 @@ public final class MassStatus {
     private void stopAsking() {
         requestId = "";
         alarm.cancel();
-        chaser.outbox.forgetPage();
+        poller.scheduler.forgetPage();
     }
 }

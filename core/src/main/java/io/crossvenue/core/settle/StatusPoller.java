@@ -26,18 +26,18 @@ final class StatusPoller {
     private static final long DOUBT_AGE_NS = 500 * Time.MILLIS;
 
     final VenueTiming timing = new VenueTiming();
-    final VenueHealth contact;
-    final MessageScheduler outbox;
+    final VenueHealth health;
+    final MessageScheduler scheduler;
 
     private final Time time;
-    private final QueryTiming asking;
+    private final QueryTiming queryTiming;
     private final QueryPace pace;
     private final Gateway.Listener listener;
 
     /** Least recently heard of first. */
     private final Map<String, ChildWatch> watches = new LinkedHashMap<>();
 
-    private @Nullable VenueConnection line;
+    private @Nullable VenueConnection session;
     private long nextQueryId;
     private boolean sweeping;
 
@@ -46,28 +46,28 @@ final class StatusPoller {
             int shards,
             long term,
             Time time,
-            QueryTiming asking,
+            QueryTiming queryTiming,
             QueryPace pace,
             Gateway.Listener listener) {
         this.time = time;
-        this.asking = asking;
+        this.queryTiming = queryTiming;
         this.pace = pace;
         this.listener = listener;
-        contact = new VenueHealth(time, timing);
-        outbox = new MessageScheduler(time, venue, shards, this::sendCancel, this::sendQuery);
+        health = new VenueHealth(time, timing);
+        scheduler = new MessageScheduler(time, venue, shards, this::sendCancel, this::sendQuery);
         // An answer to an earlier leader's query can then never pass for an answer to ours.
         nextQueryId = (term << 36) + 1;
     }
 
     /** The connection that is logged on, if any. */
     @Nullable
-    VenueConnection line() {
-        return line;
+    VenueConnection session() {
+        return session;
     }
 
     /** Without a connection, nothing is guaranteed. */
     Guarantees guarantees() {
-        return line == null ? Guarantees.NONE : line.guarantees();
+        return session == null ? Guarantees.NONE : session.guarantees();
     }
 
     @Nullable
@@ -81,20 +81,20 @@ final class StatusPoller {
 
     /** Nothing is said of the child until it has been {@link #written}. */
     void proposed(ChildWatch watch) {
-        watches.put(watch.ticket.childId(), watch);
-        outbox.childProposed();
+        watches.put(watch.venueOrder.childId(), watch);
+        scheduler.childProposed();
     }
 
     void written(ChildWatch watch) {
         watch.writtenNs = time.nowNs();
-        contact.sent();
+        health.sent();
         pace.childSent();
-        boolean hurried = watch.parentAgeNs >= 0 && outbox.roomToSpare();
-        await(watch, asking.firstAskNs(timing, hurried ? pace.spareNs(watch.parentAgeNs) : QueryTiming.NO_HURRY));
+        boolean hurried = watch.parentAgeNs >= 0 && scheduler.roomToSpare();
+        await(watch, queryTiming.firstAskNs(timing, hurried ? pace.spareNs(watch.parentAgeNs) : QueryTiming.NO_HURRY));
     }
 
     void inherited(ChildWatch watch) {
-        if (watches.putIfAbsent(watch.ticket.childId(), watch) == null) {
+        if (watches.putIfAbsent(watch.venueOrder.childId(), watch) == null) {
             await(watch, Gateway.STUCK_NS);
         }
     }
@@ -121,8 +121,8 @@ final class StatusPoller {
     /** The child's cancel has committed. */
     void cancel(ChildWatch watch) {
         watch.cancelCommitted = true;
-        if (watch.equals(watches.get(watch.ticket.childId())) && !watch.ended && line != null) {
-            outbox.cancel(watch);
+        if (watch.equals(watches.get(watch.venueOrder.childId())) && !watch.ended && session != null) {
+            scheduler.cancel(watch);
         }
     }
 
@@ -146,33 +146,33 @@ final class StatusPoller {
         ChildWatch watch = watches.remove(childId);
         if (watch != null) {
             watch.alarm.cancel();
-            outbox.forget(watch);
+            scheduler.forget(watch);
         }
         if (watches.isEmpty()) {
-            contact.idle();
+            health.idle();
         }
     }
 
     /** Reports may have been missed, so every child is asked about. */
     void connected(VenueConnection connection) {
-        line = connection;
-        contact.connected();
+        session = connection;
+        health.connected();
         List<ChildWatch> written =
                 watches.values().stream().filter(watch -> watch.boundTo == null).toList();
-        written.stream().filter(watch -> watch.cancelCommitted && !watch.ended).forEach(outbox::cancel);
+        written.stream().filter(watch -> watch.cancelCommitted && !watch.ended).forEach(scheduler::cancel);
         written.stream().filter(watch -> !watch.quiet()).forEach(this::askNow);
         for (ChildWatch watch : written) {
             if (watch.quiet()) {
                 stopWaiting(watch);
-                outbox.sweep(watch);
+                scheduler.sweep(watch);
             }
         }
     }
 
     void disconnected() {
-        line = null;
-        contact.disconnected();
-        outbox.clear();
+        session = null;
+        health.disconnected();
+        scheduler.clear();
         for (ChildWatch watch : watches.values()) {
             if (watch.boundTo == null && watch.waitingSinceNs == ChildWatch.NEVER) {
                 await(watch, Gateway.STUCK_NS);
@@ -181,13 +181,13 @@ final class StatusPoller {
     }
 
     void askNow(ChildWatch watch) {
-        if (line != null) {
-            outbox.ask(watch);
+        if (session != null) {
+            scheduler.ask(watch);
         }
         if (watch.waitedNs(time.nowNs()) >= Gateway.STUCK_NS) {
             listener.waitChanged(watch.order);
         }
-        await(watch, line == null ? Gateway.STUCK_NS / 4 : asking.askAgainNs(timing, watch.asked));
+        await(watch, session == null ? Gateway.STUCK_NS / 4 : queryTiming.askAgainNs(timing, watch.asked));
     }
 
     long newQueryId() {
@@ -196,9 +196,9 @@ final class StatusPoller {
 
     /** Sends one query that no watch waits for, once there is room, and learns from its id where its fills start. With no connection it does nothing. */
     void askAside(VenueOrder child, LongUnaryOperator afterSize) {
-        VenueConnection current = line;
+        VenueConnection current = session;
         if (current != null) {
-            outbox.askAside(child, () -> {
+            scheduler.askAside(child, () -> {
                 long queryId = newQueryId();
                 current.query(child, queryId, afterSize.applyAsLong(queryId));
             });
@@ -211,15 +211,15 @@ final class StatusPoller {
                 && time.nowNs() - watch.cancelSentNs > timing.roundTripNs(0.9) + timing.statusLagNs();
         if (overdue || mayHaveOvertaken) {
             listener.count(RoutingEvent.CANCEL_REPEATED);
-            outbox.cancel(watch);
+            scheduler.cancel(watch);
         }
     }
 
     private void sendCancel(ChildWatch watch) {
         Invariant.check(watch.cancelCommitted, "a cancel would leave before its entry has committed");
         watch.cancelSentNs = time.nowNs();
-        contact.sent();
-        Objects.requireNonNull(line).cancel(watch.ticket);
+        health.sent();
+        Objects.requireNonNull(session).cancel(watch.venueOrder);
         if (watch.waitingSinceNs == ChildWatch.NEVER) {
             await(watch, overdueNs());
         }
@@ -234,17 +234,17 @@ final class StatusPoller {
         if (watch.parentAgeNs >= 0) {
             pace.asked();
         }
-        contact.sent();
-        Objects.requireNonNull(line).query(watch.ticket, watch.lastQueryId, watch.fills.ask(watch.lastQueryId));
+        health.sent();
+        Objects.requireNonNull(session).query(watch.venueOrder, watch.lastQueryId, watch.fills.ask(watch.lastQueryId));
         if (watch.waitingSinceNs == ChildWatch.NEVER) {
             watch.doubted = true;
-            await(watch, asking.firstAskNs(timing, QueryTiming.NO_HURRY));
+            await(watch, queryTiming.firstAskNs(timing, QueryTiming.NO_HURRY));
         }
     }
 
     /** How long to wait for a report that should come within a round trip. */
     private long overdueNs() {
-        return asking.firstAskNs(timing, 2 * timing.roundTripNs(0.9) + timing.statusLagNs());
+        return queryTiming.firstAskNs(timing, 2 * timing.roundTripNs(0.9) + timing.statusLagNs());
     }
 
     /** Notes that the child needs an answer, and asks for one after the delay. */
@@ -263,8 +263,8 @@ final class StatusPoller {
         }
         watch.waitingSinceNs = ChildWatch.NEVER;
         watch.asked = 0;
-        forget(watch.ticket.childId());
-        watches.put(watch.ticket.childId(), watch);
+        forget(watch.venueOrder.childId());
+        watches.put(watch.venueOrder.childId(), watch);
         if (!sweeping) {
             sweeping = true;
             time.after(SWEEP_EVERY_NS, this::sweep);
@@ -276,8 +276,8 @@ final class StatusPoller {
         watches.values().stream()
                 .filter(ChildWatch::quiet)
                 .findFirst()
-                .filter(watch -> line != null && time.nowNs() - watch.heardNs > SWEEP_AGE_NS)
-                .ifPresent(outbox::sweep);
+                .filter(watch -> session != null && time.nowNs() - watch.heardNs > SWEEP_AGE_NS)
+                .ifPresent(scheduler::sweep);
         sweeping = !watches.isEmpty();
         if (sweeping) {
             time.after(SWEEP_EVERY_NS, this::sweep);

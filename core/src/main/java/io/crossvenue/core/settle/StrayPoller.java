@@ -21,8 +21,8 @@ public final class StrayPoller {
     private static final int PAUSE_DIVISOR = 10;
 
     private final Time time;
-    private final StatusPoller chaser;
-    private final Map<String, Chase> chases = new LinkedHashMap<>();
+    private final StatusPoller poller;
+    private final Map<String, Chase> polls = new LinkedHashMap<>();
 
     /** Whoever wants a child chased. */
     public interface Owner {
@@ -33,76 +33,76 @@ public final class StrayPoller {
     }
 
     private static final class Chase {
-        final VenueOrder ticket;
+        final VenueOrder venueOrder;
         final Owner owner;
         final FillCursor fills = new FillCursor();
         long sinceNs;
         long queryId;
         Time.Alarm alarm = Time.Alarm.NONE;
 
-        Chase(VenueOrder ticket, Owner owner) {
-            this.ticket = ticket;
+        Chase(VenueOrder venueOrder, Owner owner) {
+            this.venueOrder = venueOrder;
             this.owner = owner;
         }
     }
 
-    StrayPoller(Time time, StatusPoller chaser) {
+    StrayPoller(Time time, StatusPoller poller) {
         this.time = time;
-        this.chaser = chaser;
+        this.poller = poller;
     }
 
     public void chase(VenueOrder child, Owner owner) {
-        Chase chase = new Chase(child, owner);
-        if (chases.putIfAbsent(child.childId(), chase) == null) {
-            restart(chase);
+        Chase poll = new Chase(child, owner);
+        if (polls.putIfAbsent(child.childId(), poll) == null) {
+            restart(poll);
         }
     }
 
     void connected() {
-        chases.values().stream().toList().forEach(this::restart);
+        polls.values().stream().toList().forEach(this::restart);
     }
 
     void heard(VenueReport report, Finality finality) {
-        Chase chase = chases.get(report.childId());
-        if (chase == null) {
+        Chase poll = polls.get(report.childId());
+        if (poll == null) {
             return;
         }
         if (report instanceof VenueReport.Found found) {
             boolean live = found.state() == ChildState.WORKING;
             if (live && found.queryId() == 0) {
-                restart(chase);
-            } else if (chase.fills.heard(found) || live) {
-                chase.sinceNs = time.nowNs();
+                restart(poll);
+            } else if (poll.fills.heard(found) || live) {
+                poll.sinceNs = time.nowNs();
             }
         } else if (report instanceof VenueReport.NotFound answer
-                && answer.queryId() == chase.queryId
-                && chase.ticket.cannotArrive(answer.asOfMicros(), finality, chaser.guarantees())) {
-            chase.owner.neverArrived();
+                && answer.queryId() == poll.queryId
+                && poll.venueOrder.cannotArrive(answer.asOfMicros(), finality, poller.guarantees())) {
+            poll.owner.neverArrived();
         }
     }
 
-    private void restart(Chase chase) {
-        chase.sinceNs = time.nowNs();
-        chase.alarm.cancel();
-        round(chase);
+    private void restart(Chase poll) {
+        poll.sinceNs = time.nowNs();
+        poll.alarm.cancel();
+        round(poll);
     }
 
-    private void round(Chase chase) {
-        VenueOrder ticket = chase.ticket;
-        if (!chase.owner.stillWanted()) {
-            chases.remove(ticket.childId());
+    private void round(Chase poll) {
+        VenueOrder venueOrder = poll.venueOrder;
+        if (!poll.owner.stillWanted()) {
+            polls.remove(venueOrder.childId());
             return;
         }
-        VenueConnection line = chaser.line();
-        long pauseNs = (time.nowNs() - chase.sinceNs) / PAUSE_DIVISOR;
-        if (line != null) {
-            chaser.outbox.cancelStray(ticket.childId(), () -> line.cancel(ticket));
-            chaser.askAside(ticket, queryId -> {
-                chase.queryId = queryId;
-                return chase.fills.ask(queryId);
+        VenueConnection session = poller.session();
+        long pauseNs = (time.nowNs() - poll.sinceNs) / PAUSE_DIVISOR;
+        if (session != null) {
+            poller.scheduler.cancelStray(venueOrder.childId(), () -> session.cancel(venueOrder));
+            poller.askAside(venueOrder, queryId -> {
+                poll.queryId = queryId;
+                return poll.fills.ask(queryId);
             });
         }
-        long leastNs = PAUSE_MIN_NS + 2 * chaser.timing.roundTripNs(0.9);
-        chase.alarm = time.after(Math.min(Math.max(leastNs, pauseNs), PAUSE_MAX_NS), () -> round(chase));
+        long leastNs = PAUSE_MIN_NS + 2 * poller.timing.roundTripNs(0.9);
+        poll.alarm = time.after(Math.min(Math.max(leastNs, pauseNs), PAUSE_MAX_NS), () -> round(poll));
     }
 }

@@ -173,7 +173,7 @@ final class ClientOrder {
             heard(state, askedMicros);
         }
 
-        /** If another attempt may have been saved, the ticket stays, in case the stream tells of it. */
+        /** If another attempt may have been saved, the order stays, in case the stream tells of it. */
         @Override
         public void refused(String reason) {
             inDoubt--;

@@ -18,7 +18,7 @@ final class LoadTrader implements TraderLine.Listener {
     private final TradingFloor floor;
     private final int number;
     private final int home;
-    private final Map<String, ClientOrder> tickets = new LinkedHashMap<>();
+    private final Map<String, ClientOrder> clientOrders = new LinkedHashMap<>();
     private @Nullable TraderLine line;
     private int router;
     private boolean up;
@@ -35,17 +35,17 @@ final class LoadTrader implements TraderLine.Listener {
 
     void place(PlannedOrder order) {
         wake();
-        ClientOrder ticket = new ClientOrder(floor, this, order);
-        tickets.put(order.clientOrderId(), ticket);
-        ticket.start();
+        ClientOrder clientOrder = new ClientOrder(floor, this, order);
+        clientOrders.put(order.clientOrderId(), clientOrder);
+        clientOrder.start();
     }
 
     void forget(PlannedOrder order) {
-        tickets.remove(order.clientOrderId());
+        clientOrders.remove(order.clientOrderId());
     }
 
-    Collection<ClientOrder> tickets() {
-        return tickets.values();
+    Collection<ClientOrder> clientOrders() {
+        return clientOrders.values();
     }
 
     /** Null between a failure and the next dial, which sends all that is waiting. */
@@ -67,9 +67,9 @@ final class LoadTrader implements TraderLine.Listener {
         router = to;
         dialledMicros = floor.now();
         List<TraderLine.Open> open = new ArrayList<>();
-        tickets.values().forEach(ticket -> ticket.addIfOpen(open));
+        clientOrders.values().forEach(clientOrder -> clientOrder.addIfOpen(open));
         line = floor.dialer().open(number, router, new TraderLine.Resume(cursor, open), this);
-        List.copyOf(tickets.values()).forEach(ClientOrder::lineReplaced);
+        List.copyOf(clientOrders.values()).forEach(ClientOrder::lineReplaced);
     }
 
     /** Leaves an unfit router, if there is news to wait for or {@code evenIfIdle}. Returns whether this one moved. */
@@ -128,9 +128,9 @@ final class LoadTrader implements TraderLine.Listener {
 
     @Override
     public void read(OrderUpdate order, long askedMicros) {
-        ClientOrder ticket = tickets.get(order.clientOrderId());
-        if (ticket != null) {
-            ticket.heard(order, askedMicros);
+        ClientOrder clientOrder = clientOrders.get(order.clientOrderId());
+        if (clientOrder != null) {
+            clientOrder.heard(order, askedMicros);
         } else if (floor.isOurs(order.clientOrderId())) {
             floor.record().report(floor.now(), order, askedMicros);
         }
@@ -167,12 +167,12 @@ final class LoadTrader implements TraderLine.Listener {
     /** Each move repeats every unanswered submit, which would feed an overload. So the more there are, the rarer. */
     private boolean mayMove() {
         long unanswered =
-                tickets.values().stream().filter(ClientOrder::submitting).count();
+                clientOrders.values().stream().filter(ClientOrder::submitting).count();
         return floor.now() - dialledMicros >= Math.min(STAY_MAX_MICROS, unanswered * STAY_PER_SUBMIT_MICROS);
     }
 
     private boolean isWaiting() {
-        return tickets.values().stream().anyMatch(ClientOrder::expectsNewsSoon);
+        return clientOrders.values().stream().anyMatch(ClientOrder::expectsNewsSoon);
     }
 
     private int nextRouter() {

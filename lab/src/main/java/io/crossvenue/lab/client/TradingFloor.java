@@ -146,8 +146,8 @@ public final class TradingFloor {
     private void finishOnceSettled(long timeOverMicros) {
         long now = now();
         if (traders.stream()
-                .flatMap(trader -> trader.tickets().stream())
-                .anyMatch(ticket -> ticket.deadlineMicros(timeOverMicros) > now)) {
+                .flatMap(trader -> trader.clientOrders().stream())
+                .anyMatch(clientOrder -> clientOrder.deadlineMicros(timeOverMicros) > now)) {
             later(10 * TICK_NS, () -> finishOnceSettled(timeOverMicros));
         } else if (scenario.correctsFills() || record.sawSettlement()) {
             later(CORRECTIONS_NS, this::leave);

@@ -37,7 +37,7 @@ public final class LocalCluster implements AutoCloseable {
     private final List<ClusterProcess> routers = new CopyOnWriteArrayList<>();
     private final List<ClusterProcess> venues = new CopyOnWriteArrayList<>();
     private final List<ClusterProcess> loads = new CopyOnWriteArrayList<>();
-    private volatile @Nullable ScenarioConfigs blueprint;
+    private volatile @Nullable ScenarioConfigs configs;
     private volatile boolean closed;
 
     /** Takes the folder, and starts nothing yet. {@code afresh} replaces an earlier run, and never resumes. */
@@ -66,7 +66,7 @@ public final class LocalCluster implements AutoCloseable {
     private synchronized void launch(long pricesStartMicros) throws IOException {
         checkOpen();
         ScenarioConfigs written = ScenarioConfigs.write(scenario, folder, ports, pricesStartMicros);
-        blueprint = written;
+        configs = written;
         int count = scenario.cluster().routers();
         for (int id = 0; id < count; id++) {
             routers.add(member("router-" + id, jvms.router(id, count, folder.scratch(), written.routersFile()), false));
@@ -122,7 +122,7 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     public ClusterInfo info() {
-        ScenarioConfigs plan = blueprint();
+        ScenarioConfigs plan = configs();
         List<ClusterInfo.Venue> venueInfo = new ArrayList<>();
         for (VenueConfig venue : plan.venues()) {
             long pid = venues.get(venue.venueIndex()).pid();
@@ -159,7 +159,7 @@ public final class LocalCluster implements AutoCloseable {
         try (folder;
                 ports;
                 RealHost host = new RealHost()) {
-            ScenarioConfigs plan = blueprint;
+            ScenarioConfigs plan = configs;
             if (plan != null) {
                 Replication.deleteWitnesses(
                         host.memory(),
@@ -192,23 +192,23 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     String url(int router) {
-        return blueprint().routers().httpUrl(router);
+        return configs().routers().httpUrl(router);
     }
 
     String operatorKey() {
-        return blueprint().created().operatorKey();
+        return configs().created().operatorKey();
     }
 
     /** Leaves a router that is down as a restart of its machine would. */
     public void deleteWitnessesOf(int router) {
         try (RealHost host = new RealHost()) {
             Replication.deleteWitnesses(
-                    host.memory(), witnessDir(), blueprint().created().identity(), router);
+                    host.memory(), witnessDir(), configs().created().identity(), router);
         }
     }
 
     Path witnessDir() {
-        return blueprint().routers().witnessDir();
+        return configs().routers().witnessDir();
     }
 
     ClusterFolder folder() {
@@ -275,8 +275,8 @@ public final class LocalCluster implements AutoCloseable {
         return new ClusterProcess(name, command, folder.log(name), piped);
     }
 
-    private ScenarioConfigs blueprint() {
-        return Objects.requireNonNull(blueprint, "the cluster has not been started");
+    private ScenarioConfigs configs() {
+        return Objects.requireNonNull(configs, "the cluster has not been started");
     }
 
     private void checkOpen() {

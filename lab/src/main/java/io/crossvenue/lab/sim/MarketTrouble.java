@@ -20,15 +20,15 @@ final class MarketTrouble {
     private final Loop desk;
     private final SimCluster cluster;
     private final Scenario scenario;
-    private final InvariantChecker referee;
+    private final InvariantChecker checker;
     private final RandomGenerator random;
     private boolean switched;
 
-    MarketTrouble(Loop desk, SimCluster cluster, Scenario scenario, InvariantChecker referee, RandomGenerator random) {
+    MarketTrouble(Loop desk, SimCluster cluster, Scenario scenario, InvariantChecker checker, RandomGenerator random) {
         this.desk = desk;
         this.cluster = cluster;
         this.scenario = scenario;
-        this.referee = referee;
+        this.checker = checker;
         this.random = random;
     }
 
@@ -67,9 +67,9 @@ final class MarketTrouble {
         };
         story.accept(kill.describe() + " for " + forNs / 1_000_000 + " ms");
         insist(new DeskChange.SetKill(kill, true), () -> {
-            referee.killSwitch(kill);
+            checker.killSwitch(kill);
             desk.schedule(forNs, () -> {
-                referee.killSwitch(null);
+                checker.killSwitch(null);
                 insist(new DeskChange.SetKill(kill, false), () -> {});
             });
         });

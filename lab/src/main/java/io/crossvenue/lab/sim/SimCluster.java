@@ -40,14 +40,14 @@ final class SimCluster implements Timetable.Stage {
 
     private final World world;
     private final Setup setup;
-    private final InvariantChecker referee;
+    private final InvariantChecker checker;
     private final Membership membership;
     private final Map<SimRouter, Storage.Image> disksAfterWarmup = new HashMap<>();
 
-    SimCluster(World world, Setup setup, SimVenues venues, InvariantChecker referee) {
+    SimCluster(World world, Setup setup, SimVenues venues, InvariantChecker checker) {
         this.world = world;
         this.setup = setup;
-        this.referee = referee;
+        this.checker = checker;
         this.venues = venues;
         Scenario scenario = setup.scenario();
         Scenario.Cluster shape = scenario.cluster();
@@ -185,7 +185,7 @@ final class SimCluster implements Timetable.Stage {
                 () -> firstDesk(setup.scenario()),
                 setup.keepInMemoryMillis(),
                 setup.archive());
-        return new SimRouter(world, machine, settings, setup.policy(), referee);
+        return new SimRouter(world, machine, settings, setup.policy(), checker);
     }
 
     private Runnable kill(SimRouter router, ScenarioEvent.AtRouters fault) {

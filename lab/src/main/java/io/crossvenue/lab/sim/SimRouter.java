@@ -28,7 +28,7 @@ final class SimRouter {
 
     private final World world;
     private final Policy policy;
-    private final InvariantChecker referee;
+    private final InvariantChecker checker;
     private final Map<Path, OrderStore> stores = new TreeMap<>();
     private Machine machine;
     private RouterSettings settings;
@@ -40,12 +40,12 @@ final class SimRouter {
     private boolean forgetful;
     private boolean archiveDamaged;
 
-    SimRouter(World world, Machine machine, RouterSettings settings, Policy policy, InvariantChecker referee) {
+    SimRouter(World world, Machine machine, RouterSettings settings, Policy policy, InvariantChecker checker) {
         this.world = world;
         this.machine = machine;
         this.settings = settings;
         this.policy = policy;
-        this.referee = referee;
+        this.checker = checker;
     }
 
     Machine machine() {
@@ -128,7 +128,7 @@ final class SimRouter {
 
     /** Puts a router that is down on an empty machine. Returns the old one, which stays down until it is started. */
     SimRouter moveTo(Machine fresh, Membership membership) {
-        SimRouter old = new SimRouter(world, machine, settings, policy, referee);
+        SimRouter old = new SimRouter(world, machine, settings, policy, checker);
         machine = fresh;
         configure(membership, settings.archive());
         forgetful = true;
@@ -193,7 +193,7 @@ final class SimRouter {
     }
 
     private void died() {
-        stores.forEach((folder, store) -> referee.inspect(machine.name(), folder, store));
+        stores.forEach((folder, store) -> checker.inspect(machine.name(), folder, store));
         stores.clear();
         if (latest != null && machine.powered()) {
             latest.resetConnections();

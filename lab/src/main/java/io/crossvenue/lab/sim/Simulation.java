@@ -42,26 +42,26 @@ public final class Simulation {
 
     private final Setup setup;
     private final World world;
-    private final InvariantChecker referee;
+    private final InvariantChecker checker;
     private final List<String> story = new ArrayList<>();
     private final SimCluster cluster;
-    private final RareFaults upheavals;
+    private final RareFaults rareFaults;
     private final Restore restore;
     private final Loop desk;
 
     private Simulation(Setup setup) {
         this.setup = setup;
-        referee = new InvariantChecker(setup.scenario());
+        checker = new InvariantChecker(setup.scenario());
         world = new World(setup.scenario().seed());
         world.setConditions(setup.conditions());
-        world.onHalt(referee::halted);
+        world.onHalt(checker::halted);
         desk = world.machine("traders").start().newLoop("traders");
         cluster = new SimCluster(
                 world,
                 setup,
                 new SimVenues(world, setup.scenario(), setup.policy().adapter()),
-                referee);
-        upheavals = new RareFaults(world, cluster, setup, story::add);
+                checker);
+        rareFaults = new RareFaults(world, cluster, setup, story::add);
         restore = new Restore(world, desk, cluster);
     }
 
@@ -97,16 +97,16 @@ public final class Simulation {
             }
         }
         boolean settled = settleAndInspect();
-        boolean aged = settled && upheavals.perhapsLowerRetention();
+        boolean aged = settled && rareFaults.perhapsLowerRetention();
         if (aged) {
-            referee.retentionLowered();
+            checker.retentionLowered();
             settleAndInspect();
             world.runFor(AGEING);
-            upheavals.emptyADisk();
+            rareFaults.emptyADisk();
             settleAndInspect();
         }
         cluster.venues.export(folder.resolve(Audit.VENUE_RECORDS));
-        Violations found = referee.findings(world.counts(), settled);
+        Violations found = checker.findings(world.counts(), settled);
         if (settled && !aged) {
             restore.perhapsRestore(found);
         }
@@ -116,12 +116,12 @@ public final class Simulation {
 
     private void trade(ClientRecord record, Consumer<String> progress) {
         Scenario scenario = setup.scenario();
-        TraderHabits whims = new TraderHabits(world, desk, cluster, referee, setup);
+        TraderHabits habits = new TraderHabits(world, desk, cluster, checker, setup);
         TradingFloor floor = new TradingFloor(
-                scenario, TradingFloor.Plan.WHOLE, desk, new FrontDialer(desk, cluster.routers, whims), record);
+                scenario, TradingFloor.Plan.WHOLE, desk, new FrontDialer(desk, cluster.routers, habits), record);
         CompletableFuture<Void> connected = floor.connect();
         if (!world.runUntil(connected::isDone, RECOVERY_LIMIT)) {
-            referee.notRecovered("the traders could not connect; last failure: " + floor.lastFailure());
+            checker.notRecovered("the traders could not connect; last failure: " + floor.lastFailure());
             return;
         }
         world.runFor(LEAD);
@@ -132,25 +132,25 @@ public final class Simulation {
             new FaultInjector(
                             world,
                             cluster,
-                            new MarketTrouble(desk, cluster, scenario, referee, world.newRandom()),
+                            new MarketTrouble(desk, cluster, scenario, checker, world.newRandom()),
                             scenario,
                             story::add)
                     .start();
-            upheavals.start();
+            rareFaults.start();
             restore.perhapsBackUp(scenario);
         }
         CompletableFuture<Void> finished = floor.trade(startMicros);
-        for (int second = 1; !world.runUntil(() -> finished.isDone() || referee.sawHalt(), SLICE); second++) {
+        for (int second = 1; !world.runUntil(() -> finished.isDone() || checker.sawHalt(), SLICE); second++) {
             progress.accept(second + " s: " + floor.tally().progress());
         }
     }
 
     private boolean settleAndInspect() {
-        boolean settled = !referee.sawHalt() && awaitReplicas();
+        boolean settled = !checker.sawHalt() && awaitReplicas();
         cluster.routers.forEach(router -> router.stores().forEach((path, store) -> {
-            referee.inspect(router.machine().name(), path, store);
+            checker.inspect(router.machine().name(), path, store);
             if (settled) {
-                referee.inspectHoldings(router.machine().name(), path, store);
+                checker.inspectHoldings(router.machine().name(), path, store);
             }
         }));
         return settled;
@@ -169,9 +169,9 @@ public final class Simulation {
             }));
             world.runFor(ARCHIVE_PAUSE);
             behind = firstBehind(ready);
-        } while (!behind.isEmpty() && world.nowNs() < endNs && !referee.sawHalt());
+        } while (!behind.isEmpty() && world.nowNs() < endNs && !checker.sawHalt());
         if (!behind.isEmpty()) {
-            referee.notRecovered(behind + ", " + RECOVERY_LIMIT.toSeconds() + " s after the last order");
+            checker.notRecovered(behind + ", " + RECOVERY_LIMIT.toSeconds() + " s after the last order");
         }
         return behind.isEmpty();
     }

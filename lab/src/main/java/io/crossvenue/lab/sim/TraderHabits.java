@@ -45,7 +45,7 @@ final class TraderHabits implements FrontDialer.Habits {
     private final World world;
     private final Loop loop;
     private final SimCluster cluster;
-    private final InvariantChecker referee;
+    private final InvariantChecker checker;
     private final RandomGenerator random;
     private final boolean mirrors;
     private final boolean choosy;
@@ -56,11 +56,11 @@ final class TraderHabits implements FrontDialer.Habits {
     private final HastyOperator operator;
     private final Set<String> considered = new HashSet<>();
 
-    TraderHabits(World world, Loop loop, SimCluster cluster, InvariantChecker referee, Setup setup) {
+    TraderHabits(World world, Loop loop, SimCluster cluster, InvariantChecker checker, Setup setup) {
         this.world = world;
         this.loop = loop;
         this.cluster = cluster;
-        this.referee = referee;
+        this.checker = checker;
         random = world.newRandom();
         mirrors = setup.varied() && random.nextBoolean();
         amendShare = drawShare(setup);
@@ -73,7 +73,7 @@ final class TraderHabits implements FrontDialer.Habits {
 
     @Override
     public Terms terms(PlannedOrder order) {
-        referee.submitting(order.clientOrderId());
+        checker.submitting(order.clientOrderId());
         Terms yes = choosy ? withChoices(order) : order.terms();
         if (!mirrors || order.clientOrderId().hashCode() % 2 == 0) {
             return yes;
@@ -91,7 +91,7 @@ final class TraderHabits implements FrontDialer.Habits {
 
     @Override
     public OrderUpdate hear(Order order) {
-        referee.heard(order);
+        checker.heard(order);
         operator.sees(order);
         if (amendShare > 0 && !order.terms().immediate() && considered.add(order.id())) {
             for (int number = 1; random.nextDouble() < amendShare; number++) {
@@ -143,8 +143,8 @@ final class TraderHabits implements FrontDialer.Habits {
         world.count(Whim.READ_ELSEWHERE);
         soon(channel -> channel.call(
                 front -> front.order(SimCluster.trader(heard.key().trader()), new OrderRef.ById(heard.id())),
-                read -> referee.read(heard, read),
-                refusal -> referee.denied("read-went-back", heard, refusal)));
+                read -> checker.read(heard, read),
+                refusal -> checker.denied("read-went-back", heard, refusal)));
     }
 
     private void amendLater(Order order, String id) {
@@ -156,7 +156,7 @@ final class TraderHabits implements FrontDialer.Habits {
                 front -> front.amend(SimCluster.trader(order.key().trader()), new OrderRef.ById(order.id()), amendment),
                 accepted -> {
                     world.count(Whim.AMENDED);
-                    referee.heard(accepted.order());
+                    checker.heard(accepted.order());
                 },
                 refusal -> world.count(Whim.AMENDMENT_REFUSED)));
     }
@@ -165,8 +165,8 @@ final class TraderHabits implements FrontDialer.Habits {
         world.count(Whim.LATE_REPEAT);
         soon(channel -> channel.call(
                 front -> front.submit(finished.key(), finished.submitted()),
-                accepted -> referee.repeated(finished, accepted),
-                refusal -> referee.denied("repeat-not-recognised", finished, refusal)));
+                accepted -> checker.repeated(finished, accepted),
+                refusal -> checker.denied("repeat-not-recognised", finished, refusal)));
     }
 
     private void soon(Consumer<Channel> request) {

@@ -37,13 +37,13 @@ record NettyNetwork(@Nullable TlsContexts tls, Executor resolver) implements Net
     public Listener listen(Loop loop, Address address, Supplier<Connection.Handler> handlers) {
         NettyLoop owner = (NettyLoop) loop;
         SslContext secure = tls == null ? null : tls.server();
-        int places = OpenFiles.lobbyPlaces(OpenFiles.max());
-        PendingConnections lobby = new PendingConnections(() -> places);
+        int places = OpenFiles.pendingMax(OpenFiles.max());
+        PendingConnections pendingConnections = new PendingConnections(() -> places);
         ChannelFuture bound = new ServerBootstrap()
                 .group(owner.eventLoop())
                 .channel(owner.usesEpoll() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true)
-                .handler(lobby)
+                .handler(pendingConnections)
                 .childOption(ChannelOption.TCP_NODELAY, true)
                 .childOption(ChannelOption.SO_KEEPALIVE, true)
                 .childOption(ChannelOption.RECVBUF_ALLOCATOR, oneReadEachTurn())
@@ -54,7 +54,9 @@ record NettyNetwork(@Nullable TlsContexts tls, Executor resolver) implements Net
                             channel.pipeline().addLast(secure.newHandler(channel.alloc()));
                         }
                         channel.pipeline()
-                                .addLast(new LobbyExit(lobby), new ChannelHandshake(owner, handlers, why -> {}));
+                                .addLast(
+                                        new PendingExit(pendingConnections),
+                                        new ChannelHandshake(owner, handlers, why -> {}));
                     }
                 })
                 .bind(address.host(), address.port())
@@ -115,12 +117,12 @@ record NettyNetwork(@Nullable TlsContexts tls, Executor resolver) implements Net
         return new AdaptiveRecvByteBufAllocator().maxMessagesPerRead(1);
     }
 
-    /** A connection leaves the lobby once its handler answers it or passes it on, and is then the handler's to bound. */
-    private static final class LobbyExit extends ChannelOutboundHandlerAdapter {
-        private final PendingConnections lobby;
+    /** A connection stops being pending once its handler answers it or passes it on, and is then the handler's to bound. */
+    private static final class PendingExit extends ChannelOutboundHandlerAdapter {
+        private final PendingConnections pendingConnections;
 
-        LobbyExit(PendingConnections lobby) {
-            this.lobby = lobby;
+        PendingExit(PendingConnections pendingConnections) {
+            this.pendingConnections = pendingConnections;
         }
 
         @Override
@@ -136,7 +138,7 @@ record NettyNetwork(@Nullable TlsContexts tls, Executor resolver) implements Net
         }
 
         private void leave(ChannelHandlerContext context) {
-            lobby.leave(context.channel());
+            pendingConnections.leave(context.channel());
             context.pipeline().remove(this);
         }
     }

@@ -5,9 +5,9 @@ import java.lang.management.ManagementFactory;
 
 /** The limit on this process's open files, {@code ulimit -n}. Every connection counts against it, and so does the log. */
 public final class OpenFiles {
-    private static final int LOBBY_MIN = 16;
-    private static final int LOBBY_MAX = 1_000;
-    private static final int FILES_PER_LOBBY_PLACE = 32;
+    private static final int PENDING_MIN = 16;
+    private static final int PENDING_MAX = 1_000;
+    private static final int FILES_PER_PENDING = 32;
 
     private OpenFiles() {}
 
@@ -18,7 +18,7 @@ public final class OpenFiles {
     }
 
     /** The size of the {@link PendingConnections} on each port that a {@link RealHost} listens on. */
-    public static int lobbyPlaces(long filesMax) {
-        return (int) Math.max(LOBBY_MIN, Math.min(LOBBY_MAX, filesMax / FILES_PER_LOBBY_PLACE));
+    public static int pendingMax(long filesMax) {
+        return (int) Math.max(PENDING_MIN, Math.min(PENDING_MAX, filesMax / FILES_PER_PENDING));
     }
 }

@@ -21,7 +21,7 @@ class LobbyTest {
                     .listen(host.newLoop("port"), new Address("127.0.0.1", 0), Echo::new)
                     .address()
                     .port();
-            for (int i = 0; i < OpenFiles.lobbyPlaces(OpenFiles.max()) + 3; i++) {
+            for (int i = 0; i < OpenFiles.pendingMax(OpenFiles.max()) + 3; i++) {
                 sockets.add(new Socket(InetAddress.getLoopbackAddress(), port));
                 sockets.get(i).setSoTimeout(30_000);
                 if (i == 0) {

@@ -23,13 +23,13 @@ public final class CopyClient {
     private final ReplicaGroup group;
     private final PeerPort port;
     private final LogFormat format;
-    private final DiskWorker chores;
+    private final DiskWorker diskWorker;
 
-    public CopyClient(ReplicaGroup group, PeerPort port, LogFormat format, DiskWorker chores) {
+    public CopyClient(ReplicaGroup group, PeerPort port, LogFormat format, DiskWorker diskWorker) {
         this.group = group;
         this.port = port;
         this.format = format;
-        this.chores = chores;
+        this.diskWorker = diskWorker;
     }
 
     /** Tries once. The result comes on the loop, and is empty if the link broke or the bytes were damaged. */
@@ -68,7 +68,7 @@ public final class CopyClient {
 
         @Override
         public void closed() {
-            chores.get(this::assemble, then);
+            diskWorker.get(this::assemble, then);
         }
 
         private void askForMore() {

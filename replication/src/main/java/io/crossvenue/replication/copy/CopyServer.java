@@ -18,18 +18,18 @@ public final class CopyServer implements Link.Handler {
     private static final int PIECE_BYTES = 512 << 10;
 
     private final LogFolder folder;
-    private final DiskWorker chores;
+    private final DiskWorker diskWorker;
     private @Nullable Link link;
     private @Nullable ByteBuffer rest;
     private boolean asked;
 
-    private CopyServer(LogFolder folder, DiskWorker chores) {
+    private CopyServer(LogFolder folder, DiskWorker diskWorker) {
         this.folder = folder;
-        this.chores = chores;
+        this.diskWorker = diskWorker;
     }
 
-    public static void serve(ReplicaGroup group, Peers peers, LogFolder folder, DiskWorker chores) {
-        peers.serve(group.service(SERVICE), group.loop(), () -> new CopyServer(folder, chores));
+    public static void serve(ReplicaGroup group, Peers peers, LogFolder folder, DiskWorker diskWorker) {
+        peers.serve(group.service(SERVICE), group.loop(), () -> new CopyServer(folder, diskWorker));
     }
 
     @Override
@@ -44,7 +44,7 @@ public final class CopyServer implements Link.Handler {
             sendPiece();
         } else {
             asked = true;
-            chores.get(() -> folder.format().encode(folder.copy(withLog)), bytes -> {
+            diskWorker.get(() -> folder.format().encode(folder.copy(withLog)), bytes -> {
                 rest = ByteBuffer.wrap(bytes);
                 sendPiece();
             });

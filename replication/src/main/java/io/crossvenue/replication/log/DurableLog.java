@@ -17,7 +17,7 @@ public final class DurableLog implements AutoCloseable {
     private final long generation;
     private final Deque<Waiter> waiters = new ArrayDeque<>();
 
-    private HardState promises;
+    private HardState hardState;
     private Position last;
     private long commitIndex;
     private @Nullable Splice unsent;
@@ -30,15 +30,20 @@ public final class DurableLog implements AutoCloseable {
 
     /** Carries on from a log that {@link LogFolder#install} has just written, and writes the first witness. */
     public DurableLog(
-            ReplicaGroup group, LogFolder folder, DiskWorker chores, Witness witness, LogBatch installed, long serial) {
+            ReplicaGroup group,
+            LogFolder folder,
+            DiskWorker diskWorker,
+            Witness witness,
+            LogBatch installed,
+            long serial) {
         this.loop = group.loop();
         this.syncs = new DiskWorker(group.host(), loop, "log-" + group.shard());
-        this.promises = installed.promises();
+        this.hardState = installed.hardState();
         this.last = installed.last();
         this.commitIndex = installed.commitIndex();
-        this.generation = promises.generation(group.rank());
+        this.generation = hardState.generation(group.rank());
         Options options = group.options();
-        Runnable prepareSpare = () -> chores.run(() -> folder.prepareSpare(options.segmentBytes()), () -> {});
+        Runnable prepareSpare = () -> diskWorker.run(() -> folder.prepareSpare(options.segmentBytes()), () -> {});
         this.writer = new LogWriter(folder, serial, witness, generation, options.sync(), prepareSpare);
         prepareSpare.run();
         unsent();
@@ -54,8 +59,8 @@ public final class DurableLog implements AutoCloseable {
         return generation;
     }
 
-    public HardState promises() {
-        return promises;
+    public HardState hardState() {
+        return hardState;
     }
 
     public Position last() {
@@ -63,8 +68,8 @@ public final class DurableLog implements AutoCloseable {
     }
 
     public void promise(HardState newer) {
-        if (!newer.equals(promises)) {
-            promises = newer;
+        if (!newer.equals(hardState)) {
+            hardState = newer;
             unsent();
         }
     }
@@ -112,7 +117,7 @@ public final class DurableLog implements AutoCloseable {
         if (unsent == null || !trouble().isEmpty()) {
             return;
         }
-        LogBatch batch = unsent.toBatch(promises, commitIndex);
+        LogBatch batch = unsent.toBatch(hardState, commitIndex);
         unsent = null;
         batchesSent++;
         if (writer.submit(new LogWriter.Write(batch, new LogWriter.Progress(batchesSent, bytesAppended, last)))) {

@@ -10,34 +10,34 @@ import java.util.List;
  *
  * @param commitIndex how far the log was known to be committed, so that a restart can apply that much at once
  */
-public record LogBatch(HardState promises, long commitIndex, Position base, List<RaftEntry> entries) {
+public record LogBatch(HardState hardState, long commitIndex, Position base, List<RaftEntry> entries) {
     public static LogBatch empty(int replicas) {
         return new LogBatch(HardState.none(replicas), 0, Position.START, List.of());
     }
 
     static LogBatch read(ByteBuffer from, int replicas) {
-        HardState promises = HardState.read(from, replicas);
+        HardState hardState = HardState.read(from, replicas);
         long commitIndex = BinaryFields.naturalLong(from);
         Position base = Position.read(from);
         List<RaftEntry> entries = RaftEntry.readAll(from, base.term());
-        LogBatch batch = new LogBatch(promises.withDoubts(Doubts.read(from)), commitIndex, base, entries);
+        LogBatch batch = new LogBatch(hardState.withDoubts(Doubts.read(from)), commitIndex, base, entries);
         BinaryFields.require(commitIndex <= batch.last().index(), "more is committed than was logged");
         return batch;
     }
 
     void write(ByteBuffer to) {
-        promises.write(to);
+        hardState.write(to);
         base.write(to.putLong(commitIndex));
         RaftEntry.writeAll(to, entries);
-        promises.doubts().write(to);
+        hardState.doubts().write(to);
     }
 
     int encodedBytes() {
-        return promises.encodedBytes()
+        return hardState.encodedBytes()
                 + Long.BYTES
                 + Position.BYTES
                 + RaftEntry.encodedBytes(entries)
-                + promises.doubts().encodedBytes();
+                + hardState.doubts().encodedBytes();
     }
 
     public Position last() {
@@ -51,8 +51,8 @@ public record LogBatch(HardState promises, long commitIndex, Position base, List
                 : new Position(entries.get(entries.size() - 1).term(), base.index() + entries.size());
     }
 
-    public LogBatch with(HardState newPromises) {
-        return new LogBatch(newPromises, commitIndex, base, entries);
+    public LogBatch with(HardState newHardState) {
+        return new LogBatch(newHardState, commitIndex, base, entries);
     }
 
     /** The log that is left once a snapshot at or past its base stands for all up to there. */
@@ -62,6 +62,6 @@ public record LogBatch(HardState promises, long commitIndex, Position base, List
         List<RaftEntry> rest = log.holds(snapshot)
                 ? entries.subList((int) (snapshot.index() - base.index()), entries.size())
                 : List.of();
-        return new LogBatch(promises, Math.max(commitIndex, snapshot.index()), snapshot, rest);
+        return new LogBatch(hardState, Math.max(commitIndex, snapshot.index()), snapshot, rest);
     }
 }

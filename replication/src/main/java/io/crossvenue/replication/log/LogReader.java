@@ -42,10 +42,10 @@ final class LogReader {
     }
 
     StoredLog stored(Snapshot snapshot) {
-        LogBatch log = entries.toBatch(newest.promises(), newest.commitIndex());
+        LogBatch log = entries.toBatch(newest.hardState(), newest.commitIndex());
         if (log.base().index() > snapshot.position().index()) {
-            LogBatch onlyPromises = format.emptyLog().with(log.promises());
-            return new StoredLog(ReplicaCopy.of(snapshot, onlyPromises), serial, StoredLog.Condition.DAMAGED);
+            LogBatch onlyHardState = format.emptyLog().with(log.hardState());
+            return new StoredLog(ReplicaCopy.of(snapshot, onlyHardState), serial, StoredLog.Condition.DAMAGED);
         }
         StoredLog.Condition unharmed = serial == 0 ? StoredLog.Condition.EMPTY : StoredLog.Condition.INTACT;
         return new StoredLog(ReplicaCopy.of(snapshot, log), serial, damaged ? StoredLog.Condition.DAMAGED : unharmed);

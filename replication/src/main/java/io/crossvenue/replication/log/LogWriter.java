@@ -68,7 +68,7 @@ final class LogWriter implements AutoCloseable {
                 last = next;
             }
             taken = last.progress;
-            write(merged.toBatch(last.batch.promises(), last.batch.commitIndex()));
+            write(merged.toBatch(last.batch.hardState(), last.batch.commitIndex()));
         }
         return taken;
     }
@@ -87,7 +87,12 @@ final class LogWriter implements AutoCloseable {
             folder.began(segment, batch);
         }
         witness.write(new Witness.Testimony(
-                generation, next, batch.promises().term(), batch.promises().vote(), batch.last(), batch.commitIndex()));
+                generation,
+                next,
+                batch.hardState().term(),
+                batch.hardState().vote(),
+                batch.last(),
+                batch.commitIndex()));
         serial = next;
         offset += bytes.length;
         inHand = null;

@@ -7,7 +7,7 @@ public record ReplicaCopy(Snapshot snapshot, LogBatch log) {
         return new ReplicaCopy(snapshot, log.after(snapshot.position()));
     }
 
-    public ReplicaCopy with(HardState promises) {
-        return new ReplicaCopy(snapshot, log.with(promises));
+    public ReplicaCopy with(HardState hardState) {
+        return new ReplicaCopy(snapshot, log.with(hardState));
     }
 }

@@ -32,7 +32,7 @@ final class Splice {
     }
 
     /** Hands over the entries, so nothing may be added afterwards. */
-    LogBatch toBatch(HardState promises, long commitIndex) {
-        return new LogBatch(promises, commitIndex, base, entries);
+    LogBatch toBatch(HardState hardState, long commitIndex) {
+        return new LogBatch(hardState, commitIndex, base, entries);
     }
 }

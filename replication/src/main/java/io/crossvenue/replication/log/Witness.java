@@ -24,7 +24,7 @@ public final class Witness implements AutoCloseable {
         /** Whether the folder holds everything that this replica has ever acknowledged. */
         public boolean vouchesFor(StoredLog stored, int rank) {
             return stored.condition() == StoredLog.Condition.INTACT
-                    && stored.copy().log().promises().generation(rank) == generation
+                    && stored.copy().log().hardState().generation(rank) == generation
                     && stored.serial() >= serial;
         }
     }

@@ -45,7 +45,7 @@ public final class Replication implements AutoCloseable {
     private final Path witnessDir;
     private final Options options;
     private final DataFolder folder;
-    private final DiskWorker chores;
+    private final DiskWorker diskWorker;
     private final PeerPort port;
     private final List<ShardReplica> replicas = new CopyOnWriteArrayList<>();
     private final List<Consumer<String>> awaitingIdentity = new ArrayList<>();
@@ -76,7 +76,7 @@ public final class Replication implements AutoCloseable {
         this.options = options;
         folder = new DataFolder(host.disk(), dataDir, membership);
         Loop portLoop = host.newLoop("peers");
-        chores = new DiskWorker(host, portLoop, "identity");
+        diskWorker = new DiskWorker(host, portLoop, "identity");
         port = new PeerPort(host, portLoop, network, membership, this::store);
         try {
             folder.openIdentity(portLoop.wallMicros(), this::write)
@@ -191,7 +191,7 @@ public final class Replication implements AutoCloseable {
     private void write(Identity identity, Runnable then) {
         latest = identity;
         // The latest is read on the worker, so that a write that had to be tried again cannot undo a later one.
-        chores.run(() -> folder.write(Objects.requireNonNull(latest)), then);
+        diskWorker.run(() -> folder.write(Objects.requireNonNull(latest)), then);
     }
 
     private void store(Identity identity) {

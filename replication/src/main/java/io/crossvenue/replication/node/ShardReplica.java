@@ -40,10 +40,10 @@ final class ShardReplica implements Replica, AutoCloseable {
     private final LogFolder folder;
     private final Witness witness;
     private final StateMachine machine;
-    private final DiskWorker chores;
+    private final DiskWorker diskWorker;
     private String waitingFor = "its log to be read";
     private boolean machineIsUsed;
-    private @Nullable RecoveryResponder informant;
+    private @Nullable RecoveryResponder responder;
     private @Nullable Recovery recovery;
     private @Nullable DurableLog log;
     private @Nullable RaftReplica raft;
@@ -56,16 +56,16 @@ final class ShardReplica implements Replica, AutoCloseable {
         this.folder = folder;
         this.witness = witness;
         this.machine = machine;
-        this.chores = new DiskWorker(group.host(), group.loop(), "files-" + group.shard());
+        this.diskWorker = new DiskWorker(group.host(), group.loop(), "files-" + group.shard());
     }
 
     void start() {
-        CopyServer.serve(group, port, folder, chores);
+        CopyServer.serve(group, port, folder, diskWorker);
         load();
     }
 
     private void load() {
-        chores.get(
+        diskWorker.get(
                 () -> new Found(folder.load(() -> group.count(ReplicationEvent.TORN_TAIL_CUT)), witness.read()),
                 this::judge);
     }
@@ -128,7 +128,7 @@ final class ShardReplica implements Replica, AutoCloseable {
 
     @Override
     public List<HistoryDoubt> doubts() {
-        return log == null ? List.of() : log.promises().doubts().newest();
+        return log == null ? List.of() : log.hardState().doubts().newest();
     }
 
     @Override
@@ -140,7 +140,7 @@ final class ShardReplica implements Replica, AutoCloseable {
         if (step.equals(FINISHED_ORDERS) && !machine.waitingFor().isEmpty()) {
             step = machine.waitingFor();
         }
-        String trouble = log == null ? chores.trouble() : log.trouble();
+        String trouble = log == null ? diskWorker.trouble() : log.trouble();
         return new ReplicaStatus("recovering", 0, -1, 0, false, trouble.isEmpty() ? step : trouble);
     }
 
@@ -168,7 +168,7 @@ final class ShardReplica implements Replica, AutoCloseable {
         recovery = new Recovery(
                 group,
                 port,
-                new CopyClient(group, port, folder.format(), chores),
+                new CopyClient(group, port, folder.format(), diskWorker),
                 stored,
                 witness,
                 copy -> recovered(copy, stored));
@@ -191,9 +191,9 @@ final class ShardReplica implements Replica, AutoCloseable {
 
     /** A snapshot can reach the disk before its term does. No vote left in that term, and none needs to. */
     private ReplicaCopy withSnapshotTerm(ReplicaCopy copy) {
-        HardState promises = copy.log().promises();
+        HardState hardState = copy.log().hardState();
         int term = copy.log().last().term();
-        return term > promises.term() ? copy.with(promises.withVote(term, group.self())) : copy;
+        return term > hardState.term() ? copy.with(hardState.withVote(term, group.self())) : copy;
     }
 
     private void recovered(ReplicaCopy copy, StoredLog before) {
@@ -201,13 +201,13 @@ final class ShardReplica implements Replica, AutoCloseable {
             waitingFor = FINISHED_ORDERS;
             machine.completeRecovery(() -> group.loop()
                     .execute(() -> join(
-                            copy.log().with(Objects.requireNonNull(recovery).promises()), serial)));
+                            copy.log().with(Objects.requireNonNull(recovery).hardState()), serial)));
         });
     }
 
     private void install(ReplicaCopy copy, StoredLog before, Consumer<Long> then) {
         waitingFor = "its log to be written";
-        chores.get(() -> folder.install(copy, before.serial()), serial -> {
+        diskWorker.get(() -> folder.install(copy, before.serial()), serial -> {
             if (copy.snapshot().exists() || machineIsUsed) {
                 machine.restore(copy.snapshot().state());
             }
@@ -219,8 +219,8 @@ final class ShardReplica implements Replica, AutoCloseable {
     /** The log's first write is what makes the witness. */
     private void join(LogBatch installed, long serial) {
         recovery = null;
-        log = new DurableLog(group, folder, chores, witness, installed, serial);
-        raft = new RaftReplica(group, port, folder, chores, log, installed, machine);
+        log = new DurableLog(group, folder, diskWorker, witness, installed, serial);
+        raft = new RaftReplica(group, port, folder, diskWorker, log, installed, machine);
         raft.start(installed.commitIndex(), () -> {
             group.count(ReplicationEvent.SUPERSEDED);
             startAgain(
@@ -237,17 +237,17 @@ final class ShardReplica implements Replica, AutoCloseable {
         raft = null;
         waitingFor = "its log to be read";
         leaving.stop();
-        Objects.requireNonNull(informant).close();
+        Objects.requireNonNull(responder).close();
         written.whenDurable(() -> {
             written.close();
             log = null;
             witness.retire();
-            chores.run(onDisk, this::load);
+            diskWorker.run(onDisk, this::load);
         });
     }
 
     private void servePeers() {
-        informant = RecoveryResponder.serve(group, port, this::answer);
+        responder = RecoveryResponder.serve(group, port, this::answer);
     }
 
     private void answer(int router, RecoveryRequest question, Consumer<DurableState> reply) {
@@ -255,8 +255,8 @@ final class ShardReplica implements Replica, AutoCloseable {
             recovery.answer(router, question, reply);
         } else if (raft != null && log != null) {
             raft.fence(router, question.claim());
-            DurableState standing = DurableState.of(log);
-            log.whenDurable(() -> reply.accept(standing));
+            DurableState durableState = DurableState.of(log);
+            log.whenDurable(() -> reply.accept(durableState));
             raft.fence(group.self(), question.yours());
         }
     }

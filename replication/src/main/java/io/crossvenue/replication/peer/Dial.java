@@ -40,9 +40,9 @@ final class Dial implements Link.Handler {
             handler.received(frame);
             return;
         }
-        HelloReply welcome = HelloReply.decode(frame);
-        directory.answered(router, welcome);
-        if (welcome.accepts()) {
+        HelloReply helloReply = HelloReply.decode(frame);
+        directory.answered(router, helloReply);
+        if (helloReply.accepts()) {
             accepted = true;
             link.establish(router, address);
             handler.opened(link);

@@ -113,21 +113,21 @@ final class Directory {
         return new HelloReply("", "", List.copyOf(replacements.values()));
     }
 
-    synchronized void answered(int router, HelloReply welcome) {
-        LinkFailure trouble = LinkFailure.after(welcome);
+    synchronized void answered(int router, HelloReply helloReply) {
+        LinkFailure trouble = LinkFailure.after(helloReply);
         troubles.put(router, trouble);
-        admitted |= welcome.accepts();
-        welcome.replacements().forEach(this::hear);
-        if (welcome.identity().matches(Identity.PATTERN)) {
-            toldIdentities.put(router, welcome.identity());
+        admitted |= helloReply.accepts();
+        helloReply.replacements().forEach(this::hear);
+        if (helloReply.identity().matches(Identity.PATTERN)) {
+            toldIdentities.put(router, helloReply.identity());
         } else if (!trouble.text().equals(LinkFailure.NOT_SERVING)
-                && !welcome.refusal().equals(loggedRefusals.put(router, welcome.refusal()))) {
+                && !helloReply.refusal().equals(loggedRefusals.put(router, helloReply.refusal()))) {
             LOG.warn("No link to {}", describe(router));
         }
         if (identity == null) {
             learnIdentity();
         } else if (trouble.kind() == LinkFailure.Kind.REPLACED
-                && contest.refused(welcome.holderAbsent(), clock.nowNs())) {
+                && contest.refused(helloReply.holderAbsent(), clock.nowNs())) {
             LOG.warn("The machine that replaced this one is gone, so this one is router {} again", membership.self());
             host.count(ReplicationEvent.SEAT_TAKEN_BACK);
             identity = seated(identity.cluster());

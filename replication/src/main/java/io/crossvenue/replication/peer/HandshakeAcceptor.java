@@ -56,23 +56,23 @@ final class HandshakeAcceptor {
         }
 
         private void answer(Hello hello) {
-            HelloReply welcome = directory.admit(hello);
+            HelloReply helloReply = directory.admit(hello);
             PeerService service = services.get(hello.service());
-            if (!welcome.accepts()) {
-                refuse(welcome);
+            if (!helloReply.accepts()) {
+                refuse(helloReply);
             } else if (service == null) {
                 refuse(HelloReply.refused(LinkFailure.NOT_SERVING));
             } else {
                 handshakes--;
                 FramedLink moved = new FramedLink(
-                        host, service.loop(), directory, Link.FRAME_BYTES_MAX, new Arrival(service, welcome));
+                        host, service.loop(), directory, Link.FRAME_BYTES_MAX, new Arrival(service, helloReply));
                 moved.establish(hello.from(), directory.addressOf(hello.from()));
                 link.moveTo(service.loop(), moved);
             }
         }
 
-        private void refuse(HelloReply welcome) {
-            link.send(welcome.encode());
+        private void refuse(HelloReply helloReply) {
+            link.send(helloReply.encode());
             link.close();
         }
     }
@@ -80,17 +80,17 @@ final class HandshakeAcceptor {
     /** Sends the welcome from the service's loop, so that no frame can arrive while the connection moves. */
     private static final class Arrival implements Link.Handler {
         private final PeerService service;
-        private final HelloReply welcome;
+        private final HelloReply helloReply;
         private Link.@Nullable Handler handler;
 
-        Arrival(PeerService service, HelloReply welcome) {
-            this.welcome = welcome;
+        Arrival(PeerService service, HelloReply helloReply) {
+            this.helloReply = helloReply;
             this.service = service;
         }
 
         @Override
         public void opened(Link link) {
-            link.send(welcome.encode());
+            link.send(helloReply.encode());
             handler = service.handlers().get();
             handler.opened(link);
         }

@@ -33,8 +33,8 @@ record LinkFailure(Kind kind, String text) {
     }
 
     /** A refusal is only words, so that routers of any release can read it. */
-    static LinkFailure after(HelloReply welcome) {
-        String why = welcome.accepts() ? NOT_SERVING : welcome.refusal();
+    static LinkFailure after(HelloReply helloReply) {
+        String why = helloReply.accepts() ? NOT_SERVING : helloReply.refusal();
         if (List.of(NOT_SERVING, ITS_DISK_IS_EMPTY, OWN_DISK_IS_EMPTY).contains(why)) {
             return new LinkFailure(Kind.STARTING, why);
         } else if (why.contains(REPLACED)) {

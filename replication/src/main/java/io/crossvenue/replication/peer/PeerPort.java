@@ -38,8 +38,8 @@ public final class PeerPort implements Peers {
     /** Binds the port. Call it from outside any loop. */
     public void open() {
         serve(PRESENCE, portLoop, () -> new Presence(1));
-        HandshakeAcceptor reception = new HandshakeAcceptor(host, portLoop, directory, services);
-        network.listen(portLoop, directory.addressOf(membership.self()), reception::accept);
+        HandshakeAcceptor acceptor = new HandshakeAcceptor(host, portLoop, directory, services);
+        network.listen(portLoop, directory.addressOf(membership.self()), acceptor::accept);
         portLoop.execute(
                 () -> membership.others().forEach(router -> keepLinked(router, PRESENCE, portLoop, new Presence(0))));
     }

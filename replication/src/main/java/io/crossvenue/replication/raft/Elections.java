@@ -19,11 +19,11 @@ final class Elections {
 
     private final ReplicaGroup group;
     private final MicroRaftNode node;
-    private final ReplicaLinks mesh;
+    private final ReplicaLinks links;
     private final DurableLog log;
     private final Runnable settle;
     private final RandomGenerator random;
-    private final ElectionTimeouts tolerance;
+    private final ElectionTimeouts timeouts;
     private Loop.Timer turn = () -> {};
     private int knownLeader = -1;
     private int knownTerm;
@@ -31,15 +31,15 @@ final class Elections {
     private int silentBeats;
 
     /** @param settle to be run after a timer has moved the node */
-    Elections(ReplicaGroup group, MicroRaftNode node, ReplicaLinks mesh, DurableLog log, Runnable settle) {
+    Elections(ReplicaGroup group, MicroRaftNode node, ReplicaLinks links, DurableLog log, Runnable settle) {
         this.group = group;
         this.node = node;
-        this.mesh = mesh;
+        this.links = links;
         this.log = log;
         this.settle = settle;
         this.random = group.host().newRandom();
         this.knownTerm = node.term();
-        this.tolerance = new ElectionTimeouts(group);
+        this.timeouts = new ElectionTimeouts(group);
     }
 
     /** Replicas that start together leave the first choice time to win, which spreads the shards' leaders. */
@@ -53,7 +53,7 @@ final class Elections {
 
     /** Silence is counted in beats of this loop, so that its own pauses are not held against another router. */
     int silentBeatsMax() {
-        return tolerance.silentBeatsMax();
+        return timeouts.silentBeatsMax();
     }
 
     void heardLeader() {
@@ -84,7 +84,7 @@ final class Elections {
             turn.cancel();
             failedTerms = 0;
             silentBeats = 0;
-            tolerance.leaderFound(knownTerm);
+            timeouts.leaderFound(knownTerm);
         } else {
             node.distrustLeader();
             standIn(patienceNs());
@@ -133,7 +133,7 @@ final class Elections {
     /** A preVote costs nothing, so it is repeated every beat. */
     private void stand() {
         standIn(group.beatNs());
-        if (mesh.reachesMajority() && log.isDurable()) {
+        if (links.reachesMajority() && log.isDurable()) {
             if (node.isCandidate()) {
                 node.standDown(node.term());
             }

@@ -20,7 +20,7 @@ final class FollowerReplicator {
 
     private final ReplicaGroup group;
     private final MicroRaftNode node;
-    private final ReplicaLinks mesh;
+    private final ReplicaLinks links;
     private final Snapshots snapshots;
     private final int follower;
     private final Deque<Sent> unanswered = new ArrayDeque<>();
@@ -34,10 +34,10 @@ final class FollowerReplicator {
     private record Sent(long lastIndex, int bytes) {}
 
     /** A new leader assumes that the follower has all but the entry that opens the term. */
-    FollowerReplicator(ReplicaGroup group, MicroRaftNode node, ReplicaLinks mesh, Snapshots snapshots, int follower) {
+    FollowerReplicator(ReplicaGroup group, MicroRaftNode node, ReplicaLinks links, Snapshots snapshots, int follower) {
         this.group = group;
         this.node = node;
-        this.mesh = mesh;
+        this.links = links;
         this.snapshots = snapshots;
         this.follower = follower;
         this.nextIndex = node.last().index();
@@ -70,7 +70,7 @@ final class FollowerReplicator {
 
     void pump() {
         while (!probing
-                && mesh.isLinked(follower)
+                && links.isLinked(follower)
                 && nextIndex <= node.last().index()
                 && unansweredBytes < WINDOW_BYTES
                 && unanswered.size() < WINDOW_MESSAGES) {
@@ -108,7 +108,7 @@ final class FollowerReplicator {
         if (node.positionAt(nextIndex - 1) == null) {
             Position saved = snapshots.saved();
             if (node.positionAt(saved.index()) != null) {
-                mesh.send(follower, new ReplicaMessage.Offer(saved));
+                links.send(follower, new ReplicaMessage.Offer(saved));
                 probeFrom(saved.index() + 1);
             }
         } else if (nextIndex < refusedIndex) {
@@ -136,7 +136,7 @@ final class FollowerReplicator {
     }
 
     private void send(Position base, List<RaftEntry> entries) {
-        mesh.send(
+        links.send(
                 follower,
                 new ReplicaMessage.Append(node.term(), base, node.commitIndex(), node.queryRound(), flow, entries));
     }

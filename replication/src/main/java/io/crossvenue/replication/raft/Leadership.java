@@ -21,7 +21,7 @@ final class Leadership {
 
     private final ReplicaGroup group;
     private final MicroRaftNode node;
-    private final ReplicaLinks mesh;
+    private final ReplicaLinks links;
     private final DurableLog log;
     private final Applier applier;
     private final IntUnaryOperator fitness;
@@ -38,21 +38,21 @@ final class Leadership {
     Leadership(
             ReplicaGroup group,
             MicroRaftNode node,
-            ReplicaLinks mesh,
+            ReplicaLinks links,
             DurableLog log,
             Applier applier,
             Snapshots snapshots,
             IntUnaryOperator fitness) {
         this.group = group;
         this.node = node;
-        this.mesh = mesh;
+        this.links = links;
         this.log = log;
         this.applier = applier;
         this.fitness = fitness;
         this.term = node.term();
         this.commitIndexAtBeat = node.last().index();
         group.others()
-                .forEach(router -> feeders.put(router, new FollowerReplicator(group, node, mesh, snapshots, router)));
+                .forEach(router -> feeders.put(router, new FollowerReplicator(group, node, links, snapshots, router)));
     }
 
     int term() {
@@ -102,21 +102,22 @@ final class Leadership {
             return false;
         }
         successor = feeders.values().stream()
-                .filter(feeder -> acceptable.test(feeder.follower()) && feeder.hasReached(commitIndexAtBeat))
-                .max(Comparator.comparingInt(feeder -> fitness.applyAsInt(feeder.follower())))
+                .filter(replicator ->
+                        acceptable.test(replicator.follower()) && replicator.hasReached(commitIndexAtBeat))
+                .max(Comparator.comparingInt(replicator -> fitness.applyAsInt(replicator.follower())))
                 .orElse(null);
         return successor != null;
     }
 
     void relink(int router) {
-        feeder(router).relink();
+        replicator(router).relink();
     }
 
     void received(int router, ReplicaMessage message) {
         if (message instanceof ReplicaMessage.Appended answer && answer.term() == term) {
-            feeder(router).answered(answer);
+            replicator(router).answered(answer);
         } else if (message instanceof ReplicaMessage.Mismatch answer && answer.term() == term) {
-            feeder(router).answered(answer);
+            replicator(router).answered(answer);
         }
     }
 
@@ -125,7 +126,7 @@ final class Leadership {
         feeders.values().forEach(FollowerReplicator::pump);
         Position last = node.last();
         if (successor != null && applier.applied().equals(last) && successor.hasReached(last.index())) {
-            mesh.send(successor.follower(), new ReplicaMessage.TakeOver(term, last));
+            links.send(successor.follower(), new ReplicaMessage.TakeOver(term, last));
             stepDown(ReplicationEvent.HANDED_OVER, "router " + successor.follower() + " takes over");
         }
     }
@@ -133,7 +134,7 @@ final class Leadership {
     void beat(int silentBeatsMax) {
         feeders.values().forEach(FollowerReplicator::beat);
         long answering = feeders.values().stream()
-                .filter(feeder -> feeder.silentBeats() <= silentBeatsMax)
+                .filter(replicator -> replicator.silentBeats() <= silentBeatsMax)
                 .count();
         if (answering + 1 < group.majority()) {
             stepDown(ReplicationEvent.MAJORITY_LOST, "a majority has stopped answering");
@@ -148,7 +149,7 @@ final class Leadership {
         commitIndexAtBeat = Math.max(commitIndexAtBeat, node.commitIndex());
     }
 
-    private FollowerReplicator feeder(int router) {
+    private FollowerReplicator replicator(int router) {
         return Objects.requireNonNull(feeders.get(router));
     }
 

@@ -42,13 +42,13 @@ final class MicroRaftNode {
     /** When two snapshots come close together, MicroRaft moves the start of its log back over entries that it has dropped. */
     private long compactedIndex;
 
-    /** @param outbox told of messages in the middle of MicroRaft's work, so it must only queue them */
+    /** @param raftSender told of messages in the middle of MicroRaft's work, so it must only queue them */
     MicroRaftNode(
             ReplicaGroup group,
             LogBatch restored,
             DurableLog log,
             Applier applier,
-            BiConsumer<Integer, ReplicaMessage> outbox) {
+            BiConsumer<Integer, ReplicaMessage> raftSender) {
         List<RaftEndpoint> endpoints =
                 group.routers().stream().<RaftEndpoint>map(RaftMember::new).toList();
         this.log = log;
@@ -67,7 +67,7 @@ final class MicroRaftNode {
                 .setRandom(new Random(0)) // Feeds only timers that never run.
                 .setStore(new StoreAdapter(log, this::last, index -> compactedIndex = Math.max(compactedIndex, index)))
                 .setStateMachine(applier)
-                .setTransport(transport(outbox))
+                .setTransport(transport(raftSender))
                 .build();
         state = raft.state();
     }
@@ -208,7 +208,7 @@ final class MicroRaftNode {
     }
 
     private RestoredRaftState restoredState(ReplicaGroup group, LogBatch restored) {
-        HardState promises = restored.promises();
+        HardState hardState = restored.hardState();
         return new RestoredRaftState(
                 MicroRaftTranslator.MODELS
                         .createRaftEndpointPersistentStateBuilder()
@@ -218,8 +218,8 @@ final class MicroRaftNode {
                 members,
                 MicroRaftTranslator.MODELS
                         .createRaftTermPersistentStateBuilder()
-                        .setTerm(promises.term())
-                        .setVotedFor(promises.vote() == HardState.NO_VOTE ? null : new RaftMember(promises.vote()))
+                        .setTerm(hardState.term())
+                        .setVotedFor(hardState.vote() == HardState.NO_VOTE ? null : new RaftMember(hardState.vote()))
                         .build(),
                 marker(restored.base()),
                 MicroRaftTranslator.logEntries(restored.base(), restored.entries()));
@@ -247,13 +247,13 @@ final class MicroRaftNode {
                 .build();
     }
 
-    private static Transport transport(BiConsumer<Integer, ReplicaMessage> outbox) {
+    private static Transport transport(BiConsumer<Integer, ReplicaMessage> raftSender) {
         return new Transport() {
             @Override
             public void send(RaftEndpoint target, RaftMessage message) {
                 ReplicaMessage own = MicroRaftTranslator.fromMicroRaft(message);
                 if (own != null) {
-                    outbox.accept(RaftMember.routerOf(target), own);
+                    raftSender.accept(RaftMember.routerOf(target), own);
                 }
             }
 

@@ -25,11 +25,11 @@ public final class RaftReplica {
     private final StateMachine machine;
     private final Snapshots snapshots;
     private final Applier applier;
-    private final ReplicaLinks mesh;
-    private final RaftSender outbox;
+    private final ReplicaLinks links;
+    private final RaftSender raftSender;
     private final MicroRaftNode node;
     private final Elections elections;
-    private final PreferredLeader homing;
+    private final PreferredLeader preferredLeader;
     private @Nullable Leadership leadership;
     private long leaderCommitIndex;
     private Runnable onSuperseded = () -> {};
@@ -41,7 +41,7 @@ public final class RaftReplica {
             ReplicaGroup group,
             PeerPort port,
             LogFolder folder,
-            DiskWorker chores,
+            DiskWorker diskWorker,
             DurableLog log,
             LogBatch restored,
             StateMachine machine) {
@@ -49,14 +49,14 @@ public final class RaftReplica {
         this.port = port;
         this.log = log;
         this.machine = machine;
-        snapshots = new Snapshots(group, folder, chores, new CopyClient(group, port, folder.format(), chores));
+        snapshots = new Snapshots(group, folder, diskWorker, new CopyClient(group, port, folder.format(), diskWorker));
         applier = new Applier(
-                machine, restored.base(), snapshots::save, () -> log.promises().term());
-        mesh = new ReplicaLinks(group, log, new Inputs());
-        outbox = new RaftSender(log, mesh);
-        node = new MicroRaftNode(group, restored, log, applier, outbox::add);
-        elections = new Elections(group, node, mesh, log, this::settle);
-        homing = new PreferredLeader(group);
+                machine, restored.base(), snapshots::save, () -> log.hardState().term());
+        links = new ReplicaLinks(group, log, new Inputs());
+        raftSender = new RaftSender(log, links);
+        node = new MicroRaftNode(group, restored, log, applier, raftSender::add);
+        elections = new Elections(group, node, links, log, this::settle);
+        preferredLeader = new PreferredLeader(group);
     }
 
     /** Joins the group. If it hears of a newer life of this router, it runs the task, which must {@link #stop} it. */
@@ -69,14 +69,14 @@ public final class RaftReplica {
         elections.start();
         node.start(commitIndex);
         settle();
-        mesh.open(port);
+        links.open(port);
         group.loop().schedule(group.beatNs(), this::beat);
     }
 
     /** Leaves Raft for good. Never call it from inside a call to the state machine. */
     public void stop() {
         stopped = true;
-        mesh.close(port);
+        links.close(port);
         elections.stop();
         snapshots.stop();
         node.standDown(node.term());
@@ -96,7 +96,7 @@ public final class RaftReplica {
     }
 
     public void handOver() {
-        homing.holdBack();
+        preferredLeader.holdBack();
         lead(node.term(), leading -> leading.handOver(router -> true));
     }
 
@@ -113,7 +113,7 @@ public final class RaftReplica {
 
     /** Shuts out the router's earlier generations. That is durable with the log's next sync. */
     public void fence(int router, long generation) {
-        mesh.fence(router, generation);
+        links.fence(router, generation);
     }
 
     public ReplicaStatus status() {
@@ -137,9 +137,9 @@ public final class RaftReplica {
             return log.trouble();
         } else if (node.leader() < 0) {
             List<Integer> missing = group.others().stream()
-                    .filter(router -> !mesh.isLinked(router))
+                    .filter(router -> !links.isLinked(router))
                     .toList();
-            return mesh.reachesMajority() ? "an election" : "a majority; there is no link to " + port.explain(missing);
+            return links.reachesMajority() ? "an election" : "a majority; there is no link to " + port.explain(missing);
         } else if (node.leads()) {
             return leadership != null && leadership.isServing() ? "" : "a majority to sync the first entry of its term";
         } else if (snapshots.isFetching()) {
@@ -182,8 +182,9 @@ public final class RaftReplica {
         elections.beat();
         // A leader outlasts its followers' patience a little, so that it never leaves while they would still follow.
         ifLeading(leading -> leading.beat(elections.silentBeatsMax() + 1));
-        if (homing.beat(node.leader() >= 0 && !node.leads() && waitingFor().isEmpty() && !isFitter(node.leader()))) {
-            mesh.send(node.leader(), new ReplicaMessage.Reclaim());
+        if (preferredLeader.beat(
+                node.leader() >= 0 && !node.leads() && waitingFor().isEmpty() && !isFitter(node.leader()))) {
+            links.send(node.leader(), new ReplicaMessage.Reclaim());
         }
         settle();
         group.loop().schedule(group.beatNs(), this::beat);
@@ -194,7 +195,7 @@ public final class RaftReplica {
         if (stopped) {
             return;
         }
-        outbox.release(node, false);
+        raftSender.release(node, false);
         log.committed(node.commitIndex());
         do {
             followRole();
@@ -222,7 +223,7 @@ public final class RaftReplica {
         }
         if (leadership == null && node.leads()) {
             group.count(ReplicationEvent.ELECTED);
-            leadership = new Leadership(group, node, mesh, log, applier, snapshots, machine::fitness);
+            leadership = new Leadership(group, node, links, log, applier, snapshots, machine::fitness);
         }
     }
 
@@ -244,12 +245,12 @@ public final class RaftReplica {
 
     /** MicroRaft would repeat its vote to a later life of the router that it voted for. */
     private boolean hasSpentVote(int router, ReplicaMessage message) {
-        HardState promises = log.promises();
+        HardState hardState = log.hardState();
         return message instanceof ReplicaMessage.RequestVote request
                 && request.kind() != ReplicaMessage.VoteKind.PRE_VOTE
-                && request.term() == promises.term()
-                && promises.vote() != HardState.NO_VOTE
-                && promises.vote() != router;
+                && request.term() == hardState.term()
+                && hardState.vote() != HardState.NO_VOTE
+                && hardState.vote() != router;
     }
 
     private void follow(int router, ReplicaMessage.Append append) {
@@ -258,7 +259,7 @@ public final class RaftReplica {
             elections.heardLeader();
             leaderCommitIndex = append.commitIndex();
         }
-        outbox.release(node, append.entries().isEmpty());
+        raftSender.release(node, append.entries().isEmpty());
         log.flush(); // Before applying, which the leader is not waiting for.
     }
 
@@ -298,7 +299,7 @@ public final class RaftReplica {
                     snapshots.fetch(router, RaftReplica.this::install);
                 }
             } else if (hasSpentVote(router, message)) {
-                outbox.add(router, new ReplicaMessage.Vote(false, node.term(), false));
+                raftSender.add(router, new ReplicaMessage.Vote(false, node.term(), false));
             } else if (message instanceof ReplicaMessage.Reclaim) {
                 ifLeading(leading -> leading.handOver(follower -> follower == router));
             } else if (message instanceof ReplicaMessage.Vote vote && vote.preVote() && !vote.granted()) {

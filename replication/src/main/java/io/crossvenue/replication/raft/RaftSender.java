@@ -14,14 +14,14 @@ final class RaftSender {
     private static final int HELD_MAX = 10_000;
 
     private final DurableLog log;
-    private final ReplicaLinks mesh;
+    private final ReplicaLinks links;
     private final Deque<Addressed> queue = new ArrayDeque<>();
 
     private record Addressed(int router, ReplicaMessage message) {}
 
-    RaftSender(DurableLog log, ReplicaLinks mesh) {
+    RaftSender(DurableLog log, ReplicaLinks links) {
         this.log = log;
-        this.mesh = mesh;
+        this.links = links;
     }
 
     void add(int router, ReplicaMessage message) {
@@ -34,30 +34,30 @@ final class RaftSender {
             int router = next.router;
             ReplicaMessage message = next.message;
             if (message instanceof Mismatch mismatch) {
-                mesh.send(router, withHint(mismatch, node));
+                links.send(router, withHint(mismatch, node));
             } else if (isPromise(message)) {
                 if (heartbeat
                         && message instanceof Appended appended
                         && !log.isDurable()
                         && log.trouble().isEmpty()) {
                     // A slow disk delays commits. It need not delay reads, or make the leader think that it is alone.
-                    mesh.send(router, new Appended(appended.term(), 0, appended.query(), 0));
+                    links.send(router, new Appended(appended.term(), 0, appended.query(), 0));
                 }
                 if (log.waiterCount() < HELD_MAX) {
                     sendWhenDurable(router, message);
                 }
             } else {
-                mesh.send(router, message);
+                links.send(router, message);
             }
         }
     }
 
     /** An answer to one life of a router is not for the next. */
     private void sendWhenDurable(int router, ReplicaMessage message) {
-        long generation = mesh.generationOf(router);
+        long generation = links.generationOf(router);
         log.whenDurable(() -> {
-            if (mesh.generationOf(router) == generation) {
-                mesh.send(router, message);
+            if (links.generationOf(router) == generation) {
+                links.send(router, message);
             }
         });
     }

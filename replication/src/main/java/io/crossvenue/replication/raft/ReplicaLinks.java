@@ -94,23 +94,23 @@ final class ReplicaLinks {
         if (generation <= generationOf(router) || closed) {
             return;
         }
-        HardState promises = log.promises().withGeneration(group.rankOf(router), generation);
+        HardState hardState = log.hardState().withGeneration(group.rankOf(router), generation);
         // A vote was given for one life's log. The next life may stand in the same term with a shorter one.
-        log.promise(promises.vote() == router ? promises.withVote(promises.term(), group.self()) : promises);
+        log.promise(hardState.vote() == router ? hardState.withVote(hardState.term(), group.self()) : hardState);
         tellAll();
         drop(router);
         listener.superseded(router);
     }
 
     long generationOf(int router) {
-        return log.promises().generation(group.rankOf(router));
+        return log.hardState().generation(group.rankOf(router));
     }
 
     private void hear(ReplicaMessage.Known known) {
         BinaryFields.require(known.generations().size() == group.routers().size(), "the number of replicas is wrong");
-        Doubts before = log.promises().doubts();
-        log.promise(log.promises().withDoubts(known.doubts()));
-        if (!log.promises().doubts().equals(before)) {
+        Doubts before = log.hardState().doubts();
+        log.promise(log.hardState().withDoubts(known.doubts()));
+        if (!log.hardState().doubts().equals(before)) {
             tellAll();
             listener.doubtsChanged();
         }
@@ -125,7 +125,7 @@ final class ReplicaLinks {
         send(
                 router,
                 new ReplicaMessage.Known(
-                        log.promises().generations(), log.promises().doubts()));
+                        log.hardState().generations(), log.hardState().doubts()));
     }
 
     private void drop(int router) {

@@ -16,17 +16,17 @@ import org.jspecify.annotations.Nullable;
 final class Snapshots {
     private final ReplicaGroup group;
     private final LogFolder folder;
-    private final DiskWorker chores;
+    private final DiskWorker diskWorker;
     private final CopyClient copies;
     private boolean saving;
     private @Nullable Runnable nextSave;
     private boolean fetching;
     private volatile boolean stopped;
 
-    Snapshots(ReplicaGroup group, LogFolder folder, DiskWorker chores, CopyClient copies) {
+    Snapshots(ReplicaGroup group, LogFolder folder, DiskWorker diskWorker, CopyClient copies) {
         this.group = group;
         this.folder = folder;
-        this.chores = chores;
+        this.diskWorker = diskWorker;
         this.copies = copies;
     }
 
@@ -40,7 +40,7 @@ final class Snapshots {
 
     /** Saves one at a time. Of those that wait, only the latest is kept. */
     void save(Position position, Supplier<byte[]> state) {
-        nextSave = () -> chores.get(() -> new Snapshot(position, state.get()), this::write);
+        nextSave = () -> diskWorker.get(() -> new Snapshot(position, state.get()), this::write);
         saveNext();
     }
 
@@ -52,7 +52,7 @@ final class Snapshots {
         fetching = true;
         copies.fetch(router, false, copy -> {
             Snapshot snapshot = copy.map(ReplicaCopy::snapshot).orElse(Snapshot.NONE);
-            chores.run(() -> store(snapshot), () -> {
+            diskWorker.run(() -> store(snapshot), () -> {
                 fetching = false;
                 then.accept(snapshot);
             });
@@ -71,7 +71,7 @@ final class Snapshots {
     }
 
     private void write(Snapshot snapshot) {
-        chores.run(() -> store(snapshot), () -> {
+        diskWorker.run(() -> store(snapshot), () -> {
             group.count(ReplicationEvent.SNAPSHOT_SAVED);
             saving = false;
             saveNext();

@@ -16,12 +16,12 @@ import java.util.function.Supplier;
 
 /**
  * Passes MicroRaft's writes to the log without waiting for the disk. MicroRaft takes them to be synced, so {@link
- * Outbox} holds back every vote and acknowledgement until they are.
+ * RaftSender} holds back every vote and acknowledgement until they are.
  */
 record StoreAdapter(DurableLog log, Supplier<Position> lastInMemory, LongConsumer onCompacted) implements RaftStore {
     @Override
     public void persistAndFlushTerm(RaftTermPersistentState state) {
-        log.promise(log.promises().withVote(state.getTerm(), RaftMember.routerOf(state.getVotedFor())));
+        log.promise(log.hardState().withVote(state.getTerm(), RaftMember.routerOf(state.getVotedFor())));
     }
 
     /** Called before the entries join the log in memory. */

@@ -14,7 +14,7 @@ import io.crossvenue.replication.log.StoredLog;
  */
 public record DurableState(
         long generation,
-        HardState promises,
+        HardState hardState,
         Position last,
         StoredLog.Condition condition,
         Position witnessed,
@@ -31,7 +31,7 @@ public record DurableState(
     public static DurableState of(DurableLog log) {
         return new DurableState(
                 log.generation(),
-                log.promises(),
+                log.hardState(),
                 log.last(),
                 StoredLog.Condition.INTACT,
                 Position.START,

@@ -48,11 +48,11 @@ public final class Recovery implements RecoveryResponder.Source {
     private final Consumer<ReplicaCopy> onChosen;
     private final RandomGenerator random;
     private final Set<Integer> vouched = new TreeSet<>();
-    private final RecoveryRounds inquiry;
+    private final RecoveryRounds rounds;
     private final StoredLog own;
     private final Witness witness;
     private final Witness.@Nullable Testimony testimony;
-    private HardState promises;
+    private HardState hardState;
     private long claim;
     /** False from a verdict until the next round, if there is one. */
     private boolean asking;
@@ -77,16 +77,16 @@ public final class Recovery implements RecoveryResponder.Source {
         this.testimony = witness.read();
         this.onChosen = onChosen;
         this.random = group.host().newRandom();
-        this.promises = own.copy().log().promises();
-        this.inquiry = new RecoveryRounds(group, this::generationOf, new Answers());
+        this.hardState = own.copy().log().hardState();
+        this.rounds = new RecoveryRounds(group, this::generationOf, new Answers());
         if (testimony != null) {
             raiseTerm(testimony.term());
-            promises = promises.withGeneration(group.rank(), testimony.generation());
+            hardState = hardState.withGeneration(group.rank(), testimony.generation());
         }
     }
 
     public void start() {
-        inquiry.open(port);
+        rounds.open(port);
         ask();
     }
 
@@ -97,47 +97,47 @@ public final class Recovery implements RecoveryResponder.Source {
     }
 
     /** All that has been heard, with peers' claims made since the log was chosen. */
-    public HardState promises() {
-        return promises;
+    public HardState hardState() {
+        return hardState;
     }
 
     public String waitingFor() {
-        RecoveryResponses survey = survey(inquiry.answers());
-        List<Integer> unreached = survey.silent().stream()
-                .filter(router -> !inquiry.isLinked(router))
+        RecoveryResponses responses = responses(rounds.answers());
+        List<Integer> unreached = responses.silent().stream()
+                .filter(router -> !rounds.isLinked(router))
                 .toList();
         if (holdsAbandonedHistory()) {
             return NextStep.after(
                     "an operator; the shard was vouched for without this router, so its folder may hold history that"
                             + " the others have given up",
                     NextStep.emptyTheFolder(group.self()));
-        } else if (!asking || survey.isComplete()) {
+        } else if (!asking || responses.isComplete()) {
             return waitingFor.isEmpty() ? "its peers to confirm" : waitingFor;
         } else if (!unreached.isEmpty()) {
             return "an answer from " + port.explain(unreached);
-        } else if (!survey.outdated().isEmpty()) {
+        } else if (!responses.outdated().isEmpty()) {
             return NextStep.after(
-                    "routers " + survey.outdated() + " to begin their own recovery",
-                    NextStep.followStatusOf(survey.outdated()));
+                    "routers " + responses.outdated() + " to begin their own recovery",
+                    NextStep.followStatusOf(responses.outdated()));
         }
         // Each new round has silent peers for a moment, which must not hide the last verdict.
-        return waitingFor.isEmpty() ? "an answer from " + port.explain(survey.silent()) : waitingFor;
+        return waitingFor.isEmpty() ? "an answer from " + port.explain(responses.silent()) : waitingFor;
     }
 
     /** A claim is kept only in memory: if this process dies, the next one recovers too, and hears it from the others. */
     @Override
     public void answer(int router, RecoveryRequest question, Consumer<DurableState> reply) {
-        promises = promises.withGeneration(group.rankOf(router), question.claim());
-        reply.accept(standing());
+        hardState = hardState.withGeneration(group.rankOf(router), question.claim());
+        reply.accept(durableState());
     }
 
-    private DurableState standing() {
+    private DurableState durableState() {
         LogBatch log = own.copy().log();
-        long generation = claim > 0 ? claim : log.promises().generation(group.rank());
+        long generation = claim > 0 ? claim : log.hardState().generation(group.rank());
         if (testimony != null && !port.wasReplaced()) {
             return new DurableState(
                     generation,
-                    promises,
+                    hardState,
                     log.last(),
                     own.condition(),
                     testimony.last(),
@@ -149,12 +149,12 @@ public final class Recovery implements RecoveryResponder.Source {
                 ? StoredLog.Condition.DAMAGED
                 : own.condition();
         return new DurableState(
-                generation, promises, log.last(), condition, Position.START, 0, DurableState.Phase.UNWITNESSED);
+                generation, hardState, log.last(), condition, Position.START, 0, DurableState.Phase.UNWITNESSED);
     }
 
     private void ask() {
         asking = true;
-        inquiry.nextRound(claim);
+        rounds.nextRound(claim);
         consider();
     }
 
@@ -162,13 +162,13 @@ public final class Recovery implements RecoveryResponder.Source {
         if (!asking || holdsAbandonedHistory()) {
             return;
         }
-        RecoveryResponses all = survey(inquiry.answers());
-        RecoveryResponses confirmed = survey(inquiry.confirmations());
+        RecoveryResponses all = responses(rounds.answers());
+        RecoveryResponses confirmed = responses(rounds.confirmations());
         if (claim == 0 || generationOf(group.self()) > claim) {
             if (all.allowsAClaim()) {
                 witness.retire(); // Its generation is about to be shut out, even if the right disk is then put back.
                 claim = Generations.claimAbove(generationOf(group.self()), wallMicros(), random);
-                promises = promises.withGeneration(group.rank(), claim);
+                hardState = hardState.withGeneration(group.rank(), claim);
                 ask();
             }
         } else if (confirmed.isComplete()) {
@@ -176,7 +176,7 @@ public final class Recovery implements RecoveryResponder.Source {
             if (!confirmed.missing().isEmpty() && confirmed.hasWorkingMajority()) {
                 group.count(ReplicationEvent.RECOVERED_FROM_A_MAJORITY);
             }
-            act(new RecoveryDecision(confirmed, standing()));
+            act(new RecoveryDecision(confirmed, durableState()));
         } else if (all.isComplete()) {
             ask();
         }
@@ -187,37 +187,37 @@ public final class Recovery implements RecoveryResponder.Source {
         return Generations.isWrittenOff(generationOf(group.self())) && own.condition() != StoredLog.Condition.EMPTY;
     }
 
-    private RecoveryResponses survey(NavigableMap<Integer, DurableState> answers) {
+    private RecoveryResponses responses(NavigableMap<Integer, DurableState> answers) {
         Set<Integer> excused =
-                vouched.stream().filter(router -> !inquiry.isLinked(router)).collect(Collectors.toSet());
-        return new RecoveryResponses(group, promises, answers, excused);
+                vouched.stream().filter(router -> !rounds.isLinked(router)).collect(Collectors.toSet());
+        return new RecoveryResponses(group, hardState, answers, excused);
     }
 
-    private void act(RecoveryDecision verdict) {
+    private void act(RecoveryDecision decision) {
         // One operator's word serves all the replicas that were waiting for it.
         boolean acceptedElsewhere = lossSerial() > lossWhenObjected;
         Optional<RecoveryDecision.Objection> objection =
-                verdict.objection(acceptedElsewhere ? Set.of(group.self()) : vouched);
+                decision.objection(acceptedElsewhere ? Set.of(group.self()) : vouched);
         if (objection.isPresent()) {
             lossWhenObjected = lossSerial();
             group.count(objection.get().event());
             askLater(objection.get().waitingFor());
             return;
         }
-        long serial = Math.max(promises.doubts().highestSerial() + 1, claim);
-        verdict.unwitnessedStart(serial).ifPresent(this::doubt);
+        long serial = Math.max(hardState.doubts().highestSerial() + 1, claim);
+        decision.unwitnessedStart(serial).ifPresent(this::doubt);
         if (!acceptedElsewhere) {
-            verdict.loss(serial).ifPresent(this::doubt);
+            decision.loss(serial).ifPresent(this::doubt);
         }
-        for (int router : verdict.absent()) {
-            promises = promises.withGeneration(
+        for (int router : decision.absent()) {
+            hardState = hardState.withGeneration(
                     group.rankOf(router), Generations.writeOff(generationOf(router), wallMicros()));
         }
-        take(verdict);
+        take(decision);
     }
 
-    private void take(RecoveryDecision verdict) {
-        List<Integer> sources = verdict.sources();
+    private void take(RecoveryDecision decision) {
+        List<Integer> sources = decision.sources();
         if (sources.contains(group.self())) {
             choose(own.copy(), ReplicationEvent.RECOVERED_OWN_LOG);
             return;
@@ -225,7 +225,7 @@ public final class Recovery implements RecoveryResponder.Source {
         int source = sources.get(random.nextInt(sources.size()));
         waitingFor = "a copy of the log of router " + source;
         copies.fetch(source, true, copy -> {
-            if (copy.isPresent() && !verdict.newest().isAfter(copy.get().log().last())) {
+            if (copy.isPresent() && !decision.newest().isAfter(copy.get().log().last())) {
                 choose(newerSnapshotWith(copy.get()), ReplicationEvent.RECOVERED_PEER_LOG);
             } else {
                 askLater(waitingFor);
@@ -241,9 +241,9 @@ public final class Recovery implements RecoveryResponder.Source {
     private void choose(ReplicaCopy copy, ReplicationEvent event) {
         LOG.info("Shard {}: recovered up to {}", group.shard(), copy.log().last());
         group.count(event);
-        inquiry.close();
+        rounds.close();
         raiseTerm(copy.log().last().term());
-        onChosen.accept(copy.with(promises));
+        onChosen.accept(copy.with(hardState));
     }
 
     private void askLater(String reason) {
@@ -255,20 +255,20 @@ public final class Recovery implements RecoveryResponder.Source {
     }
 
     private void doubt(HistoryDoubt doubt) {
-        promises = promises.withDoubts(Doubts.of(doubt));
+        hardState = hardState.withDoubts(Doubts.of(doubt));
     }
 
     private long lossSerial() {
-        return promises.doubts().serialOf(HistoryDoubt.Kind.LOSS);
+        return hardState.doubts().serialOf(HistoryDoubt.Kind.LOSS);
     }
 
     /** It may have voted in any term up to the highest that anyone knows, so its vote there counts as spent. */
     private void raiseTerm(int term) {
-        promises = promises.withVote(Math.max(term, promises.term()), group.self());
+        hardState = hardState.withVote(Math.max(term, hardState.term()), group.self());
     }
 
     private long generationOf(int router) {
-        return promises.generation(group.rankOf(router));
+        return hardState.generation(group.rankOf(router));
     }
 
     private long wallMicros() {
@@ -277,11 +277,13 @@ public final class Recovery implements RecoveryResponder.Source {
 
     private final class Answers implements RecoveryRounds.Listener {
         @Override
-        public void heard(DurableState standing) {
-            raiseTerm(Math.max(standing.promises().term(), standing.last().term()));
-            promises = promises.withDoubts(standing.promises().doubts());
+        public void heard(DurableState durableState) {
+            raiseTerm(Math.max(
+                    durableState.hardState().term(), durableState.last().term()));
+            hardState = hardState.withDoubts(durableState.hardState().doubts());
             for (int rank = 0; rank < group.routers().size(); rank++) {
-                promises = promises.withGeneration(rank, standing.promises().generation(rank));
+                hardState =
+                        hardState.withGeneration(rank, durableState.hardState().generation(rank));
             }
         }
 

@@ -27,11 +27,11 @@ final class RecoveryDecision {
     /** Why a replica stays out. */
     record Objection(ReplicationEvent event, String waitingFor) {}
 
-    RecoveryDecision(RecoveryResponses survey, DurableState own) {
-        group = survey.group();
-        standings = survey.current();
+    RecoveryDecision(RecoveryResponses responses, DurableState own) {
+        group = responses.group();
+        standings = responses.current();
         standings.put(group.self(), own);
-        absent = survey.hasWorkingMajority() ? List.of() : survey.missing();
+        absent = responses.hasWorkingMajority() ? List.of() : responses.missing();
         newest = highest(DurableState::last);
     }
 
@@ -41,7 +41,7 @@ final class RecoveryDecision {
 
     /** The routers whose logs end at {@link #newest}. */
     List<Integer> sources() {
-        return routers(standing -> standing.last().equals(newest));
+        return routers(durableState -> durableState.last().equals(newest));
     }
 
     /** The routers that the recovery goes on without, on an operator's word alone. */
@@ -51,7 +51,7 @@ final class RecoveryDecision {
 
     /** @param vouched routers whose losses an operator has accepted. This router's own number stands for all losses. */
     Optional<Objection> objection(Set<Integer> vouched) {
-        if (routers(standing -> standing.condition() != StoredLog.Condition.EMPTY)
+        if (routers(durableState -> durableState.condition() != StoredLog.Condition.EMPTY)
                 .isEmpty()) {
             return object(
                     ReplicationEvent.TOO_MANY_DISKS_LOST,
@@ -61,7 +61,7 @@ final class RecoveryDecision {
             return Optional.empty();
         }
         Position witnessed = Objects.requireNonNull(standings.get(group.self())).witnessed();
-        List<Integer> forgetful = routers(standing -> standing.hasForgotten(newest)).stream()
+        List<Integer> forgetful = routers(durableState -> durableState.hasForgotten(newest)).stream()
                 .filter(router -> !vouched.contains(router))
                 .toList();
         if (witnessed.isAfter(newest)) {
@@ -106,8 +106,8 @@ final class RecoveryDecision {
     }
 
     private List<Integer> unproven() {
-        List<Integer> answered = routers(
-                standing -> standing.phase() == DurableState.Phase.UNWITNESSED || standing.hasForgotten(newest));
+        List<Integer> answered = routers(durableState ->
+                durableState.phase() == DurableState.Phase.UNWITNESSED || durableState.hasForgotten(newest));
         return Stream.concat(answered.stream(), absent.stream()).sorted().toList();
     }
 

@@ -33,9 +33,9 @@ public final class RecoveryResponder {
     }
 
     public static RecoveryResponder serve(ReplicaGroup group, PeerPort port, Source source) {
-        RecoveryResponder informant = new RecoveryResponder(group, port, source);
-        port.serve(group.service(SERVICE), group.loop(), () -> informant.new Interview());
-        return informant;
+        RecoveryResponder responder = new RecoveryResponder(group, port, source);
+        port.serve(group.service(SERVICE), group.loop(), () -> responder.new Interview());
+        return responder;
     }
 
     /** To its peers, a replica that starts again must look like another process. */
@@ -65,7 +65,7 @@ public final class RecoveryResponder {
             source.answer(
                     from.router(),
                     question,
-                    standing -> from.send(new RecoveryResponse(question.round(), standing).encode()));
+                    durableState -> from.send(new RecoveryResponse(question.round(), durableState).encode()));
         }
 
         @Override

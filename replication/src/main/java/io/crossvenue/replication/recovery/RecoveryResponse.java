@@ -10,39 +10,39 @@ import java.nio.ByteBuffer;
 import java.util.List;
 
 /** The reply to a {@link RecoveryRequest} of the same round. */
-record RecoveryResponse(long round, DurableState standing) {
+record RecoveryResponse(long round, DurableState durableState) {
     private static final List<StoredLog.Condition> CONDITIONS =
             List.of(StoredLog.Condition.INTACT, StoredLog.Condition.DAMAGED, StoredLog.Condition.EMPTY);
     private static final List<Phase> PHASES = List.of(Phase.VOTING, Phase.WITNESSED, Phase.UNWITNESSED);
     private static final int FIXED_BYTES = 3 * Long.BYTES + 2 * Position.BYTES + 2;
 
     byte[] encode() {
-        HardState promises = standing.promises();
+        HardState hardState = durableState.hardState();
         return BinaryFields.write(
-                FIXED_BYTES + promises.encodedBytes() + promises.doubts().encodedBytes(), to -> {
-                    promises.write(to.putLong(round).putLong(standing.generation()));
-                    standing.last().write(to);
-                    standing.witnessed().write(to.put((byte) CONDITIONS.indexOf(standing.condition())));
-                    to.putLong(standing.witnessedCommitIndex());
-                    promises.doubts().write(to.put((byte) PHASES.indexOf(standing.phase())));
+                FIXED_BYTES + hardState.encodedBytes() + hardState.doubts().encodedBytes(), to -> {
+                    hardState.write(to.putLong(round).putLong(durableState.generation()));
+                    durableState.last().write(to);
+                    durableState.witnessed().write(to.put((byte) CONDITIONS.indexOf(durableState.condition())));
+                    to.putLong(durableState.witnessedCommitIndex());
+                    hardState.doubts().write(to.put((byte) PHASES.indexOf(durableState.phase())));
                 });
     }
 
     static RecoveryResponse decode(byte[] frame, int replicas) {
         return BinaryFields.parse(
                 ByteBuffer.wrap(frame),
-                from -> new RecoveryResponse(BinaryFields.naturalLong(from), readStanding(from, replicas)));
+                from -> new RecoveryResponse(BinaryFields.naturalLong(from), readDurableState(from, replicas)));
     }
 
-    private static DurableState readStanding(ByteBuffer from, int replicas) {
+    private static DurableState readDurableState(ByteBuffer from, int replicas) {
         long generation = BinaryFields.naturalLong(from);
-        HardState promises = HardState.read(from, replicas);
+        HardState hardState = HardState.read(from, replicas);
         Position last = Position.read(from);
         StoredLog.Condition condition = BinaryFields.oneOf(from, CONDITIONS);
         Position witnessed = Position.read(from);
         long commitIndex = BinaryFields.naturalLong(from);
         Phase phase = BinaryFields.oneOf(from, PHASES);
         return new DurableState(
-                generation, promises.withDoubts(Doubts.read(from)), last, condition, witnessed, commitIndex, phase);
+                generation, hardState.withDoubts(Doubts.read(from)), last, condition, witnessed, commitIndex, phase);
     }
 }

@@ -28,7 +28,7 @@ record RecoveryResponses(
     /** Whether replicas that vote make a majority of the whole group without this one. Then no one else is needed. */
     boolean hasWorkingMajority() {
         return current().values().stream()
-                        .filter(standing -> standing.phase() == DurableState.Phase.VOTING)
+                        .filter(durableState -> durableState.phase() == DurableState.Phase.VOTING)
                         .count()
                 >= group.majority();
     }

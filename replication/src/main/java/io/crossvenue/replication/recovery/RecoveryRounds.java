@@ -27,7 +27,7 @@ final class RecoveryRounds {
     /** Hears the peers. */
     interface Listener {
         /** Comes before the answer is counted. */
-        void heard(DurableState standing);
+        void heard(DurableState durableState);
 
         /** An answer has come, or a link has closed. */
         void changed();
@@ -116,8 +116,8 @@ final class RecoveryRounds {
             RecoveryResponse received =
                     RecoveryResponse.decode(frame, group.routers().size());
             if (received.round() == round && !closed) {
-                listener.heard(received.standing());
-                answer = received.standing();
+                listener.heard(received.durableState());
+                answer = received.durableState();
                 owes = false;
                 listener.changed();
             }

@@ -35,7 +35,7 @@ class LogReaderTest {
 
         assertThat(stored.condition()).isEqualTo(StoredLog.Condition.INTACT);
         assertThat(stored.copy().log().entries()).extracting(RaftEntry::term).containsExactly(1, 1, 2, 2);
-        assertThat(stored.copy().log().promises()).isEqualTo(PROMISES);
+        assertThat(stored.copy().log().hardState()).isEqualTo(PROMISES);
     }
 
     @Test

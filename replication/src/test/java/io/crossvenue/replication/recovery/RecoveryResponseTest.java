@@ -14,13 +14,13 @@ import org.junit.jupiter.api.Test;
 class RecoveryResponseTest {
     @Test
     void anAnswerArrivesAsItWasSentAndDamageIsNeverWorseThanMalformed() {
-        HardState promises = new HardState(
+        HardState hardState = new HardState(
                 4, 2, List.of(7L, 8L, 9L), Doubts.of(new HistoryDoubt(HistoryDoubt.Kind.LOSS, 5, "lost")));
         RecoveryResponse answer = new RecoveryResponse(
                 3,
                 new DurableState(
                         8,
-                        promises,
+                        hardState,
                         new Position(4, 50),
                         StoredLog.Condition.DAMAGED,
                         new Position(4, 60),

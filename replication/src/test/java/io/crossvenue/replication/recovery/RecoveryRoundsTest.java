@@ -31,7 +31,7 @@ class RecoveryRoundsTest {
     private static final List<Address> ROUTERS =
             List.of(new Address("n0", 1), new Address("n1", 1), new Address("n2", 1));
     private static final HardState KNOWN = new HardState(7, HardState.NO_VOTE, List.of(0L, 0L, 0L));
-    private static final DurableState IDLE = standing(KNOWN, Position.START);
+    private static final DurableState IDLE = durableState(KNOWN, Position.START);
 
     private final World world = new World(1);
     private final List<ReplicaCopy> chosen = new ArrayList<>();
@@ -40,13 +40,13 @@ class RecoveryRoundsTest {
     @Test
     void itTakesTheHighestTermAndCountsItsVoteThereAsSpent() {
         peer(1, question -> IDLE);
-        peer(2, question -> standing(KNOWN.withVote(9, HardState.NO_VOTE), Position.START));
+        peer(2, question -> durableState(KNOWN.withVote(9, HardState.NO_VOTE), Position.START));
 
         recover();
 
         assertThat(chosen)
                 .singleElement()
-                .extracting(copy -> copy.log().promises())
+                .extracting(copy -> copy.log().hardState())
                 .extracting(HardState::term, HardState::vote)
                 .containsExactly(9, 0);
     }
@@ -54,7 +54,10 @@ class RecoveryRoundsTest {
     @Test
     void anEntryThatCommitsWhileItsEarlierLifeIsBeingShutOutIsStillFound() {
         int[] claimsSeen = {0};
-        peer(1, question -> question.claim() > 0 && ++claimsSeen[0] > 1 ? standing(KNOWN, new Position(7, 1)) : IDLE);
+        peer(
+                1,
+                question ->
+                        question.claim() > 0 && ++claimsSeen[0] > 1 ? durableState(KNOWN, new Position(7, 1)) : IDLE);
         peer(2, question -> IDLE);
 
         recover();
@@ -90,7 +93,7 @@ class RecoveryRoundsTest {
 
     @Test
     void anAnswerFromAnEarlierLifeOfAPeerDoesNotCount() {
-        peer(1, question -> standing(KNOWN.withGeneration(2, 5), Position.START));
+        peer(1, question -> durableState(KNOWN.withGeneration(2, 5), Position.START));
         peer(2, question -> IDLE);
 
         recover();
@@ -99,9 +102,9 @@ class RecoveryRoundsTest {
         assertThat(recovery.waitingFor()).startsWith("routers [2]");
     }
 
-    private static DurableState standing(HardState promises, Position last) {
+    private static DurableState durableState(HardState hardState, Position last) {
         return new DurableState(
-                0, promises, last, StoredLog.Condition.INTACT, Position.START, 0, DurableState.Phase.VOTING);
+                0, hardState, last, StoredLog.Condition.INTACT, Position.START, 0, DurableState.Phase.VOTING);
     }
 
     private VirtualHost peer(int router, Function<RecoveryRequest, DurableState> script) {

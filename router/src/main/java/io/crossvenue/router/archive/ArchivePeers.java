@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The shard's other archives: how far each has synced, and a link on which to ask it for what is missing here. */
 final class ArchivePeers {
-    private final List<Fellow> fellows = new ArrayList<>();
+    private final List<Fellow> archivePeers = new ArrayList<>();
     private final List<Link> askers = new ArrayList<>();
     private final Listener listener;
     private ArchiveMessage.Standing own;
@@ -41,9 +41,9 @@ final class ArchivePeers {
         peers.serve(service, loop, Asker::new);
         for (int router : membership.replicasOf(shard)) {
             if (router != membership.self()) {
-                Fellow fellow = new Fellow(router);
-                fellows.add(fellow);
-                loop.execute(() -> peers.keepLinked(router, service, loop, fellow));
+                Fellow archivePeer = new Fellow(router);
+                archivePeers.add(archivePeer);
+                loop.execute(() -> peers.keepLinked(router, service, loop, archivePeer));
             }
         }
     }
@@ -58,38 +58,38 @@ final class ArchivePeers {
 
     /** The position that a majority has synced, this replica included. */
     long safeThrough() {
-        long[] synced = new long[fellows.size() + 1];
-        for (int i = 0; i < fellows.size(); i++) {
-            synced[i] = fellows.get(i).standing.synced();
+        long[] synced = new long[archivePeers.size() + 1];
+        for (int i = 0; i < archivePeers.size(); i++) {
+            synced[i] = archivePeers.get(i).standing.synced();
         }
-        synced[fellows.size()] = own.synced();
+        synced[archivePeers.size()] = own.synced();
         Arrays.sort(synced);
         return synced[(synced.length - 1) / 2];
     }
 
     /** The routers that have not said what they hold. */
     List<Integer> unheard() {
-        return fellows.stream()
-                .filter(fellow -> !fellow.heard)
-                .map(fellow -> fellow.router)
+        return archivePeers.stream()
+                .filter(archivePeer -> !archivePeer.heard)
+                .map(archivePeer -> archivePeer.router)
                 .toList();
     }
 
     /** Where the last accepted loss ends, in this archive or any in reach. */
     long lostThrough() {
-        return fellows.stream()
-                .mapToLong(fellow -> fellow.standing.lostThrough())
+        return archivePeers.stream()
+                .mapToLong(archivePeer -> archivePeer.standing.lostThrough())
                 .reduce(own.lostThrough(), Math::max);
     }
 
     /** Of those that are further on, the one that has removed least of what comes next. One to avoid comes last. */
     @Nullable
     Link sourceAfter(long position, @Nullable Link avoid) {
-        return fellows.stream()
-                .filter(fellow -> fellow.standing.synced() > position)
-                .min(Comparator.comparing((Fellow fellow) -> fellow.link == avoid)
-                        .thenComparingLong(fellow -> Math.max(position, fellow.standing.wholeAfter())))
-                .map(fellow -> fellow.link)
+        return archivePeers.stream()
+                .filter(archivePeer -> archivePeer.standing.synced() > position)
+                .min(Comparator.comparing((Fellow archivePeer) -> archivePeer.link == avoid)
+                        .thenComparingLong(archivePeer -> Math.max(position, archivePeer.standing.wholeAfter())))
+                .map(archivePeer -> archivePeer.link)
                 .orElse(null);
     }
 

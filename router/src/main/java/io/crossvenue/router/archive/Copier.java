@@ -17,7 +17,7 @@ final class Copier {
 
     private final Host host;
     private final Loop loop;
-    private final ArchivePeers fellows;
+    private final ArchivePeers archivePeers;
     private final Runnable retry;
     private @Nullable Link asked;
     private Loop.@Nullable Timer patience;
@@ -30,16 +30,16 @@ final class Copier {
     /** The holdings here count every order through this version, stored or not. */
     private long holdingsThrough;
 
-    Copier(Host host, Loop loop, ArchivePeers fellows, Runnable retry) {
+    Copier(Host host, Loop loop, ArchivePeers archivePeers, Runnable retry) {
         this.host = host;
         this.loop = loop;
-        this.fellows = fellows;
+        this.archivePeers = archivePeers;
         this.retry = retry;
     }
 
     /** Asks for the next page, unless one is on its way or no peer is further on. */
     void askAfter(long position) {
-        Link source = asked == null ? fellows.sourceAfter(position, slow) : null;
+        Link source = asked == null ? archivePeers.sourceAfter(position, slow) : null;
         if (source != null) {
             asked = source;
             patience = loop.schedule(PATIENCE_NS, () -> reconsider(source, position));
@@ -85,7 +85,7 @@ final class Copier {
     /** A peer with a stuck disk keeps its link alive. Closing the link makes sure that no late answer comes. */
     private void reconsider(Link link, long position) {
         slow = link;
-        if (fellows.sourceAfter(position, link) == link) {
+        if (archivePeers.sourceAfter(position, link) == link) {
             patience = loop.schedule(PATIENCE_NS, () -> reconsider(link, position));
         } else {
             link.close();

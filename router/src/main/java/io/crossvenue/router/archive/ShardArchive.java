@@ -38,7 +38,7 @@ public final class ShardArchive implements Archive {
     private final OrderStore store;
     private final Executor writer;
     private final Executor reader;
-    private final ArchivePeers fellows;
+    private final ArchivePeers archivePeers;
     private final Copier copier;
     private final Deque<Order> backlog = new ArrayDeque<>();
     private final List<Waiter> waiters = new ArrayList<>();
@@ -78,9 +78,9 @@ public final class ShardArchive implements Archive {
         reader = storeFolder.newWorker("archive-read-" + shard);
         stored = store.through();
         synced = stored;
-        fellows = new ArchivePeers(standing(), new FromFellows());
-        copier = new Copier(host, loop, fellows, this::advance);
-        fellows.connect(loop, peers, membership, shard);
+        archivePeers = new ArchivePeers(standing(), new FromFellows());
+        copier = new Copier(host, loop, archivePeers, this::advance);
+        archivePeers.connect(loop, peers, membership, shard);
         loop.execute(new Retention(host, loop, options.retentionMillis(), this::write, this::announce)::start);
     }
 
@@ -93,9 +93,9 @@ public final class ShardArchive implements Archive {
             return;
         }
         backlog.add(finished);
-        if (backlog.size() > options.backlogMax() && backlog.getFirst().version() <= fellows.safeThrough()) {
+        if (backlog.size() > options.backlogMax() && backlog.getFirst().version() <= archivePeers.safeThrough()) {
             host.count(ArchiveEvent.BACKLOG_LEFT_TO_PEERS);
-            leaveToPeers(fellows.safeThrough());
+            leaveToPeers(archivePeers.safeThrough());
         }
         if (!gathering) {
             gathering = true;
@@ -127,7 +127,7 @@ public final class ShardArchive implements Archive {
     @Override
     public @Nullable Gap gap(long evictedThrough) {
         return stored < Math.min(copyThrough, evictedThrough)
-                ? new Gap(fellows.sourceAfter(stored, null) != null, fellows.unheard())
+                ? new Gap(archivePeers.sourceAfter(stored, null) != null, archivePeers.unheard())
                 : null;
     }
 
@@ -146,7 +146,7 @@ public final class ShardArchive implements Archive {
 
     @Override
     public long lostThrough() {
-        return Math.max(acceptedLossThrough, fellows.lostThrough());
+        return Math.max(acceptedLossThrough, archivePeers.lostThrough());
     }
 
     @Override
@@ -156,7 +156,7 @@ public final class ShardArchive implements Archive {
 
     @Override
     public long safeThrough() {
-        return fellows.safeThrough();
+        return archivePeers.safeThrough();
     }
 
     @Override
@@ -249,7 +249,7 @@ public final class ShardArchive implements Archive {
     }
 
     private void announce() {
-        fellows.announce(standing());
+        archivePeers.announce(standing());
     }
 
     private ArchiveMessage.Standing standing() {

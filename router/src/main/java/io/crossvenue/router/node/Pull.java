@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
 
 /** An operator's way to cancel all of the desk's children from this one router, when no leader can. */
 final class Pull implements Time {
-    private final RouterContext site;
+    private final RouterContext context;
     private final Loop loop;
     private final Supplier<Front> front;
     private final KillRequest killRequest;
@@ -24,11 +24,11 @@ final class Pull implements Time {
     private String unsaved = "";
 
     /** Call it from outside any loop. Everything else is on the loop, to which the front belongs too. */
-    Pull(RouterContext site, Loop loop, Supplier<Front> front) {
-        this.site = site;
+    Pull(RouterContext context, Loop loop, Supplier<Front> front) {
+        this.context = context;
         this.loop = loop;
         this.front = front;
-        killRequest = new KillRequest(site.host(), loop, site.settings().dataDir(), front);
+        killRequest = new KillRequest(context.host(), loop, context.settings().dataDir(), front);
     }
 
     /** Saves the kill request, and then logs on to every shard's sessions, unless a pull is under way. */
@@ -36,9 +36,10 @@ final class Pull implements Time {
         killRequest.make(operator, failure -> {
             unsaved = failure;
             if (report().done()) {
-                sessions = IntStream.range(0, site.settings().membership().shards())
+                sessions = IntStream.range(0, context.settings().membership().shards())
                         .boxed()
-                        .flatMap(shard -> site.settings().venues().stream().map(venue -> logOn(cluster, shard, venue)))
+                        .flatMap(shard ->
+                                context.settings().venues().stream().map(venue -> logOn(cluster, shard, venue)))
                         .toList();
             }
             started.accept(report());
@@ -68,12 +69,12 @@ final class Pull implements Time {
         VenueTerms terms = Objects.requireNonNullElse(
                 front.get().desk().venue(venue.terms().name()), venue.terms());
         return new SessionPull(
-                site.host(),
+                context.host(),
                 this,
                 terms,
                 cluster,
                 shard,
-                site.settings().membership().shards(),
-                site.dialer(loop, shard, venue));
+                context.settings().membership().shards(),
+                context.dialer(loop, shard, venue));
     }
 }

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 /** One router: a thread for each shard that it holds, and a {@link Front} for each thread that serves traders. */
 public final class Router {
 
-    private final RouterContext site;
+    private final RouterContext context;
     private final Replication replication;
     private final Loop control;
     private final Pull pull;
@@ -73,10 +73,10 @@ public final class Router {
                 settings.replication());
         control = host.newLoop("desk");
         desk = new DeskFollower(control, this::revise);
-        site = new RouterContext(
+        context = new RouterContext(
                 host, settings, tactics, new ClusterClock(control, membership), this::revise, this::health);
-        pull = new Pull(site, control, this::deskFront);
-        whenIdentified(control, cluster -> site.clock().link(replication.peers()));
+        pull = new Pull(context, control, this::deskFront);
+        whenIdentified(control, cluster -> context.clock().link(replication.peers()));
         for (int number = 0; number < membership.shards(); number++) {
             if (membership.holds(number)) {
                 Held each = new Held(number, host.newLoop("shard-" + number));
@@ -102,7 +102,10 @@ public final class Router {
 
     private ClusterFront linkedFront(Loop loop) {
         ClusterFront front = new ClusterFront(
-                site.host(), loop, site.settings().membership(), site.clock().ofRoutersInReach());
+                context.host(),
+                loop,
+                context.settings().membership(),
+                context.clock().ofRoutersInReach());
         whenIdentified(loop, cluster -> front.link(cluster, replication.peers()));
         return front;
     }
@@ -119,12 +122,12 @@ public final class Router {
 
     /** For fault tests: cuts this router off from every venue. */
     public void isolateFromVenues(boolean isolated) {
-        site.venuesCut().set(isolated);
+        context.venuesCut().set(isolated);
     }
 
     /** See {@link Front#clockMicros}. Any thread may call it. */
     public long clockMicros() {
-        return site.clock().ofRoutersInReach().micros();
+        return context.clock().ofRoutersInReach().micros();
     }
 
     /** Asks another router to take over each shard that this one leads. */
@@ -152,7 +155,7 @@ public final class Router {
     }
 
     public CompletableFuture<List<Front.ReplicaView>> localReplicas() {
-        int self = site.settings().membership().self();
+        int self = context.settings().membership().self();
         List<CompletableFuture<Front.ReplicaView>> views = held.stream()
                 .map(each -> CompletableFuture.supplyAsync(
                         () -> new Front.ReplicaView(
@@ -174,9 +177,9 @@ public final class Router {
     }
 
     private void start(Held each, String cluster, OrderStore.Factory stores) {
-        RouterSettings settings = site.settings();
+        RouterSettings settings = context.settings();
         Archive archive = new ShardArchive(
-                site.host(),
+                context.host(),
                 each.loop,
                 replication.peers(),
                 settings.membership(),
@@ -185,7 +188,7 @@ public final class Router {
                 settings.dataDir().resolve("shard-" + each.number).resolve("archive"),
                 settings.archive());
         Shard shard = new Shard(
-                site,
+                context,
                 each.loop,
                 new OrderIds(cluster, each.number),
                 replication,

@@ -23,14 +23,14 @@ final class DeskKeeper {
     /** A large change keeps others out for this long after each of its slices. */
     private static final long STAGING_HELD_NS = 2_000 * Time.MILLIS;
 
-    private final RouterContext site;
+    private final RouterContext context;
     private final LeaderTerm term;
     private Desk target = Desk.EMPTY;
     private boolean copying;
     private long stagedAtNs;
 
-    DeskKeeper(RouterContext site, LeaderTerm term) {
-        this.site = site;
+    DeskKeeper(RouterContext context, LeaderTerm term) {
+        this.context = context;
         this.term = term;
         stagedAtNs = term.nowNs() - STAGING_HELD_NS;
     }
@@ -80,13 +80,13 @@ final class DeskKeeper {
 
     /** Shard 0 starts a new cluster's desk from the configuration, and adds the venues that it has gained since. */
     private void configure() {
-        DeskChange.PutVenues added = new DeskChange.PutVenues(site.settings().venues().stream()
+        DeskChange.PutVenues added = new DeskChange.PutVenues(context.settings().venues().stream()
                 .map(RouterSettings.VenueEndpoint::terms)
                 .filter(venue -> own().venue(venue.name()) == null)
                 .toList());
         if (own().revision() == 0) {
             DeskChange first = new DeskChange.Together(
-                    List.of(added, site.settings().firstDesk().get()));
+                    List.of(added, context.settings().firstDesk().get()));
             target = Desk.EMPTY.after(Revision.following(DeskVersion.NONE, 0, CONFIGURATION, term.wallMicros(), first));
             copy();
         } else if (!added.venues().isEmpty()) {
@@ -132,7 +132,7 @@ final class DeskKeeper {
     private void compareLater() {
         term.after(COMPARE_EVERY_NS, () -> {
             if (!copying && target.revision() > 0 && !target.past().supersedes(own().version())) {
-                site.reviser().accept(DeskRepair.AUTHOR, DeskRepair.of(target, own()));
+                context.reviser().accept(DeskRepair.AUTHOR, DeskRepair.of(target, own()));
             }
             compareLater();
         });

@@ -20,7 +20,7 @@ import java.util.Map;
 final class HistoryCheck {
     private static final long SPREAD_EVERY_NS = 250 * Time.MILLIS;
 
-    private final RouterContext site;
+    private final RouterContext context;
     private final LeaderTerm term;
     private final Ledger committed;
     private final ArchiveLookup lookup;
@@ -28,12 +28,12 @@ final class HistoryCheck {
     private final Reopening reopening;
     private boolean spreading;
 
-    HistoryCheck(RouterContext site, LeaderTerm term, Ledger committed, ArchiveLookup lookup) {
-        this.site = site;
+    HistoryCheck(RouterContext context, LeaderTerm term, Ledger committed, ArchiveLookup lookup) {
+        this.context = context;
         this.term = term;
         this.committed = committed;
         this.lookup = lookup;
-        reopening = new Reopening(site, term, committed);
+        reopening = new Reopening(context, term, committed);
     }
 
     /** Call it before the term's first entry, and again when the doubts change. */
@@ -43,7 +43,7 @@ final class HistoryCheck {
             if (doubt.kind() == HistoryDoubt.Kind.LOSS) {
                 term.leader.propose(new Command.HistoryLost(doubt.serial(), 0, doubt.text()));
             } else {
-                List<String> venues = site.settings().venues().stream()
+                List<String> venues = context.settings().venues().stream()
                         .map(venue -> venue.terms().name())
                         .toList();
                 term.leader.propose(new Command.Restarted(doubt.serial(), lastEntryMicros, venues));
@@ -56,17 +56,17 @@ final class HistoryCheck {
 
     /** The committed ledger may have a new venue, or a loss. */
     void rulesChanged() {
-        for (RouterSettings.VenueEndpoint venue : site.settings().venues()) {
+        for (RouterSettings.VenueEndpoint venue : context.settings().venues()) {
             String name = venue.terms().name();
             if (committed.desk().venue(name) != null && !audits.containsKey(name)) {
                 VenueAudit audit = new VenueAudit(
-                        term, lookup, name, site.settings().archive().retentionMillis());
+                        term, lookup, name, context.settings().archive().retentionMillis());
                 audits.put(name, audit);
                 audit.start();
             }
         }
         if (!spreading && !committed.history().loss().isEmpty()) {
-            site.host().count(RouterEvent.HISTORY_LOST);
+            context.host().count(RouterEvent.HISTORY_LOST);
             audits.values().forEach(VenueAudit::hurry);
             spread();
         }
@@ -92,7 +92,7 @@ final class HistoryCheck {
         }
         Desk desk = committed.desk();
         if (!desk.kills().contains(Kill.DESK)) {
-            site.reviser()
+            context.reviser()
                     .accept(
                             "shard " + committed.ids().shard(),
                             new DeskChange.Together(List.of(

@@ -29,31 +29,31 @@ final class LeaderService {
     final HistoryCheck history;
     final DeskKeeper desk;
 
-    private final RouterContext site;
+    private final RouterContext context;
     private final Ledger committed;
     private final Market market;
     private final ArchiveLookup lookup;
     private final OrderHandler orders;
-    private final OrderQueue<Caller> intake;
+    private final OrderQueue<Caller> queue;
 
-    LeaderService(RouterContext site, LeaderTerm term, Ledger committed, Market market, Archive archive) {
-        this.site = site;
+    LeaderService(RouterContext context, LeaderTerm term, Ledger committed, Market market, Archive archive) {
+        this.context = context;
         this.term = term;
         this.committed = committed;
         this.market = market;
-        lookup = new ArchiveLookup(site.host(), term, archive);
+        lookup = new ArchiveLookup(context.host(), term, archive);
         orders = new OrderHandler(
-                site.host(),
+                context.host(),
                 term,
                 committed,
                 lookup,
-                new EntryDeadline(term, archive, site.settings().archive().retentionMillis()));
-        lists = new OrderLists(site.host(), term, committed, lookup);
-        new Housekeeping(site.settings(), term, committed, archive).start();
-        desk = new DeskKeeper(site, term);
-        history = new HistoryCheck(site, term, committed, lookup);
-        new VenueHalts(site, term, committed, lookup, history::unknownChild).start();
-        intake = new OrderQueue<>(term, this::serve, this::shed);
+                new EntryDeadline(term, archive, context.settings().archive().retentionMillis()));
+        lists = new OrderLists(context.host(), term, committed, lookup);
+        new Housekeeping(context.settings(), term, committed, archive).start();
+        desk = new DeskKeeper(context, term);
+        history = new HistoryCheck(context, term, committed, lookup);
+        new VenueHalts(context, term, committed, lookup, history::unknownChild).start();
+        queue = new OrderQueue<>(term, this::serve, this::shed);
     }
 
     /** Only new orders queue. A repeat of one that is in memory adds no work, and is never shed. */
@@ -63,7 +63,7 @@ final class LeaderService {
             if (history.reopening().closed()) {
                 history.reopening().await(caller, () -> take(caller));
             } else {
-                intake.offer(caller);
+                queue.offer(caller);
             }
         } else {
             serve(caller);
@@ -71,7 +71,7 @@ final class LeaderService {
     }
 
     private void shed(Caller caller) {
-        site.host().count(RouterEvent.OVERLOADED);
+        context.host().count(RouterEvent.OVERLOADED);
         caller.tell(new Notice.Shed(caller.id()));
     }
 
@@ -120,7 +120,7 @@ final class LeaderService {
         } else if (call instanceof Call.ShowQuote show) {
             tell(caller, new Notice.QuoteIs(id, term.leader.quote(show.contract(), show.terms())));
         } else if (call instanceof Call.ShowHealth) {
-            int router = site.settings().membership().self();
+            int router = context.settings().membership().self();
             tell(
                     caller,
                     new Notice.HealthIs(id, HealthCheck.of(committed, term.leader, market, router, term.wallMicros())));

@@ -40,7 +40,7 @@ final class LeaderTerm implements Leader.Listener, Time {
     final long number;
     final Leader leader;
 
-    private final RouterContext site;
+    private final RouterContext context;
     private final Loop loop;
     private final Replica replica;
     private final int shard;
@@ -62,30 +62,30 @@ final class LeaderTerm implements Leader.Listener, Time {
         void find(long order, String venue, VenueReport.Found report, BiConsumer<@Nullable Order, Long> then);
     }
 
-    LeaderTerm(RouterContext site, Loop loop, Replica replica, Ledger committed, Market market, long number) {
-        this.site = site;
+    LeaderTerm(RouterContext context, Loop loop, Replica replica, Ledger committed, Market market, long number) {
+        this.context = context;
         this.loop = loop;
         this.replica = replica;
         this.number = number;
         shard = committed.ids().shard();
-        clock = site.clock().ofShard(shard);
+        clock = context.clock().ofShard(shard);
         leader = new Leader(
-                committed, market, site.settings().membership().shards(), number, this, site.tactics(), this);
+                committed, market, context.settings().membership().shards(), number, this, context.tactics(), this);
     }
 
     /** Logs on afresh to each venue that the desk and the configuration both have. */
     void logOn(Desk desk) {
-        for (RouterSettings.VenueEndpoint venue : site.settings().venues()) {
+        for (RouterSettings.VenueEndpoint venue : context.settings().venues()) {
             String name = venue.terms().name();
             if (desk.venue(name) != null && !sessions.containsKey(name)) {
 
                 sessions.put(
                         name,
                         new VenueSession(
-                                site.host(),
+                                context.host(),
                                 this,
                                 leader.gateway(name),
-                                site.dialer(loop, shard, venue),
+                                context.dialer(loop, shard, venue),
                                 task -> replica.confirmLeader(number, whileLeading(task))));
             }
         }
@@ -157,7 +157,7 @@ final class LeaderTerm implements Leader.Listener, Time {
 
     @Override
     public void count(RoutingEvent event) {
-        site.host().count(event);
+        context.host().count(event);
     }
 
     void onUnheld(Unheld listener) {

@@ -27,7 +27,7 @@ final class Reopening {
     private static final long LOOK_NS = 20 * Time.MILLIS;
     private static final int WAITING_MAX = 5_000;
 
-    private final RouterContext site;
+    private final RouterContext context;
     private final LeaderTerm term;
     private final Ledger committed;
     private final List<Waiting> waiting = new ArrayList<>();
@@ -42,8 +42,8 @@ final class Reopening {
 
     private record Waiting(Caller caller, Runnable task) {}
 
-    Reopening(RouterContext site, LeaderTerm term, Ledger committed) {
-        this.site = site;
+    Reopening(RouterContext context, LeaderTerm term, Ledger committed) {
+        this.context = context;
         this.term = term;
         this.committed = committed;
     }
@@ -55,7 +55,7 @@ final class Reopening {
         }
         restartedNs = term.nowNs() - sinceMicros * 1_000;
         newCluster = history().restart().ordersThrough() == 0;
-        IntStream.range(0, site.settings().membership().shards())
+        IntStream.range(0, context.settings().membership().shards())
                 .filter(shard -> shard != committed.ids().shard())
                 .forEach(shard -> others.put(shard, false));
         if (!closed) {
@@ -100,7 +100,7 @@ final class Reopening {
 
     /** A shard that has found a loss is never heard as clear. Its kill switch ends the wait instead. */
     private void ask(int shard) {
-        site.health()
+        context.health()
                 .ask(
                         shard,
                         health -> term.execute(() -> {

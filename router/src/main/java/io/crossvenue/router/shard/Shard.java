@@ -44,7 +44,7 @@ public final class Shard implements StateMachine {
     private static final Logger LOG = LoggerFactory.getLogger(Shard.class);
     private static final long CLOCK_POLL_NS = 2 * Time.MILLIS;
 
-    private final RouterContext site;
+    private final RouterContext context;
     private final Loop loop;
     private final OrderIds ids;
     private final Archive archive;
@@ -66,39 +66,39 @@ public final class Shard implements StateMachine {
     /** Call it on the loop. */
     @SuppressWarnings("NullAway") // The replica is joined last, and calls back only later.
     public Shard(
-            RouterContext site,
+            RouterContext context,
             Loop loop,
             OrderIds ids,
             Replication replication,
             Archive archive,
             Consumer<Order> finished) {
-        this.site = site;
+        this.context = context;
         this.loop = loop;
         this.ids = ids;
         this.archive = archive;
         this.finished = finished;
         ledger = new Ledger(ids, effects);
-        market = new Market(ids.shard(), site.settings().membership().shards());
-        feeds = site.settings().venues().stream()
+        market = new Market(ids.shard(), context.settings().membership().shards());
+        feeds = context.settings().venues().stream()
                 .map(venue -> new FeedReader(
-                        site.host(),
+                        context.host(),
                         loop,
-                        site.feedDialer(loop, venue),
+                        context.feedDialer(loop, venue),
                         market,
                         venue.terms().name()))
                 .toList();
         deskSource = new DeskSource(() -> ledger.desk(), () -> service != null);
         reach = new VenueReach(
                 loop,
-                site.settings().membership(),
-                site.settings().venues().stream()
+                context.settings().membership(),
+                context.settings().venues().stream()
                         .map(venue -> market.feed(venue.terms().name()))
                         .toList(),
                 new Reach());
         reach.start(replication.peers(), ids.shard());
         fronts = new FrontLinks(loop, this::role, () -> service);
         replica = replication.join(ids.shard(), loop, this);
-        check = new StateCheck(site, loop, replica, replication.peers(), ledger);
+        check = new StateCheck(context, loop, replica, replication.peers(), ledger);
         replication.peers().serve(CallEnvelope.service(ids.shard()), loop, fronts::accept);
         if (ids.shard() == 0) {
             replication.peers().serve(DeskNews.SERVICE, loop, deskSource::accept);
@@ -174,7 +174,7 @@ public final class Shard implements StateMachine {
     @Override
     public String waitingFor() {
         Gap gap = archive.gap(ledger.evictedThrough());
-        return gap == null ? "" : gap.waitingFor(site.settings().membership().self());
+        return gap == null ? "" : gap.waitingFor(context.settings().membership().self());
     }
 
     @Override
@@ -187,7 +187,7 @@ public final class Shard implements StateMachine {
 
     @Override
     public void startLeading(long number) {
-        if (!site.clock().ofShard(ids.shard()).known()) {
+        if (!context.clock().ofShard(ids.shard()).known()) {
             // The replicas that elected this one are in reach, so their clocks are a moment away.
             awaitingClock = loop.schedule(CLOCK_POLL_NS, () -> startLeading(number));
             return;
@@ -198,7 +198,7 @@ public final class Shard implements StateMachine {
                 number,
                 ledger.orders().openCount());
         LeaderService leading = new LeaderService(
-                site, new LeaderTerm(site, loop, replica, ledger, market, number), ledger, market, archive);
+                context, new LeaderTerm(context, loop, replica, ledger, market, number), ledger, market, archive);
         service = leading;
         leading.history.start(replica.doubts(), lastEntryMicros);
         ArchiveCheck.start(leading.term, archive, replica);
@@ -245,7 +245,7 @@ public final class Shard implements StateMachine {
                     command.getClass().getSimpleName(),
                     refusal.detail());
             if (service != null) {
-                site.host().count(RouterEvent.PROPOSAL_REFUSED);
+                context.host().count(RouterEvent.PROPOSAL_REFUSED);
                 service.term.stepDown();
                 stopLeading();
             }
@@ -288,7 +288,7 @@ public final class Shard implements StateMachine {
         public void outdone() {
             if (replica.handOverToFitter()) {
                 LOG.warn("Shard {}: handing over to a router with better contact with the venues", ids.shard());
-                site.host().count(RouterEvent.VENUES_OUT_OF_REACH);
+                context.host().count(RouterEvent.VENUES_OUT_OF_REACH);
             }
         }
     }
@@ -328,7 +328,7 @@ public final class Shard implements StateMachine {
                 LOG.error("ALERT on shard {} from {}: {}", ids.shard(), alert.by(), alert.text());
                 // Counted only once committed: a deposed leader can mistake its successor's child for one of its own.
                 if (ledger.halt(alert.by()).equals(alert.text())) {
-                    site.host().count(RoutingEvent.VENUE_CONTRADICTED_ITSELF);
+                    context.host().count(RoutingEvent.VENUE_CONTRADICTED_ITSELF);
                 }
             }
         }

@@ -39,7 +39,7 @@ final class StateCheck {
     private static final long IDLE_NS = 1_000 * Time.MILLIS;
     private static final int POINTS_KEPT = 32;
 
-    private final RouterContext site;
+    private final RouterContext context;
     private final Loop loop;
     private final Replica replica;
     private final int shard;
@@ -59,18 +59,18 @@ final class StateCheck {
     /** The hash of a replica's ledger once it had applied this index. */
     record Point(long index, long hash) {}
 
-    StateCheck(RouterContext site, Loop loop, Replica replica, Peers peers, Ledger ledger) {
-        this.site = site;
+    StateCheck(RouterContext context, Loop loop, Replica replica, Peers peers, Ledger ledger) {
+        this.context = context;
         this.loop = loop;
         this.replica = replica;
         this.ledger = ledger;
         shard = ledger.ids().shard();
-        routers = site.settings().membership().replicasOf(shard);
-        worker = site.host().newWorker("hash-" + shard);
+        routers = context.settings().membership().replicasOf(shard);
+        worker = context.host().newWorker("hash-" + shard);
         String service = "hashes-" + shard;
         peers.serve(service, loop, Listener::new);
         routers.stream()
-                .filter(router -> router != site.settings().membership().self())
+                .filter(router -> router != context.settings().membership().self())
                 .forEach(router -> peers.keepLinked(router, service, loop, new Source()));
         loop.schedule(IDLE_NS, this::tick);
     }
@@ -149,7 +149,7 @@ final class StateCheck {
                 .collect(Collectors.groupingBy(Function.identity(), Collectors.counting()));
         if (dissent.values().stream().anyMatch(alike -> alike > routers.size() / 2)) {
             LOG.error("ALERT on shard {}: this replica's state differs from a majority's at index {}", shard, index);
-            site.host().count(RouterEvent.STATE_DIFFERED);
+            context.host().count(RouterEvent.STATE_DIFFERED);
             restored(ledger); // Nothing that was measured so far may start a second recovery.
             replica.rebuild("its state differs from that of a majority");
         } else if (!dissent.isEmpty() && !warned) {

@@ -24,20 +24,20 @@ final class VenueHalts {
     private static final Logger LOG = LoggerFactory.getLogger(VenueHalts.class);
     private static final long SPREAD_EVERY_NS = 250 * Time.MILLIS;
 
-    private final RouterContext site;
+    private final RouterContext context;
     private final LeaderTerm term;
     private final Ledger committed;
     private final ArchiveLookup lookup;
     private final Consumer<String> unknownChildAt;
 
     VenueHalts(
-            RouterContext site,
+            RouterContext context,
             LeaderTerm term,
             Ledger committed,
             ArchiveLookup lookup,
             Consumer<String> unknownChildAt) {
         this.unknownChildAt = unknownChildAt;
-        this.site = site;
+        this.context = context;
         this.term = term;
         this.committed = committed;
         this.lookup = lookup;
@@ -79,7 +79,7 @@ final class VenueHalts {
                 .map(VenueTerms::name)
                 .filter(venue -> !committed.halt(venue).isEmpty() && !desk.venueKilled(venue))
                 .findFirst()
-                .ifPresent(venue -> site.reviser()
+                .ifPresent(venue -> context.reviser()
                         .accept(
                                 "shard " + committed.ids().shard(),
                                 new DeskChange.Together(List.of(

@@ -12,7 +12,7 @@ class OrderQueueTest implements Time {
     private final List<Runnable> timers = new ArrayList<>();
     private final List<Integer> admitted = new ArrayList<>();
     private final List<Integer> shed = new ArrayList<>();
-    private final OrderQueue<Integer> intake = new OrderQueue<>(this, admitted::add, shed::add);
+    private final OrderQueue<Integer> queue = new OrderQueue<>(this, admitted::add, shed::add);
     private long nowNs;
     private int offered;
 
@@ -72,7 +72,7 @@ class OrderQueueTest implements Time {
     }
 
     private void offer(int orders) {
-        IntStream.range(0, orders).forEach(each -> intake.offer(offered++));
+        IntStream.range(0, orders).forEach(each -> queue.offer(offered++));
     }
 
     /** One turn of the loop, which takes this long. */

@@ -44,13 +44,13 @@ final class ReconcileCommand extends OperatorCommand {
     boolean partial;
 
     @Mixin
-    TimeRange span;
+    TimeRange range;
 
     @Override
     protected void run(ApiClient api) throws IOException, InterruptedException {
         Map<String, Path> records = records(api);
-        Instant to = Objects.requireNonNullElse(span.to, Instant.now().minus(IN_FLIGHT));
-        Instant from = span.from;
+        Instant to = Objects.requireNonNullElse(range.to, Instant.now().minus(IN_FLIGHT));
+        Instant from = range.from;
         Refusal.require(from == null || from.isBefore(to), "--from must be before --to");
         Path export = Files.createTempFile("crossvenue-fills", ".csv");
         export.toFile().deleteOnExit();

@@ -19,7 +19,7 @@ record Connections(int http, int fix) {
     private static final int FILES_OF_SHARD = 96;
 
     /** Those of the peer port and the FIX port. HTTP's is within its own share. */
-    private static final int LOBBIES = 2;
+    private static final int LISTENING_PORTS = 2;
 
     private static final int ROOM_MIN = 50;
 
@@ -35,8 +35,9 @@ record Connections(int http, int fix) {
     }
 
     static Connections within(long filesMax, int shards) {
-        long needed =
-                FILES_OF_PROCESS + (long) FILES_OF_SHARD * shards + LOBBIES * (long) OpenFiles.lobbyPlaces(filesMax);
+        long needed = FILES_OF_PROCESS
+                + (long) FILES_OF_SHARD * shards
+                + LISTENING_PORTS * (long) OpenFiles.pendingMax(filesMax);
         long room = Math.max(ROOM_MIN, filesMax - Math.max(filesMax / KEPT, needed));
         int wanted = FULL.http + FULL.fix;
         return room >= wanted

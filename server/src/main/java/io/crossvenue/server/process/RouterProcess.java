@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
 /** A whole router on this machine: its shards, and the HTTP and FIX ports in front of them. */
 public final class RouterProcess implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(RouterProcess.class);
-    private static final int LANES_MAX = 4;
+    private static final int API_THREADS_MAX = 4;
     private static final long SECOND_NS = TimeUnit.SECONDS.toNanos(1);
     private static final long HANDOVER_POLL_NS = TimeUnit.MILLISECONDS.toNanos(10);
 
@@ -68,11 +68,12 @@ public final class RouterProcess implements AutoCloseable {
 
         Connections connections =
                 Connections.ofThisProcess(config.membership(id).shards());
-        int lanes = Math.max(1, Math.min(LANES_MAX, Runtime.getRuntime().availableProcessors() / 2));
+        int apiThreads =
+                Math.max(1, Math.min(API_THREADS_MAX, Runtime.getRuntime().availableProcessors() / 2));
         HttpApi http = new HttpApi(
                 entry.http(),
                 httpTls,
-                lanes,
+                apiThreads,
                 new HttpApi.Parts(
                         eventLoop -> {
                             Loop loop = host.adopt(eventLoop);
@@ -82,9 +83,9 @@ public final class RouterProcess implements AutoCloseable {
                         Capacity.standard(connections.http()),
                         metrics));
         stops.push(http::close);
-        endSeconds(http.lanes().get(0).loop());
+        endSeconds(http.apiThreads().get(0).loop());
 
-        FixAcceptor fix = FixAcceptor.start(host, http.lanes(), entry.fix(), fixTls, connections.fix());
+        FixAcceptor fix = FixAcceptor.start(host, http.apiThreads(), entry.fix(), fixTls, connections.fix());
         stops.push(fix::close);
         metrics.gauge("fix.sessions", "Traders' FIX sessions that are logged on", fix::sessions);
 

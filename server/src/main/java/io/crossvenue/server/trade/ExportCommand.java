@@ -19,7 +19,7 @@ import picocli.CommandLine.Option;
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class ExportCommand extends ApiCommand {
     @Mixin
-    TimeRange span;
+    TimeRange range;
 
     @Option(names = "--desk", description = "Everyone's fills. Needs an operator's key.")
     boolean desk;
@@ -38,7 +38,7 @@ public final class ExportCommand extends ApiCommand {
         Refusal.require(!json, "export writes CSV; for JSON, use 'list --json'");
         Path partial = Files.createTempFile("crossvenue-fills", ".csv");
         partial.toFile().deleteOnExit();
-        api.download((desk ? "/v1/admin/fills" : "/v1/fills") + TimeRange.query(span.from, span.to), partial);
+        api.download((desk ? "/v1/admin/fills" : "/v1/fills") + TimeRange.query(range.from, range.to), partial);
         if (file == null) {
             try (Reader rows = Files.newBufferedReader(partial)) {
                 rows.transferTo(out());

@@ -21,11 +21,11 @@ public final class MarketCommands {
         String side;
 
         @Mixin
-        OrderArguments ticket;
+        OrderArguments arguments;
 
         @Override
         protected void run(ApiClient api) throws IOException, InterruptedException {
-            show(api.call("POST", "/v1/quotes", ticket.body(side)), (out, quote) -> {
+            show(api.call("POST", "/v1/quotes", arguments.body(side)), (out, quote) -> {
                 if (quote.path("filled").asLong() == 0) {
                     out.line(quote, "No venue shows free size in {contract} within {limit}.");
                     OrderView.saving(out, quote);

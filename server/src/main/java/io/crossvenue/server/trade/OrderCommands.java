@@ -73,7 +73,7 @@ public final class OrderCommands {
 
     abstract static class Submit extends Waiting {
         @Mixin
-        OrderArguments ticket;
+        OrderArguments arguments;
 
         @Option(
                 names = "--tif",
@@ -111,7 +111,8 @@ public final class OrderCommands {
                 order = api.call(
                         "POST",
                         "/v1/orders",
-                        ticket.body(name())
+                        arguments
+                                .body(name())
                                 .put("clientOrderId", id)
                                 .put("timeInForce", lifetime)
                                 .put("expireAt", expireAt)

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 final class DeskSession {
     final String name;
     /**
-     * On an ordered venue, logons take this lane too. So whatever was read from an old connection reaches the engine
+     * On an ordered venue, logons take this delay line too. So whatever was read from an old connection reaches the engine
      * before the new one is answered.
      */
     final DelayLine inbound;

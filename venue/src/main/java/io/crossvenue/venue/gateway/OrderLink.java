@@ -98,11 +98,11 @@ final class OrderLink implements FixConnection.Listener {
         travel(from.inbound, () -> gateway.unlessStalled(task));
     }
 
-    private void travel(DelayLine lane, Runnable arrival) {
+    private void travel(DelayLine delayLine, Runnable arrival) {
         if (++onTheWay > ON_THE_WAY_MAX) {
             fix.close("over " + ON_THE_WAY_MAX + " messages are on the way");
         }
-        lane.after(context.latencyNs(), () -> {
+        delayLine.after(context.latencyNs(), () -> {
             onTheWay--;
             arrival.run();
         });

@@ -4,7 +4,7 @@ import io.crossvenue.platform.Loop;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
-/** A delay on the way. In an ordered lane nothing overtakes. With no delay and nothing ahead, a task runs at once. */
+/** A delay on the way. In an ordered line nothing overtakes. With no delay and nothing ahead, a task runs at once. */
 public final class DelayLine {
     private final Loop loop;
     private final boolean ordered;
@@ -35,7 +35,7 @@ public final class DelayLine {
                 loop.schedule(leftNs, this::release);
                 return;
             }
-            // It leaves the queue only afterward, so that whatever it adds to this lane waits its turn.
+            // It leaves the queue only afterward, so that whatever it adds to this line waits its turn.
             waiting.element().task.run();
             waiting.remove();
         }

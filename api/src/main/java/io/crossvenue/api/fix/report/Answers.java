@@ -28,19 +28,19 @@ public final class Answers {
     private static final int OTHER = 99;
     private static final char UNDISCLOSED_SIDE = '7';
 
-    private final MessageSink outbox;
+    private final MessageSink sink;
     private final String execIdPrefix;
     private long execIds;
 
     /** The prefix makes ExecIDs that belong to no order differ from those of every other session. */
-    public Answers(MessageSink outbox, String execIdPrefix) {
-        this.outbox = outbox;
+    public Answers(MessageSink sink, String execIdPrefix) {
+        this.sink = sink;
         this.execIdPrefix = execIdPrefix;
     }
 
     /** Refuses a message, and says nothing about any order. */
     public void rejectMessage(Origin origin, int reason, String text) {
-        outbox.send("j", out -> {
+        sink.send("j", out -> {
             origin.address()
                     .writeTo(out)
                     .number(Tag.REF_SEQ_NUM, origin.sequence())
@@ -56,22 +56,23 @@ public final class Answers {
     public void rejectOrder(ApplicationRequest.NewOrder request, boolean listed, Refusal refusal) {
         String execId = nextExecId();
         int reason = refusal.kind() == Refusal.Kind.NEVER_ENTERED ? STALE : listed ? OTHER : UNKNOWN_SYMBOL;
-        String account = request.ticket().instructions().account();
-        outbox.send(
+        String account = request.orderFields().instructions().account();
+        sink.send(
                 "8",
                 out -> ExecutionReport.writeAccount(
                                 noOrder(out, request, execId, ExecType.REJECTED, OrdStatus.REJECTED, 0), account)
                         .text(Tag.CL_ORD_ID, request.origin().id())
-                        .text(Tag.SYMBOL, request.ticket().symbol())
-                        .character(Tag.SIDE, request.ticket().side())
+                        .text(Tag.SYMBOL, request.orderFields().symbol())
+                        .character(Tag.SIDE, request.orderFields().side())
                         .number(Tag.ORD_REJ_REASON, reason)
                         .text(Tag.TEXT, refusal.detail()));
     }
 
     /** FIX's reject of a ClOrdID that is in use. Its OrdStatus is that of the order that has the id, and never Rejected. */
-    public void rejectDuplicate(ApplicationRequest.NewOrder request, ReportedOrder story) {
-        ExecutionReport report = story.duplicate(nextExecId(), request.origin().id());
-        outbox.send("8", out -> {
+    public void rejectDuplicate(ApplicationRequest.NewOrder request, ReportedOrder reported) {
+        ExecutionReport report =
+                reported.duplicate(nextExecId(), request.origin().id());
+        sink.send("8", out -> {
             report.writeBody(request.origin().address().writeTo(out));
             out.number(Tag.ORD_REJ_REASON, DUPLICATE);
         });
@@ -79,25 +80,25 @@ public final class Answers {
 
     public void pendingNew(ApplicationRequest.NewOrder request, Terms terms) {
         String execId = nextExecId();
-        outbox.send("8", out -> {
+        sink.send("8", out -> {
             noOrder(out, request, execId, ExecType.PENDING_NEW, OrdStatus.PENDING_NEW, terms.size())
                     .text(Tag.CL_ORD_ID, request.origin().id())
                     .text(Tag.TEXT, "the order may have been saved; its outcome will follow");
-            ExecutionReport.writeTerms(out, request.ticket().symbol(), terms);
+            ExecutionReport.writeTerms(out, request.orderFields().symbol(), terms);
         });
     }
 
-    public void status(ReportedOrder story, Consumer<FixWriter> reference) {
-        Consumer<FixWriter> report = story.status()::writeTo;
-        outbox.send("8", report.andThen(reference));
+    public void status(ReportedOrder reported, Consumer<FixWriter> reference) {
+        Consumer<FixWriter> report = reported.status()::writeTo;
+        sink.send("8", report.andThen(reference));
     }
 
-    public void status(ReportedOrder story) {
-        outbox.send("8", story.status()::writeTo);
+    public void status(ReportedOrder reported) {
+        sink.send("8", reported.status()::writeTo);
     }
 
     public void unknownOrder(ApplicationRequest.Status request, Consumer<FixWriter> reference, String text) {
-        outbox.send(
+        sink.send(
                 "8",
                 out -> reference.accept(noStatus(out, request, request.target().symbol(), request.side(), text)
                         .text(Tag.CL_ORD_ID, request.origin().id())));
@@ -105,7 +106,7 @@ public final class Answers {
 
     /** FIX has no other way to say that a mass status found nothing. */
     public void noOrders(ApplicationRequest request, Consumer<FixWriter> reference) {
-        outbox.send(
+        sink.send(
                 "8",
                 out -> reference.accept(
                         noStatus(out, request, ApplicationRequest.Filter.NO_SYMBOL, UNDISCLOSED_SIDE, "no orders match")
@@ -114,13 +115,13 @@ public final class Answers {
 
     /**
      * Refuses a cancel or a replacement. An OrderCancelReject must state the order's status, so without the order's
-     * story it is sent only if there is no such order.
+     * {@link ReportedOrder} it is sent only if there is no such order.
      */
-    public void rejectChange(ApplicationRequest.Change request, @Nullable ReportedOrder story, Refusal refusal) {
-        if (story != null) {
-            rejectChange(request, story, story.order().isFinal() ? TOO_LATE : OTHER, refusal.detail());
+    public void rejectChange(ApplicationRequest.Change request, @Nullable ReportedOrder reported, Refusal refusal) {
+        if (reported != null) {
+            rejectChange(request, reported, reported.order().isFinal() ? TOO_LATE : OTHER, refusal.detail());
         } else if (refusal.kind() == Refusal.Kind.NOT_FOUND || refusal.kind() == Refusal.Kind.INVALID) {
-            outbox.send(
+            sink.send(
                     "9",
                     out -> cancelReject(out, request, request.target().clOrdId())
                             .text(Tag.ORDER_ID, OrderTarget.NO_ORDER)
@@ -132,12 +133,12 @@ public final class Answers {
         }
     }
 
-    void rejectChange(ApplicationRequest.Change request, ReportedOrder story, int reason, String text) {
-        String orderId = story.order().id();
-        String origClOrdId = story.clOrdId();
-        OrdStatus status = story.ordStatus();
-        String account = story.order().terms().options().account();
-        outbox.send(
+    void rejectChange(ApplicationRequest.Change request, ReportedOrder reported, int reason, String text) {
+        String orderId = reported.order().id();
+        String origClOrdId = reported.clOrdId();
+        OrdStatus status = reported.ordStatus();
+        String account = reported.order().terms().options().account();
+        sink.send(
                 "9",
                 out -> ExecutionReport.writeAccount(cancelReject(out, request, origClOrdId), account)
                         .text(Tag.ORDER_ID, orderId)

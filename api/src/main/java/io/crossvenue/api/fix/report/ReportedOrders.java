@@ -15,7 +15,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A session's stories, by any of their orders' names. A finished one is kept while an older state of its order may
+ * What a session has reported of each order, by any of the order's names. A finished one is kept while an older state of its order may
  * still arrive, from the stream or in the answer to a call that began before it finished.
  */
 public final class ReportedOrders {
@@ -55,15 +55,15 @@ public final class ReportedOrders {
         callsInFlight.remove(call);
     }
 
-    /** Call it after each change to the story. */
-    void put(ReportedOrder story) {
-        refsOf(story.order()).forEach(ref -> byRef.put(ref, story));
-        if (story.order().isFinal()) {
-            finished.add(new Finished(story.order(), calls));
+    /** Call it after each change to the order. */
+    void put(ReportedOrder reported) {
+        refsOf(reported.order()).forEach(ref -> byRef.put(ref, reported));
+        if (reported.order().isFinal()) {
+            finished.add(new Finished(reported.order(), calls));
         }
     }
 
-    /** Forgets the finished story that was put last. */
+    /** Forgets the finished order that was put last. */
     void forgetNewest() {
         refsOf(finished.removeLast().order()).forEach(byRef::remove);
     }
@@ -76,9 +76,9 @@ public final class ReportedOrders {
                 && finished.getFirst().lastCall() < oldestCall
                 && streamedPast.test(finished.getFirst().order())) {
             Order order = finished.removeFirst().order();
-            ReportedOrder story = byRef.get(new OrderRef.ById(order.id()));
+            ReportedOrder reported = byRef.get(new OrderRef.ById(order.id()));
             // If it has been corrected since, it is in the queue again.
-            if (story != null && story.order().version() == order.version()) {
+            if (reported != null && reported.order().version() == order.version()) {
                 refsOf(order).forEach(byRef::remove);
             }
             forgotten.add(order.key());

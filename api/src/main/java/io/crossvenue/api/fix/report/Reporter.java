@@ -27,9 +27,9 @@ public final class Reporter {
 
     private static final int CURSOR_LENGTH_MAX = AcceptorSession.SETTINGS.fieldBytesMax();
 
-    private final MessageSink outbox;
+    private final MessageSink sink;
     private final Answers answers;
-    private final ReportedOrders stories;
+    private final ReportedOrders reportedOrders;
     private final ToIntFunction<String> shardOf;
     /** The stream began from a cursor, and so passes over open orders that have not changed. */
     private final boolean resumed;
@@ -43,10 +43,14 @@ public final class Reporter {
     private boolean live;
 
     public Reporter(
-            MessageSink outbox, Answers answers, ReportedOrders stories, Cursor from, ToIntFunction<String> shardOf) {
-        this.outbox = outbox;
+            MessageSink sink,
+            Answers answers,
+            ReportedOrders reportedOrders,
+            Cursor from,
+            ToIntFunction<String> shardOf) {
+        this.sink = sink;
         this.answers = answers;
-        this.stories = stories;
+        this.reportedOrders = reportedOrders;
         this.shardOf = shardOf;
         this.told = from;
         this.resumed = from.positions().stream().anyMatch(position -> position >= 0);
@@ -60,19 +64,19 @@ public final class Reporter {
         }
     }
 
-    /** The same for an order that ended so long ago that nothing can bring up an older state. Its story is not kept. */
+    /** The same for an order that ended so long ago that nothing can bring up an older state. Nothing is kept of it. */
     public void streamedLongAfterItsEnd(Order order, Cursor after) {
-        boolean known = stories.get(new OrderRef.ById(order.id())) != null;
+        boolean known = reportedOrders.get(new OrderRef.ById(order.id())) != null;
         tell(order, true, after.text());
         if (!known) {
-            stories.forgetNewest();
+            reportedOrders.forgetNewest();
         }
     }
 
     /** Marks the end of the opening reports with a TestRequest, which every engine takes without being taught. */
     public void live(Cursor at) {
         String mark = LIVE + at.text();
-        outbox.send("1", out -> out.text(Tag.TEST_REQ_ID, mark.length() <= CURSOR_LENGTH_MAX ? mark : LIVE));
+        sink.send("1", out -> out.text(Tag.TEST_REQ_ID, mark.length() <= CURSOR_LENGTH_MAX ? mark : LIVE));
         live = true;
         told = at;
         forget();
@@ -99,12 +103,13 @@ public final class Reporter {
 
     /** The same, from its beginning unless this session has told of it, because nobody knows what earlier ones told. */
     public ReportedOrder retold(Order order) {
-        return tell(order, true, "", stories.toldOf(order.key()) ? told : Cursor.START);
+        return tell(order, true, "", reportedOrders.toldOf(order.key()) ? told : Cursor.START);
     }
 
-    /** Drops the stories that neither the stream nor an answer on its way can bring up again. */
+    /** Drops the orders that neither the stream nor an answer on its way can bring up again. */
     public void forget() {
-        stories.forget(order -> told.covers(shardOf.applyAsInt(order.key().contract()), order.version()));
+        reportedOrders.forget(
+                order -> told.covers(shardOf.applyAsInt(order.key().contract()), order.version()));
     }
 
     /**
@@ -112,28 +117,28 @@ public final class Reporter {
      * false, having answered it, if another is already pending.
      */
     public boolean expectCancel(OrderRef ref, ApplicationRequest.Cancel cancel) {
-        ReportedOrder story = stories.get(ref);
-        ApplicationRequest.Cancel earlier = story == null ? null : firstCancelOf(story.order());
-        if (story == null || earlier == null) {
+        ReportedOrder reported = reportedOrders.get(ref);
+        ApplicationRequest.Cancel earlier = reported == null ? null : firstCancelOf(reported.order());
+        if (reported == null || earlier == null) {
             cancels.put(ref, cancel);
             return true;
         }
         if (earlier.origin().id().equals(cancel.origin().id())) {
-            answers.status(story);
+            answers.status(reported);
         } else {
-            answers.rejectChange(cancel, story, Answers.ALREADY_PENDING, "the order is already being cancelled");
+            answers.rejectChange(cancel, reported, Answers.ALREADY_PENDING, "the order is already being cancelled");
         }
         return false;
     }
 
     public void cancelSaved(OrderRef ref, Order order) {
-        ReportedOrder story = answered(order);
+        ReportedOrder reported = answered(order);
         ApplicationRequest.Cancel cancel = cancels.get(ref);
-        if (cancel != null && story.order().isFinal()) {
+        if (cancel != null && reported.order().isFinal()) {
             cancels.remove(ref);
-            tooLate(cancel, story);
+            tooLate(cancel, reported);
         } else if (cancel != null) {
-            send(story.pendingCancel(cancel.origin().id()), false, "");
+            send(reported.pendingCancel(cancel.origin().id()), false, "");
         }
     }
 
@@ -154,41 +159,41 @@ public final class Reporter {
     private ReportedOrder tell(Order order, boolean mayBeKnown, String cursor, Cursor known) {
         ApplicationRequest.Cancel cancel = firstCancelOf(order);
         String cancelId = cancel == null ? null : cancel.origin().id();
-        ReportedOrder story = stories.get(new OrderRef.ById(order.id()));
-        boolean first = story == null;
-        if (story != null && order.version() <= story.order().version()) {
-            return story;
+        ReportedOrder reported = reportedOrders.get(new OrderRef.ById(order.id()));
+        boolean first = reported == null;
+        if (reported != null && order.version() <= reported.order().version()) {
+            return reported;
         }
         List<ExecutionReport> reports;
-        if (story == null) {
+        if (reported == null) {
             int shard = shardOf.applyAsInt(order.key().contract());
-            story = new ReportedOrder(order);
-            reports = story.begin(version -> known.covers(shard, version), cancelId);
+            reported = new ReportedOrder(order);
+            reports = reported.begin(version -> known.covers(shard, version), cancelId);
         } else {
-            reports = story.advance(order, cancelId);
+            reports = reported.advance(order, cancelId);
         }
-        stories.put(story);
+        reportedOrders.put(reported);
         for (int i = 0; i < reports.size(); i++) {
             // The cursor stands for the whole state, so it may reach the trader only with the last of its reports.
             send(reports.get(i), mayBeKnown && (first || !live), i == reports.size() - 1 ? cursor : "");
         }
         if (order.isFinal() && cancel != null) {
-            closeCancels(story, order.status() == Status.CANCELLED && !reports.isEmpty() ? cancel : null);
+            closeCancels(reported, order.status() == Status.CANCELLED && !reports.isEmpty() ? cancel : null);
         }
-        return story;
+        return reported;
     }
 
-    private void closeCancels(ReportedOrder story, ApplicationRequest.@Nullable Cancel answered) {
-        for (OrderRef ref : ReportedOrders.refsOf(story.order())) {
+    private void closeCancels(ReportedOrder reported, ApplicationRequest.@Nullable Cancel answered) {
+        for (OrderRef ref : ReportedOrders.refsOf(reported.order())) {
             ApplicationRequest.Cancel cancel = cancels.remove(ref);
             if (cancel != null && !cancel.equals(answered)) {
-                tooLate(cancel, story);
+                tooLate(cancel, reported);
             }
         }
     }
 
-    private void tooLate(ApplicationRequest.Cancel cancel, ReportedOrder story) {
-        answers.rejectChange(cancel, story, Answers.TOO_LATE, "the order has already ended");
+    private void tooLate(ApplicationRequest.Cancel cancel, ReportedOrder reported) {
+        answers.rejectChange(cancel, reported, Answers.TOO_LATE, "the order has already ended");
     }
 
     private ApplicationRequest.@Nullable Cancel firstCancelOf(Order order) {
@@ -204,7 +209,7 @@ public final class Reporter {
     }
 
     private void send(ExecutionReport report, boolean possResend, String cursor) {
-        outbox.send("8", out -> {
+        sink.send("8", out -> {
             if (possResend) {
                 out.character(Tag.POSS_RESEND, 'Y');
             }

@@ -12,7 +12,7 @@ import java.time.format.DateTimeFormatter;
 import java.util.concurrent.TimeUnit;
 
 /** The answers to one TradeCaptureReportRequest: a report for each fill and correction, between two acknowledgements. */
-public record TradeCapture(MessageSink outbox, ApplicationRequest.Trades request) {
+public record TradeCapture(MessageSink sink, ApplicationRequest.Trades request) {
     private static final int ACCEPTED = 0;
     private static final int COMPLETED = 1;
     private static final int REJECTED = 2;
@@ -22,21 +22,21 @@ public record TradeCapture(MessageSink outbox, ApplicationRequest.Trades request
     private static final int REPLACE = 2;
 
     public void accepted() {
-        outbox.send("AQ", out -> acknowledge(out, SUCCESSFUL, ACCEPTED));
+        sink.send("AQ", out -> acknowledge(out, SUCCESSFUL, ACCEPTED));
     }
 
     public void completed(int reports) {
-        outbox.send("AQ", out -> acknowledge(out, SUCCESSFUL, COMPLETED).number(Tag.TOT_NUM_TRADE_REPORTS, reports));
+        sink.send("AQ", out -> acknowledge(out, SUCCESSFUL, COMPLETED).number(Tag.TOT_NUM_TRADE_REPORTS, reports));
     }
 
     public void rejected(String why) {
-        outbox.send("AQ", out -> acknowledge(out, OTHER, REJECTED).text(Tag.TEXT, why));
+        sink.send("AQ", out -> acknowledge(out, OTHER, REJECTED).text(Tag.TEXT, why));
     }
 
     public void report(Order order, Trade trade, boolean last) {
         Fill fill = trade.figures();
         Trade corrected = trade.corrected();
-        outbox.send("AE", out -> {
+        sink.send("AE", out -> {
             LocalDate day = LocalDate.ofEpochDay(TimeUnit.MICROSECONDS.toDays(fill.tradedAtMicros()));
             request.origin()
                     .address()

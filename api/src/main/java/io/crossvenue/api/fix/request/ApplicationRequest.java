@@ -45,9 +45,9 @@ public sealed interface ApplicationRequest {
     }
 
     /** NewOrderSingle. */
-    record NewOrder(Origin origin, OrderFields ticket) implements ApplicationRequest {
+    record NewOrder(Origin origin, OrderFields orderFields) implements ApplicationRequest {
         public OrderTarget target() {
-            return new OrderTarget(ticket.symbol(), origin.id(), null);
+            return new OrderTarget(orderFields.symbol(), origin.id(), null);
         }
     }
 
@@ -60,7 +60,7 @@ public sealed interface ApplicationRequest {
     record Cancel(Origin origin, OrderTarget target) implements Change {}
 
     /** OrderCancelReplaceRequest. */
-    record Replace(Origin origin, OrderTarget target, OrderFields ticket) implements Change {}
+    record Replace(Origin origin, OrderTarget target, OrderFields orderFields) implements Change {}
 
     /** OrderStatusRequest. */
     record Status(

@@ -30,7 +30,7 @@ public final class AcceptorSession extends FixLink implements MessageSink {
     private final Loop loop;
     private final LongSupplier clockMicros;
     private final Application application;
-    private SequenceNumbers numbering = new SequenceNumbers();
+    private SequenceNumbers sequenceNumbers = new SequenceNumbers();
     private InboundQueue inbound = new InboundQueue();
     private SentMessages sent = new SentMessages();
     private Stage stage = Stage.CONNECTED;
@@ -65,7 +65,7 @@ public final class AcceptorSession extends FixLink implements MessageSink {
         if (ending) {
             return;
         }
-        if (numbering.needsTestRequest(nextOut())) {
+        if (sequenceNumbers.needsTestRequest(nextOut())) {
             begin('1').text(Tag.TEST_REQ_ID, "numbering").send();
         }
         long sequence = nextOut();
@@ -220,7 +220,7 @@ public final class AcceptorSession extends FixLink implements MessageSink {
         Header.checkForm(message);
         Header.checkSender(message, targetCompId(), COMP_ID, clockMicros.getAsLong());
         Logon logon = Logon.read(message);
-        numbering.heard(logonIn);
+        sequenceNumbers.heard(logonIn);
         inbound.handled(logonIn);
         stage = Stage.OPENING;
         pause(true);
@@ -261,7 +261,7 @@ public final class AcceptorSession extends FixLink implements MessageSink {
                 && message.number(Tag.NEW_SEQ_NO) == sequence) {
             return;
         }
-        numbering.heard(sequence);
+        sequenceNumbers.heard(sequence);
         if (stage == Stage.ANSWERED && type.equals("2")) {
             inbound.handled(sequence);
             resume(message.number(Tag.BEGIN_SEQ_NO, 1, nextOut() - 1));
@@ -438,13 +438,13 @@ public final class AcceptorSession extends FixLink implements MessageSink {
                 sent.hasAllFrom(Math.max(1, readThrough)), "too many reports are on their way to reset; log on again");
         int heartbeatSec = Logon.heartbeatSec(logon);
         List<SentMessages.Sent> unread = sent.between(readThrough, Long.MAX_VALUE);
-        numbering = new SequenceNumbers();
+        sequenceNumbers = new SequenceNumbers();
         inbound = new InboundQueue();
         sent = new SentMessages();
         readThrough = 0;
         askedIfRead = 0;
         logonIn = 1;
-        numbering.heard(1);
+        sequenceNumbers.heard(1);
         inbound.expect(2);
         continueFrom(1);
         answer(heartbeatSec, true, false);

@@ -12,18 +12,19 @@ import io.vertx.core.spi.transport.Transport;
 import org.jspecify.annotations.Nullable;
 
 /** Vert.x's own transport, with a {@link PendingConnections} on its port. Vert.x itself tells of a connection only after TLS. */
-record LobbyTransport(Transport own, PendingConnections lobby) implements Transport, io.vertx.core.transport.Transport {
-    static LobbyTransport of(PendingConnections lobby) {
+record AdmittingTransport(Transport own, PendingConnections pendingConnections)
+        implements Transport, io.vertx.core.transport.Transport {
+    static AdmittingTransport of(PendingConnections pendingConnections) {
         io.vertx.core.transport.Transport preferred = io.vertx.core.transport.Transport.nativeTransport();
-        return new LobbyTransport(
-                (preferred != null && preferred.available() ? preferred : NIO).implementation(), lobby);
+        return new AdmittingTransport(
+                (preferred != null && preferred.available() ? preferred : NIO).implementation(), pendingConnections);
     }
 
     @Override
     public ChannelFactory<? extends ServerChannel> serverChannelFactory(boolean domainSocket) {
         return () -> {
             ServerChannel port = own.serverChannelFactory(domainSocket).newChannel();
-            port.pipeline().addFirst(lobby);
+            port.pipeline().addFirst(pendingConnections);
             return port;
         };
     }
@@ -56,7 +57,7 @@ record LobbyTransport(Transport own, PendingConnections lobby) implements Transp
 
     @Override
     public String name() {
-        return "lobby";
+        return "admitting";
     }
 
     @Override
