@@ -14,6 +14,7 @@ import io.crossvenue.core.settle.TokenBucket;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.IntSupplier;
 import java.util.stream.Stream;
@@ -98,7 +99,7 @@ final class Admission {
         rate.bucket.take();
     }
 
-    /** With nothing to trade against, the best price on the order's own side stands in. An empty market checks nothing. */
+    /** With nothing to trade against, the best price on the order's own side stands in. An empty market checks nothing, and the desk's own orders are no market. */
     void distance(OrderKey key, Terms terms) {
         int allowed = ledger.desk().limitsOf(key.trader()).distance();
         if (allowed == 0) {
@@ -117,7 +118,9 @@ final class Admission {
     }
 
     private Stream<Long> costs(OrderKey key, Terms terms, Side taker) {
-        return liquidity.levels(liquidity.books(key.contract()), terms.outcome(), taker, 1).stream()
+        return liquidity.books(key.contract()).stream()
+                .map(book -> liquidity.othersBest(book, terms.outcome(), taker, price -> true))
+                .filter(Objects::nonNull)
                 .map(level -> terms.side().cost(level.price()));
     }
 

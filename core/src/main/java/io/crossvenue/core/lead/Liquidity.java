@@ -29,6 +29,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -185,6 +186,21 @@ final class Liquidity {
     long sizeOf(Own own) {
         Child child = proposals.order(own.order()).child(own.id());
         return child == null ? 0 : child.atRisk();
+    }
+
+    /** Other firms' best level for a taker of this outcome, among the prices of YES that pass the test. */
+    @Nullable
+    Level othersBest(Book book, Outcome outcome, Side taker, IntPredicate wanted) {
+        Side maker = outcome.side(taker, Outcome.YES).opposite();
+        Ladder ladder = book.side(maker);
+        for (int rank = 0; rank < ladder.depth(); rank++) {
+            int yesPrice = ladder.price(rank);
+            long size = wanted.test(yesPrice) ? othersSize(book, maker, yesPrice, ladder.size(rank)) : 0;
+            if (size > 0) {
+                return Offer.level(book, rules(book), outcome, taker, yesPrice, size);
+            }
+        }
+        return null;
     }
 
     /** Displayed levels that a taker on this side would meet, to that depth on each book, best net price first. */

@@ -3,7 +3,6 @@ package io.crossvenue.core.lead;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.ListingRules;
 import io.crossvenue.core.market.Book;
-import io.crossvenue.core.market.Ladder;
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.order.Arrival;
 import io.crossvenue.core.order.Level;
@@ -20,7 +19,6 @@ import io.crossvenue.core.settle.Availability;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** Describes the market that an order meets, for its quote and its explanation. It changes nothing. */
 final class MarketSurvey {
@@ -81,12 +79,15 @@ final class MarketSurvey {
         List<Level> seen = new ArrayList<>();
         List<PassedOver> passedOver = new ArrayList<>(0);
         for (Book book : books) {
-            Level top = othersBest(book, terms, false);
+            Level top = liquidity.othersBest(book, terms.outcome(), terms.side(), price -> true);
             if (top != null) {
                 seen.add(top);
             }
             boolean hidden = choice.hidden().contains(book);
-            Level passed = hidden ? othersBest(book, terms, true) : top;
+            Level passed = hidden
+                    ? liquidity.othersBest(
+                            book, terms.outcome(), terms.side(), price -> behindOwn(book, terms.yesSide(), price))
+                    : top;
             if (passed != null
                     && withinLimit(passed, terms)
                     && (hidden
@@ -106,20 +107,6 @@ final class MarketSurvey {
                         best.priced(terms).surplusMicros(),
                         passedOver,
                         choice.savingMicros());
-    }
-
-    /** Other firms' best level, or their best behind the desk's own orders. */
-    private @Nullable Level othersBest(Book book, Terms terms, boolean onlyBehindOwn) {
-        Side taker = terms.yesSide();
-        Ladder ladder = book.side(taker.opposite());
-        for (int rank = 0; rank < ladder.depth(); rank++) {
-            int yesPrice = ladder.price(rank);
-            long size = liquidity.othersSize(book, taker.opposite(), yesPrice, ladder.size(rank));
-            if (size > 0 && (!onlyBehindOwn || behindOwn(book, taker, yesPrice))) {
-                return Offer.level(book, liquidity.rules(book), terms.outcome(), terms.side(), yesPrice, size);
-            }
-        }
-        return null;
     }
 
     private boolean behindOwn(Book book, Side taker, int yesPrice) {

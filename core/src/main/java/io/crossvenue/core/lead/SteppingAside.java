@@ -41,6 +41,8 @@ final class SteppingAside {
     private static final int CHILDREN_PER_RISE = 20;
     /** What a resting contract loses by going behind another firm's contract at its price. */
     private static final long QUEUE_EACH_MICROS = 1_000;
+    /** A remainder under the least size cannot rest there again, which may cost it all that a contract pays. */
+    private static final long STRANDED_EACH_MICROS = 1_000_000;
 
     /** A child that has waited this long for its venue's answer is not worth waiting for. */
     private static final long UNANSWERED_NS = 250 * Time.MILLIS;
@@ -63,9 +65,10 @@ final class SteppingAside {
      * The offers for one round.
      *
      * @param savingsMicros for each book that is reached behind the desk's own orders, what that saves
+     * @param needed those of them without which the order would fill less
      * @param hidden the books whose size would have helped, and was left behind them
      */
-    record Choice(List<Offer> offers, Map<Book, Long> savingsMicros, List<Book> hidden) {
+    record Choice(List<Offer> offers, Map<Book, Long> savingsMicros, List<Book> needed, List<Book> hidden) {
         long savingMicros() {
             return savingsMicros.values().stream().mapToLong(Long::longValue).sum();
         }
@@ -102,6 +105,7 @@ final class SteppingAside {
     /** The usable books' offers, each reaching behind as many of the desk's own orders as is worth it. */
     Choice choose(String contract, Terms terms, long wanted, Predicate<Book> usable, Predicate<Book> mayWait) {
         List<Offer> offers = liquidity.offers(contract, terms, wanted, usable);
+        List<Book> needed = new ArrayList<>(0);
         List<Book> hidden = new ArrayList<>(0);
         Map<Book, Long> savings = new HashMap<>(0);
         for (Book book : liquidity.books(contract, terms)) {
@@ -118,17 +122,20 @@ final class SteppingAside {
             List<Offer> plain = split(offers, terms, wanted);
             if (!best.equals(offers)) {
                 savings.put(book, surplusMicros(split(best, terms, wanted), terms) - surplusMicros(plain, terms));
+                if (size(split(best, terms, wanted)) > size(plain)) {
+                    needed.add(book);
+                }
                 offers = best;
             } else if (worthMicros(split(with(offers, all), terms, wanted), terms) > worthMicros(plain, terms)) {
                 hidden.add(book);
             }
         }
-        return new Choice(offers, savings, hidden);
+        return new Choice(offers, savings, needed, hidden);
     }
 
     /** Whether an order has time for a cancel's round trip to the book's venue before its child leaves. */
     boolean hasTime(Book book, long timeLeftNs) {
-        return timeLeftNs > 2 * liquidity.gateway(book).timing().roundTripNs(0.9);
+        return timeLeftNs > slowRoundTripNs(book);
     }
 
     /** Gets the desk's own orders out of a leg's way. Returns whether its child can go now; if not, the order waits. */
@@ -162,9 +169,10 @@ final class SteppingAside {
                 terms.yesSide(),
                 terms.outcome().price(leg.worstPrice(), Outcome.YES),
                 false);
-        long waitNs = Math.min(
-                WAIT_MOST_NS,
-                WAIT_LEAST_NS + ChildPlanner.worthWaitingNs(leg.priced(terms).surplusMicros()));
+        long worthNs = choice.needed.contains(book)
+                ? WAIT_MOST_NS
+                : WAIT_LEAST_NS + ChildPlanner.worthWaitingNs(choice.savingsMicros.getOrDefault(book, 0L));
+        long waitNs = slowRoundTripNs(book) + Math.min(WAIT_MOST_NS, worthNs);
         Wait wait = new Wait(way, leg.size(), children, time.nowNs() + waitNs);
         liquidity.own(book.contract()).add(way);
         liquidity.claim(way.id(), order, leg);
@@ -265,11 +273,14 @@ final class SteppingAside {
                 Order resting = proposals.order(child.order());
                 if (resting.children().size() >= Limits.CHILDREN_MAX / 2
                         || proposals.ledger().history().holds(resting)
-                        || liquidity.gateway(book).waitedNs(child.id()) > UNANSWERED_NS) {
+                        || liquidity.gateway(book).waitedNs(child.id()) > UNANSWERED_NS + slowRoundTripNs(book)) {
                     return -1;
                 }
                 if (!leaving.containsKey(child.id())) {
-                    micros += QUEUE_EACH_MICROS * Math.min(others, liquidity.sizeOf(child))
+                    long size = liquidity.sizeOf(child);
+                    micros += (size < offer.rules().minRestingSize()
+                                    ? STRANDED_EACH_MICROS * size
+                                    : QUEUE_EACH_MICROS * Math.min(others, size))
                             + CHILD_MICROS
                                     * ((fillsMore && children <= FEW_CHILDREN ? 0 : 1)
                                             + resting.children().size() / CHILDREN_PER_RISE);
@@ -277,6 +288,10 @@ final class SteppingAside {
             }
         }
         return micros;
+    }
+
+    private long slowRoundTripNs(Book book) {
+        return 2 * liquidity.gateway(book).timing().roundTripNs(0.9);
     }
 
     private boolean passesOwn(Book book) {

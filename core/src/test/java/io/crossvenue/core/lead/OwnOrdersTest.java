@@ -11,10 +11,14 @@ import static io.crossvenue.core.order.Side.SELL;
 import static io.crossvenue.core.order.TimeInForce.GTC;
 import static io.crossvenue.core.order.TimeInForce.IOC;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.crossvenue.core.Fees;
+import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Finality;
+import io.crossvenue.core.desk.Limits;
+import io.crossvenue.core.desk.ListingTerms;
 import io.crossvenue.core.desk.SelfTrade;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.order.Execution;
@@ -125,6 +129,48 @@ class OwnOrdersTest {
         assertThat(shard.a.orders).hasSize(1);
         assertThat(List.<Object>of(shard.b.child().price(), shard.b.child().size()))
                 .containsExactly(6_200, 90L);
+    }
+
+    @Test
+    void aTakerWithNowhereElseToGoWaitsForASlowCancel() {
+        colleagueInFront();
+        VenueOrder resting = shard.a.child();
+        shard.submit(on("A", terms(BUY, 10, 7_500, IOC)));
+        shard.waitMillis(1_500);
+
+        tell(shard.a, resting, CANCELLED, "");
+
+        assertThat(List.<Object>of(shard.a.child().price(), shard.a.child().size()))
+                .containsExactly(5_500, 10L);
+    }
+
+    @Test
+    void aColleaguesPriceIsNotTheMarketForTheLimitOnDistance() {
+        shard.a.asks(5_500, 1_000);
+        shard.submit(on("A", terms(SELL, 1, 3_000, GTC)));
+        shard.a.reports(WORKING, 0);
+        shard.a.asks(3_000, 1);
+        shard.change(new DeskChange.SetLimits("", new Limits(0, 0, 500, 0, 0, 0)));
+
+        shard.submit(terms(BUY, 500, 5_600, IOC));
+
+        assertThat(shard.a.cancels).hasSize(1);
+        assertThatThrownBy(() -> shard.submit(terms(BUY, 500, 6_100, IOC)))
+                .hasMessageEndingWith("from the market at 0.55");
+    }
+
+    @Test
+    void aRemainderThatCouldNotRestAgainStaysForASmallGain() {
+        shard.a.asks(5_500, 1_000);
+        shard.b.asks(5_600, 1_000);
+        shard.submit(on("A", terms(SELL, 10, 5_400, GTC)));
+        shard.a.reports(WORKING, 7, new Execution("x", 5_400, 7, 0));
+        shard.market.feed("A").publish(0, new ListingTerms(100, 5, null));
+
+        shard.submit(terms(BUY, 100, 7_500, IOC));
+
+        assertThat(shard.a.cancels).isEmpty();
+        assertThat(shard.b.child().price()).isEqualTo(5_600);
     }
 
     @Test
