@@ -10,6 +10,12 @@
       <source>../crossvenue</source>
       <fileMode>0755</fileMode>
     </file>
+    <!-- For those who write adapters. It is on no command's class path. -->
+    <file>
+      <source>../venue-testkit/target/crossvenue-venue-testkit-${project.version}.jar</source>
+      <outputDirectory>lib/testkit</outputDirectory>
+      <fileMode>0644</fileMode>
+    </file>
   </files>
   <fileSets>
     <fileSet>

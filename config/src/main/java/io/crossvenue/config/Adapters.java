@@ -2,41 +2,64 @@ package io.crossvenue.config;
 
 import io.crossvenue.adapter.VenueAdapter;
 import io.crossvenue.core.Refusal;
-import java.net.MalformedURLException;
+import java.io.IOException;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.ServiceConfigurationError;
 import java.util.ServiceLoader;
+import java.util.jar.JarFile;
 import org.jspecify.annotations.Nullable;
 
-/** Finds a venue's adapter by its name, among the router's own and those in a jar that the configuration names. */
+/** Finds a venue's adapter by its name, in the jar that the configuration names or else among the router's own. */
 final class Adapters {
-    private Adapters() {}
+    private static final ClassLoader OWN = VenueAdapter.class.getClassLoader();
 
-    static VenueAdapter load(String name, @Nullable Path jar) {
-        Refusal.require(jar == null || Files.isReadable(jar), "jar " + jar + " is missing or unreadable");
+    /** Each jar has one loader, because a native library can belong to only one. */
+    private final Map<Path, ClassLoader> loaders = new HashMap<>();
+
+    /** Returns a new instance. */
+    synchronized VenueAdapter load(String name, @Nullable Path jar) {
+        ClassLoader loader = jar == null ? OWN : loaders.computeIfAbsent(jar, Adapters::open);
         List<VenueAdapter> all;
         try {
-            ClassLoader own = VenueAdapter.class.getClassLoader();
-            ClassLoader loader = jar == null
-                    ? own
-                    : new URLClassLoader(new URL[] {jar.toUri().toURL()}, own);
             all = ServiceLoader.load(VenueAdapter.class, loader).stream()
+                    .filter(provider -> loader.equals(provider.type().getClassLoader()))
                     .map(ServiceLoader.Provider::get)
                     .toList();
-        } catch (MalformedURLException | ServiceConfigurationError | LinkageError e) {
-            throw new Refusal(Refusal.Kind.INVALID, "jar " + jar + " cannot be loaded: " + e);
+        } catch (ServiceConfigurationError | LinkageError e) {
+            throw unloadable(jar, e);
         }
+        Refusal.require(
+                !all.isEmpty(),
+                "jar " + jar + " names no adapter of its own in META-INF/services/" + VenueAdapter.class.getName());
         return all.stream()
                 .filter(adapter -> adapter.name().equals(name))
                 .findFirst()
                 .orElseThrow(() -> new Refusal(
                         Refusal.Kind.INVALID,
                         "adapter must be one of "
-                                + all.stream().map(VenueAdapter::name).toList() + ", not '" + name
-                                + "'; another one needs its jar"));
+                                + all.stream().map(VenueAdapter::name).toList() + ", not '" + name + "'"
+                                + (jar == null ? "; another one needs its jar" : "")));
+    }
+
+    private static ClassLoader open(Path jar) {
+        Refusal.require(Files.isReadable(jar), "jar " + jar + " is missing or unreadable");
+        try {
+            // A class loader would take a damaged jar for an empty one.
+            new JarFile(jar.toFile()).close();
+            return new URLClassLoader(new URL[] {jar.toUri().toURL()}, OWN);
+        } catch (IOException e) {
+            throw unloadable(jar, e);
+        }
+    }
+
+    private static Refusal unloadable(@Nullable Path jar, Throwable failure) {
+        String cause = failure.getCause() == null ? "" : " (" + failure.getCause() + ")";
+        return new Refusal(Refusal.Kind.INVALID, "jar " + jar + " cannot be loaded: " + failure + cause);
     }
 }

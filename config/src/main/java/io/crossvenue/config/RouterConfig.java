@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 public final class RouterConfig {
     private final Path path;
     private final ClusterFile file;
+    private final Adapters adapters = new Adapters();
 
     private RouterConfig(Path path) {
         this.file = YamlFile.read(path, ClusterFile.class);
@@ -128,9 +129,9 @@ public final class RouterConfig {
     }
 
     /** Refuses what the venue's adapter cannot work with. */
-    RouterSettings.VenueEndpoint endpoint(String name, VenueEntry venue, @Nullable Tls tls) {
+    private RouterSettings.VenueEndpoint endpoint(String name, VenueEntry venue, @Nullable Tls tls) {
         try {
-            return venue.endpoint(name, venue.jar() == null ? null : resolve(venue.jar()), tls);
+            return venue.endpoint(name, adapters, venue.jar() == null ? null : resolve(venue.jar()), tls);
         } catch (Refusal | IllegalArgumentException e) {
             throw new IllegalArgumentException(path + ": venues." + name + ": " + e.getMessage(), e);
         }

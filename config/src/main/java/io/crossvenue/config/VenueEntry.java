@@ -7,7 +7,6 @@ import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.desk.SelfTrade;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.money.Dollars;
-import io.crossvenue.core.venue.Guarantees;
 import io.crossvenue.platform.Address;
 import io.crossvenue.platform.Tls;
 import io.crossvenue.router.RouterSettings;
@@ -43,6 +42,7 @@ public record VenueEntry(
     private static final int UNLIMITED_PER_SEC = 1_000_000;
 
     public VenueEntry {
+        Refusal.require(jar == null || adapter != null, "adapter is missing: name the one to take from the jar");
         // The built-in adapter's keys are checked here, where a complaint can name its line.
         if (adapter == null) {
             Values.required("orders", orders);
@@ -85,18 +85,16 @@ public record VenueEntry(
     }
 
     /** Loads the adapter, and refuses terms that it does not guarantee. */
-    RouterSettings.VenueEndpoint endpoint(String name, @Nullable Path jarFile, @Nullable Tls secured) {
-        VenueAdapter loaded = Adapters.load(Objects.requireNonNullElse(adapter, DEFAULT_ADAPTER), jarFile);
+    RouterSettings.VenueEndpoint endpoint(
+            String name, Adapters adapters, @Nullable Path jarFile, @Nullable Tls secured) {
+        VenueAdapter loaded = adapters.load(Objects.requireNonNullElse(adapter, DEFAULT_ADAPTER), jarFile);
         VenueAddress address = new VenueAddress(name, orders, feed, settings == null ? Map.of() : Map.copyOf(settings));
         loaded.check(address);
         VenueTerms terms = terms(name);
-        Guarantees guarantees = loaded.guarantees();
-        Refusal.require(
-                guarantees.keeps(terms.finality()),
-                "the adapter '" + loaded.name() + "' cannot keep the finality " + finality);
-        Refusal.require(
-                selfTrade == null || guarantees.selfTrades().contains(terms.selfTrade()),
-                "the adapter '" + loaded.name() + "' does not offer the selfTrade " + selfTrade);
+        loaded.guarantees().require(terms.finality());
+        if (selfTrade != null) {
+            loaded.guarantees().require(terms.selfTrade());
+        }
         return new RouterSettings.VenueEndpoint(terms, loaded, address, secured);
     }
 }

@@ -38,7 +38,7 @@ public interface OrderSession extends VenueConnection {
         /** The router asks for the page again. */
         void pageRefused(VenueReport.Trouble trouble);
 
-        /** Called once, whichever end closed, and also if the logon fails. */
+        /** Called once, whichever end closed, and also if the logon fails. The router sets no time limit on a logon. */
         void closed(String why);
     }
 }

@@ -11,6 +11,8 @@ import io.crossvenue.platform.Loop;
  * <p>Each session belongs to the loop that it was opened with. The router calls it there, and it must call its listener
  * there, and never during one of the router's calls. An adapter that does its I/O on threads of its own hands each
  * event over with {@link Loop#execute}. An exception from any of these methods stops the router.
+ *
+ * <p>Each shard has a loop of its own, so state that an adapter shares between its sessions must be thread-safe.
  */
 public interface VenueAdapter {
 
@@ -20,7 +22,10 @@ public interface VenueAdapter {
     /** The most that any of its sessions will guarantee. */
     Guarantees guarantees();
 
-    /** Throws {@link IllegalArgumentException}, with a message for the operator, if it cannot work with this. */
+    /**
+     * Throws {@link IllegalArgumentException}, with a message for the operator, if it cannot work with this. {@code init}
+     * calls it too, perhaps on another machine, so it must not connect or start threads.
+     */
     void check(VenueAddress venue);
 
     /** Begins to log on as one shard's leader. Each shard's orders must be apart from the other shards' at the venue. */

@@ -32,12 +32,16 @@ import org.junit.jupiter.api.Test;
 public abstract class AdapterContract {
     private static final int OFFER_PRICE = 5_000;
     private static final int LOW_PRICE = 4_000;
-    private static final long MINUTE_MICROS = 60_000_000;
+    private static final long SECOND_MICROS = 1_000_000;
+    private static final long MINUTE_MICROS = 60 * SECOND_MICROS;
 
     private RealHost host;
     private TestVenue venue;
     private VenueAdapter adapter;
     private VenueAccess access;
+
+    /** Used only on the loop. */
+    private boolean calling;
 
     private record Logon(OrderSession session, SessionEvents events, long venueMicros) {}
 
@@ -89,6 +93,22 @@ public abstract class AdapterContract {
         assertEquals(
                 List.of(fill.execId()),
                 end.executions().stream().map(Execution::execId).toList());
+    }
+
+    /** The rest of a child is routed again as soon as its end is reported, so too small a total would overfill. */
+    @Test
+    public final void everyReportOfAnEndHasTheWholeFilledSize() throws InterruptedException {
+        venue.offer(60);
+        Logon logon = logOn();
+        VenueOrder child = place(logon, "A-1", OFFER_PRICE, false);
+        logon.events.await(Found.class, report -> !report.executions().isEmpty());
+
+        run(() -> logon.session.cancel(child));
+        queryUntil(logon, child, ChildState.CANCELLED);
+
+        logon.events.all(Found.class).stream()
+                .filter(report -> report.state().ended())
+                .forEach(end -> assertEquals(60, end.filled(), "the filled size in " + end));
     }
 
     @Test
@@ -151,7 +171,7 @@ public abstract class AdapterContract {
     @Test
     public final void theFeedGivesASnapshotAndThenChanges() throws InterruptedException {
         venue.offer(60);
-        SessionEvents events = new SessionEvents(call(Thread::currentThread));
+        SessionEvents events = newListener();
         FeedSession feed = call(() -> adapter.openFeed(access, events));
         events.await(SessionEvents.Opened.class, any -> true);
 
@@ -168,8 +188,24 @@ public abstract class AdapterContract {
                 events.await(SessionEvents.Level.class, any -> true));
     }
 
+    @Test
+    public final void aQuietFeedGoesOnSayingThatItIsCaughtUp() throws InterruptedException {
+        SessionEvents events = newListener();
+        FeedSession feed = call(() -> adapter.openFeed(access, events));
+        events.await(SessionEvents.Opened.class, any -> true);
+        run(() -> feed.subscribe(Map.of(0, venue.symbol())));
+
+        long first = events.await(SessionEvents.CaughtUp.class, any -> true).venueMicros();
+
+        events.await(SessionEvents.CaughtUp.class, later -> later.venueMicros() > first + SECOND_MICROS / 4);
+    }
+
+    private SessionEvents newListener() {
+        return new SessionEvents(call(Thread::currentThread), () -> calling);
+    }
+
     private Logon logOn() throws InterruptedException {
-        SessionEvents events = new SessionEvents(call(Thread::currentThread));
+        SessionEvents events = newListener();
         OrderSession session = call(() -> adapter.openOrders(access, 0, events));
         return new Logon(
                 session,
@@ -218,10 +254,23 @@ public abstract class AdapterContract {
     }
 
     private <T> T call(Supplier<T> onLoop) {
-        return CompletableFuture.supplyAsync(onLoop, access.loop()).join();
+        return CompletableFuture.supplyAsync(
+                        () -> {
+                            calling = true;
+                            try {
+                                return onLoop.get();
+                            } finally {
+                                calling = false;
+                            }
+                        },
+                        access.loop())
+                .join();
     }
 
     private void run(Runnable onLoop) {
-        CompletableFuture.runAsync(onLoop, access.loop()).join();
+        call(() -> {
+            onLoop.run();
+            return true;
+        });
     }
 }

@@ -2,6 +2,7 @@ package io.crossvenue.testkit;
 
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assertions.fail;
 
 import io.crossvenue.adapter.FeedSession;
 import io.crossvenue.adapter.OrderSession;
@@ -9,9 +10,12 @@ import io.crossvenue.core.desk.ListingTerms;
 import io.crossvenue.core.venue.CorrectionPage;
 import io.crossvenue.core.venue.StatusPage;
 import io.crossvenue.core.venue.VenueReport;
+import java.util.List;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 
 /** What one session has told its listener, for a test to wait for. */
@@ -20,7 +24,9 @@ final class SessionEvents implements OrderSession.Listener, FeedSession.Listener
 
     private final BlockingQueue<Object> events = new LinkedBlockingQueue<>();
     private final Thread loopThread;
-    private volatile boolean offTheLoop;
+    private final BooleanSupplier routerIsCalling;
+    private final List<Object> heard = new CopyOnWriteArrayList<>();
+    private volatile String misuse = "";
 
     record Opened(long venueMicros) {}
 
@@ -28,9 +34,10 @@ final class SessionEvents implements OrderSession.Listener, FeedSession.Listener
 
     record Level(int key, boolean bid, int price, long size) {}
 
-    record CaughtUp() {}
+    record CaughtUp(long venueMicros) {}
 
-    SessionEvents(Thread loopThread) {
+    SessionEvents(Thread loopThread, BooleanSupplier routerIsCalling) {
+        this.routerIsCalling = routerIsCalling;
         this.loopThread = loopThread;
     }
 
@@ -40,11 +47,19 @@ final class SessionEvents implements OrderSession.Listener, FeedSession.Listener
         while (true) {
             Object event = events.poll(deadlineNs - System.nanoTime(), TimeUnit.NANOSECONDS);
             assertNotNull(event, "the adapter never gave the " + type.getSimpleName() + " that was expected");
-            assertTrue(!offTheLoop, "the adapter called its listener from a thread other than its loop's");
+            assertTrue(misuse.isEmpty(), misuse);
             if (type.isInstance(event) && wanted.test(type.cast(event))) {
                 return type.cast(event);
             }
+            if (event instanceof Closed closed) {
+                fail("the session closed (" + closed.why() + ") before it gave the " + type.getSimpleName());
+            }
         }
+    }
+
+    /** Every such event so far, awaited or not. */
+    <T> List<T> all(Class<T> type) {
+        return heard.stream().filter(type::isInstance).map(type::cast).toList();
     }
 
     @Override
@@ -96,7 +111,7 @@ final class SessionEvents implements OrderSession.Listener, FeedSession.Listener
 
     @Override
     public void caughtUp(long venueMicros) {
-        hear(new CaughtUp());
+        hear(new CaughtUp(venueMicros));
     }
 
     @Override
@@ -106,8 +121,11 @@ final class SessionEvents implements OrderSession.Listener, FeedSession.Listener
 
     private void hear(Object event) {
         if (!Thread.currentThread().equals(loopThread)) {
-            offTheLoop = true;
+            misuse = "the adapter called its listener from a thread other than its loop's";
+        } else if (routerIsCalling.getAsBoolean()) {
+            misuse = "the adapter called its listener during one of the router's calls";
         }
+        heard.add(event);
         events.add(event);
     }
 }

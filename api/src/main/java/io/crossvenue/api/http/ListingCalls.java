@@ -12,6 +12,7 @@ import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.ListingTerms;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.money.FeeSchedule;
+import io.crossvenue.core.venue.Guarantees;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
@@ -22,8 +23,10 @@ final class ListingCalls {
     private final DeskEditor editor;
     private final LongSupplier clockMicros;
     private final SymbolCheck symbols;
+    private final LocalRouter router;
 
-    ListingCalls(DeskEditor editor, LongSupplier clockMicros, SymbolCheck symbols) {
+    ListingCalls(DeskEditor editor, LongSupplier clockMicros, SymbolCheck symbols, LocalRouter router) {
+        this.router = router;
         this.symbols = symbols;
         this.editor = editor;
         this.clockMicros = clockMicros;
@@ -97,8 +100,25 @@ final class ListingCalls {
                         body.has("messagesPerSec") ? body.count("messagesPerSec") : old.messagesPerSec(),
                         body.has("queriesPerSec") ? body.count("queriesPerSec") : old.queriesPerSec())
                 .with(body.choice("selfTrade", old.selfTrade()));
+        if (body.has("finality")) {
+            guarantees(old.name()).require(terms.finality());
+        }
+        if (body.has("selfTrade")) {
+            guarantees(old.name()).require(terms.selfTrade());
+        }
         return editor.amend(call, editor.desk(), new DeskChange.PutVenues(List.of(terms)))
                 .thenApply(desk -> venue(call, desk));
+    }
+
+    private Guarantees guarantees(String venue) {
+        Guarantees guarantees = router.guarantees(venue);
+        if (guarantees == null) {
+            throw new Problem(
+                    400,
+                    "router " + router.id() + " has no venue " + venue
+                            + " in its configuration, so it cannot tell what its adapter guarantees; ask a router that has");
+        }
+        return guarantees;
     }
 
     CompletableFuture<HttpAnswer> setFee(HttpCall call) {

@@ -1,5 +1,6 @@
 package io.crossvenue.api.http;
 
+import io.crossvenue.core.venue.Guarantees;
 import io.crossvenue.router.front.Front;
 import io.crossvenue.router.venues.PullReport;
 import java.util.List;
@@ -25,6 +26,10 @@ public interface LocalRouter {
 
     /** Makes the key if need be, and returns the options with which a command on this machine would use it. */
     String rescueOptions();
+
+    /** What the venue's adapter guarantees; null if this router's configuration has no such venue. */
+    @Nullable
+    Guarantees guarantees(String venue);
 
     void handOver();
 

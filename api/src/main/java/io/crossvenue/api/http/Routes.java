@@ -99,7 +99,8 @@ final class Routes {
     private void desk() {
         DeskEditor editor = new DeskEditor(apiThread.front());
         RiskCalls risk = new RiskCalls(editor);
-        ListingCalls listings = new ListingCalls(editor, apiThread.front()::clockMicros, new SymbolCheck(apiThread));
+        ListingCalls listings =
+                new ListingCalls(editor, apiThread.front()::clockMicros, new SymbolCheck(apiThread), local);
         TraderCalls traders = new TraderCalls(editor);
         trader(GET, "/v1/me", "whoAmI", traders::me);
         operator(GET, "/history", "listChanges", editor::history);

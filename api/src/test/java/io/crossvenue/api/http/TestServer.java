@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import io.crossvenue.api.ApiThread;
 import io.crossvenue.api.metrics.Metrics;
 import io.crossvenue.config.Keys;
+import io.crossvenue.core.venue.Guarantees;
 import io.crossvenue.platform.Address;
 import io.crossvenue.platform.real.RealHost;
 import io.crossvenue.router.front.Front;
@@ -35,6 +36,7 @@ final class TestServer implements LocalRouter, AutoCloseable {
     final ScriptedFront front = new ScriptedFront();
     final HttpClient client = HttpClient.newHttpClient();
     final List<Integer> vouchedWithout = new CopyOnWriteArrayList<>();
+    volatile Guarantees guarantees = Guarantees.ALL;
     private final RealHost host = new RealHost();
     private final Metrics metrics = new Metrics(host::counts);
     private final HttpApi api;
@@ -94,6 +96,11 @@ final class TestServer implements LocalRouter, AutoCloseable {
     @Override
     public int id() {
         return 0;
+    }
+
+    @Override
+    public Guarantees guarantees(String venue) {
+        return guarantees;
     }
 
     @Override

@@ -1,8 +1,12 @@
 package io.crossvenue.core.venue;
 
+import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.desk.SelfTrade;
+import java.util.List;
+import java.util.Locale;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * The most that a router may rely on at a venue. The desk's terms for the venue choose within it, and the router relies
@@ -22,6 +26,30 @@ public record Guarantees(
 
     public boolean keeps(Finality finality) {
         return finality == Finality.NONE || finalities.contains(finality);
+    }
+
+    /** Refuses a finality that an operator has chosen and the adapter does not offer. */
+    public void require(Finality finality) {
+        require(
+                "finality",
+                finality,
+                Stream.of(Finality.values()).filter(this::keeps).toList());
+    }
+
+    /** The same for a way of handling self-trades. */
+    public void require(SelfTrade selfTrade) {
+        require("selfTrade", selfTrade, selfTrades.stream().sorted().toList());
+    }
+
+    private static void require(String key, Enum<?> chosen, List<? extends Enum<?>> offered) {
+        Refusal.require(
+                offered.contains(chosen),
+                "the venue's adapter does not guarantee the " + key + " " + word(chosen) + "; it offers "
+                        + offered.stream().map(Guarantees::word).toList());
+    }
+
+    private static String word(Enum<?> value) {
+        return value.name().toLowerCase(Locale.ROOT).replace('_', '-');
     }
 
     /** For a venue that takes no request for a list, of orders or of corrections. */

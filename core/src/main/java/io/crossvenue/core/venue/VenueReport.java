@@ -15,6 +15,8 @@ public sealed interface VenueReport {
      *
      * @param queryId 0 unless this answers a query
      * @param asOfMicros when it held
+     * @param filled the cumulative size. It may be 0 if the child is working and the venue gives none, since fills are
+     *     also added up by their ids. With a state that has ended it must be the total, because the rest is then free.
      */
     record Found(
             String childId,

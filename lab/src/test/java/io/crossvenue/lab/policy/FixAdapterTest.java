@@ -6,7 +6,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.crossvenue.adapter.VenueAdapter;
 import io.crossvenue.adapter.VenueAddress;
+import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.venue.VenueOrder;
+import io.crossvenue.core.venue.VenueReport;
 import io.crossvenue.platform.real.RealHost;
 import io.crossvenue.testkit.AdapterContract;
 import io.crossvenue.testkit.TestVenue;
@@ -24,9 +26,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.ThrowingConsumer;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The built-in adapter keeps the contract against a simulated venue, and one that replays orders does not. */
+/** The built-in adapter keeps the contract against a simulated venue, and faulty ones do not. */
 class FixAdapterTest extends AdapterContract {
     private static final ObjectMapper JSON = new ObjectMapper();
 
@@ -45,20 +48,51 @@ class FixAdapterTest extends AdapterContract {
 
     @Test
     void anAdapterThatReplaysAnOrderAfterAReconnectFails() throws Exception {
+        assertFails(replaying(), AdapterContract::noOrderIsSentAgainAfterAReconnect, "[A-1, A-1, B-1]");
+    }
+
+    @Test
+    void anAdapterThatEndsAChildWithoutItsFilledSizeFails() throws Exception {
+        VenueAdapter hasty = new InterposingAdapter(new FixAdapter(), (loop, router) -> new Interposer(loop, router) {
+            @Override
+            public void cancel(VenueOrder child) {
+                loop.execute(() -> report(new VenueReport.Found(
+                        child.childId(), 1, 0, 1, ChildState.CANCELLED, 0, List.of(), VenueReport.Trouble.NONE, "")));
+                super.cancel(child);
+            }
+        });
+
+        assertFails(hasty, AdapterContract::everyReportOfAnEndHasTheWholeFilledSize, "expected: <60> but was: <0>");
+    }
+
+    @Test
+    void anAdapterThatCallsBackDuringACallFails() throws Exception {
+        VenueAdapter eager = new InterposingAdapter(new FixAdapter(), (loop, router) -> new Interposer(loop, router) {
+            @Override
+            public void query(VenueOrder child, long queryId, long afterSize) {
+                report(new VenueReport.NotFound(child.childId(), 1, queryId, 1));
+            }
+        });
+
+        assertFails(eager, AdapterContract::aQueryNeverCreatesOrEndsAnOrder, "during one of the router's calls");
+    }
+
+    private void assertFails(VenueAdapter adapter, ThrowingConsumer<AdapterContract> test, String complaint)
+            throws Exception {
         AdapterContract contract = new AdapterContract() {
             @Override
             protected VenueAdapter newAdapter() {
-                return replaying();
+                return adapter;
             }
 
             @Override
             protected TestVenue startVenue() {
-                return new Simulated(folder.resolve("replayed.jsonl"));
+                return new Simulated(folder.resolve("other.jsonl"));
             }
         };
         contract.start();
         try {
-            assertThatThrownBy(contract::noOrderIsSentAgainAfterAReconnect).hasMessageContaining("[A-1, A-1, B-1]");
+            assertThatThrownBy(() -> test.accept(contract)).hasMessageContaining(complaint);
         } finally {
             contract.stop();
         }

@@ -3,7 +3,9 @@ package io.crossvenue.server.process;
 import io.crossvenue.api.http.LocalRouter;
 import io.crossvenue.config.Keys;
 import io.crossvenue.config.RouterConfig;
+import io.crossvenue.core.venue.Guarantees;
 import io.crossvenue.platform.real.RealHost;
+import io.crossvenue.router.RouterSettings;
 import io.crossvenue.router.front.Front;
 import io.crossvenue.router.node.Router;
 import io.crossvenue.router.venues.PullReport;
@@ -25,15 +27,17 @@ final class OwnRouter implements LocalRouter, LocalRouter.FaultHooks {
     private final int id;
     private final Router router;
     private final RealHost host;
+    private final List<RouterSettings.VenueEndpoint> venues;
 
     private @Nullable String rescueKey;
 
-    OwnRouter(RouterConfig config, int id, Router router, RealHost host) {
+    OwnRouter(RouterConfig config, int id, Router router, RealHost host, List<RouterSettings.VenueEndpoint> venues) {
 
         this.config = config;
         this.id = id;
         this.router = router;
         this.host = host;
+        this.venues = venues;
     }
 
     @Override
@@ -87,6 +91,15 @@ final class OwnRouter implements LocalRouter, LocalRouter.FaultHooks {
     private static String quoted(Path path) {
         String text = path.toAbsolutePath().normalize().toString();
         return text.matches("[\\w./-]+") ? text : "'" + text.replace("'", "'\\''") + "'";
+    }
+
+    @Override
+    public @Nullable Guarantees guarantees(String venue) {
+        return venues.stream()
+                .filter(each -> each.terms().name().equals(venue))
+                .map(each -> each.adapter().guarantees())
+                .findFirst()
+                .orElse(null);
     }
 
     @Override

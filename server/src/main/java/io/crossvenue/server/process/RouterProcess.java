@@ -11,6 +11,7 @@ import io.crossvenue.core.lead.Tactics;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.platform.Tls;
 import io.crossvenue.platform.real.RealHost;
+import io.crossvenue.router.RouterSettings;
 import io.crossvenue.router.archive.OrderStore;
 import io.crossvenue.router.node.Router;
 import java.nio.file.Path;
@@ -57,7 +58,8 @@ public final class RouterProcess implements AutoCloseable {
         Tls httpTls = config.httpTls(id);
         Tls fixTls = config.fixTls(id);
         long startedNs = System.nanoTime();
-        Router router = new Router(host, config.settings(id), Tactics.STANDARD, this::openStore);
+        RouterSettings settings = config.settings(id);
+        Router router = new Router(host, settings, Tactics.STANDARD, this::openStore);
         stops.addLast(router::close);
         router.onFinished(order -> {
             // An order that ended before this process started is only being replayed.
@@ -79,7 +81,7 @@ public final class RouterProcess implements AutoCloseable {
                             Loop loop = host.adopt(eventLoop);
                             return new ApiThread(loop, router.front(loop));
                         },
-                        new OwnRouter(config, id, router, host),
+                        new OwnRouter(config, id, router, host, settings.venues()),
                         Capacity.standard(connections.http()),
                         metrics));
         stops.push(http::close);

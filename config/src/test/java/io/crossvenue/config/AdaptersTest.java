@@ -1,0 +1,102 @@
+package io.crossvenue.config;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.crossvenue.adapter.VenueAdapter;
+import io.crossvenue.router.RouterSettings;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.jar.JarEntry;
+import java.util.jar.JarOutputStream;
+import javax.tools.ToolProvider;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The adapter here is compiled by the test, so that it can come only from its jar. */
+class AdaptersTest {
+    private static final String SERVICES = "META-INF/services/" + VenueAdapter.class.getName();
+    private static final String SOURCE = """
+            import io.crossvenue.adapter.*;
+            import io.crossvenue.core.desk.Finality;
+            import io.crossvenue.core.venue.Guarantees;
+            import java.util.Set;
+
+            public class Acme implements VenueAdapter {
+                public String name() { return "acme"; }
+                public Guarantees guarantees() { return new Guarantees(Set.of(Finality.DEADLINE), Set.of(), false, false); }
+                public void check(VenueAddress venue) {
+                    if (venue.settings().containsKey("colour")) throw new IllegalArgumentException("acme has no colour");
+                }
+                public OrderSession openOrders(VenueAccess venue, int shard, OrderSession.Listener to) { return null; }
+                public FeedSession openFeed(VenueAccess venue, FeedSession.Listener to) { return null; }
+            }
+            """;
+
+    @TempDir
+    static Path folder;
+
+    @BeforeAll
+    static void makeJars() throws IOException {
+        Path source = Files.writeString(folder.resolve("Acme.java"), SOURCE);
+        assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, "-proc:none", source.toString()))
+                .isZero();
+        byte[] compiled = Files.readAllBytes(folder.resolve("Acme.class"));
+        jar("acme.jar", Map.of("Acme.class", compiled, SERVICES, "Acme".getBytes(UTF_8)));
+        jar("unnamed.jar", Map.of("Acme.class", compiled));
+        jar("classless.jar", Map.of(SERVICES, "Acme".getBytes(UTF_8)));
+    }
+
+    @Test
+    void anAdapterIsLoadedFromItsJarByNameAndGetsItsSettings() throws IOException {
+        RouterConfig config =
+                read("adapter: acme, jar: acme.jar, finality: deadline, settings: {url: 'x:/y', id: 007}");
+
+        RouterSettings.VenueEndpoint venue = config.settings(0).venues().get(0);
+
+        assertThat(venue.adapter().getClass().getName()).isEqualTo("Acme");
+        assertThat(venue.address().settings()).isEqualTo(Map.of("url", "x:/y", "id", "007"));
+        assertThat(config.settings(0).venues().get(0).adapter()).hasSameClassAs(venue.adapter());
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            adapter: acme, finality: none                     | must be one of [fix], not 'acme'; another one needs its jar
+            adapter: fix, jar: acme.jar, finality: none       | adapter must be one of [acme], not 'fix'
+            jar: acme.jar, finality: none                     | adapter is missing
+            adapter: acme, jar: gone.jar, finality: none      | gone.jar is missing or unreadable
+            adapter: acme, jar: Acme.java, finality: none     | Acme.java cannot be loaded
+            adapter: acme, jar: unnamed.jar, finality: none   | names no adapter of its own in META-INF/services/
+            adapter: acme, jar: classless.jar, finality: none | Provider Acme not found
+            adapter: acme, jar: acme.jar, finality: ordered   | does not guarantee the finality ordered; it offers [deadline, none]
+            adapter: acme, jar: acme.jar, finality: none, selfTrade: cancel-resting | does not guarantee the selfTrade cancel-resting
+            adapter: acme, jar: acme.jar, finality: none, settings: {colour: red}   | venues.real: acme has no colour
+            """)
+    void aVenueThatItsAdapterCannotServeIsRefused(String keys, String complaint) {
+        assertThatThrownBy(() -> read(keys))
+                .isInstanceOf(IllegalArgumentException.class)
+                .hasMessageContaining(complaint);
+    }
+
+    private static RouterConfig read(String keys) throws IOException {
+        return RouterConfig.read(Files.writeString(folder.resolve("cluster.yaml"), """
+                routers: [{peer: 127.0.0.1:7100, http: 127.0.0.1:8100, fix: 127.0.0.1:9100, dataDir: r0}]
+                venues: {real: {fee: {}, %s}}
+                """.formatted(keys)));
+    }
+
+    private static void jar(String name, Map<String, byte[]> entries) throws IOException {
+        try (JarOutputStream out = new JarOutputStream(Files.newOutputStream(folder.resolve(name)))) {
+            for (Map.Entry<String, byte[]> entry : entries.entrySet()) {
+                out.putNextEntry(new JarEntry(entry.getKey()));
+                out.write(entry.getValue());
+            }
+        }
+    }
+}
