@@ -53,7 +53,7 @@ public final class Capacity {
     }
 
     /** Returns what gives the place back, or throws a {@link Refusal}. */
-    Runnable sessionContext(Channel connection, Trader trader) {
+    Runnable admit(Channel connection, Trader trader) {
         Runnable giveBack = (trader.operator() ? operators : traders).take(trader.name());
         pendingConnections.leave(connection);
         return giveBack;

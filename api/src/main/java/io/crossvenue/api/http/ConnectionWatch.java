@@ -83,9 +83,9 @@ final class ConnectionWatch {
     }
 
     /** Moves the connection out of the pending ones, where others could displace it. Throws a {@link Refusal} if it must stay. */
-    void sessionContext(Trader trader) {
+    void admit(Trader trader) {
         if (giveBack == null && channel.isOpen()) {
-            giveBack = capacity.sessionContext(channel, trader);
+            giveBack = capacity.admit(channel, trader);
         }
     }
 

@@ -7,6 +7,7 @@ import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.desk.Trader;
+import io.crossvenue.router.front.Front;
 import io.micrometer.core.instrument.Timer;
 import io.vertx.core.Handler;
 import io.vertx.core.buffer.Buffer;
@@ -29,6 +30,9 @@ final class RequestGate implements Handler<RoutingContext> {
     private static final Logger LOG = LoggerFactory.getLogger(RequestGate.class);
 
     private static final int MIB = 1 << 20;
+    private static final String WRONG_KEY = "the key is unknown, or has been revoked";
+    private static final String KEY_NOT_HEARD_OF =
+            "this router does not know the key, but may be behind the others; try another";
 
     private final Operation operation;
     private final ApiThread apiThread;
@@ -73,7 +77,15 @@ final class RequestGate implements Handler<RoutingContext> {
             HttpServerRequest request = context.request();
             if (operation.access() != Operation.Access.ANYONE) {
                 keyHash = Keys.hash(BearerKey.of(request));
-                sessionContext(Objects.requireNonNull(authorize()));
+                Front front = apiThread.front();
+                if (operation.access() != Operation.Access.RESCUER
+                        && front.ready()
+                        && front.desk().revision() > 0
+                        && front.desk().traderWithKeyHash(keyHash) == null) {
+                    refuseUnknownKey();
+                    return;
+                }
+                admit(Objects.requireNonNull(authorize()));
             }
             // A WebSocket's upgrade needs a request that has not been read yet, and no GET has a use for a body.
             if (request.method().equals(HttpMethod.GET)) {
@@ -84,11 +96,23 @@ final class RequestGate implements Handler<RoutingContext> {
             }
         }
 
+        /** A router that is cut off can still count as ready, so only a leader can say that a key is wrong. */
+        @SuppressWarnings("FutureReturnValueIgnored")
+        private void refuseUnknownKey() {
+            apiThread
+                    .front()
+                    .confirmDesk()
+                    .whenComplete((desk, failure) -> fail(
+                            failure == null && desk.traderWithKeyHash(keyHash) == null
+                                    ? new Problem(401, WRONG_KEY)
+                                    : new Problem(503, KEY_NOT_HEARD_OF)));
+        }
+
         /** A call that is never turned away is served while its connection is still pending. Any other is refused, and its connection closed. */
         @SuppressWarnings("FutureReturnValueIgnored")
-        private void sessionContext(Trader trader) {
+        private void admit(Trader trader) {
             try {
-                watch.sessionContext(trader);
+                watch.admit(trader);
             } catch (Refusal full) {
                 if (operation.pool() != null && !trader.operator()) {
                     context.response().putHeader(HttpHeaders.CONNECTION, HttpHeaders.CLOSE);
@@ -113,9 +137,9 @@ final class RequestGate implements Handler<RoutingContext> {
                         503,
                         "this router has not reached a leader yet, so it cannot check keys; GET /v1/status says what it waits for");
             } else if (trader == null && !apiThread.front().ready()) {
-                throw new Problem(503, "this router does not know the key, but may be behind the others; try another");
+                throw new Problem(503, KEY_NOT_HEARD_OF);
             } else if (trader == null) {
-                throw new Problem(401, "the key is unknown, or has been revoked");
+                throw new Problem(401, WRONG_KEY);
             } else if (operation.access() != Operation.Access.TRADER && !trader.operator()) {
                 throw new Problem(403, "this call needs an operator's key");
             }

@@ -47,6 +47,18 @@ class RevokedKeyTest {
     }
 
     @Test
+    void onlyALeaderCanSayThatAKeyIsWrong() {
+        try (TestServer server = new TestServer()) {
+            assertThat(server.call("POST", "/v1/orders", "just-issued", "{}").statusCode())
+                    .isEqualTo(401);
+            server.front.onConfirm = () -> ScriptedFront.refuse(Refusal.Kind.UNAVAILABLE);
+
+            assertThat(server.call("POST", "/v1/orders", "just-issued", "{}").statusCode())
+                    .isEqualTo(503);
+        }
+    }
+
+    @Test
     void anExportBreaksOffWhenItsKeyIsRevoked() {
         try (TestServer server = new TestServer()) {
             server.front.onPage = from -> from.positions().isEmpty()
