@@ -94,6 +94,7 @@ final class Figures {
         count("cancels", run.lines(Kind.CANCEL));
         count("queries", run.lines(Kind.QUERY));
         count("retries", run.retries);
+        count("readsFailed", run.readsFailed);
         return new Report(
                 Report.VERSION,
                 violations,
@@ -101,6 +102,7 @@ final class Figures {
                 toAck.times(),
                 whole.timeToVenue(),
                 toCancel.times(),
+                run.timeToRead(),
                 whole.fillShare(),
                 whole.orderFillShare(),
                 OrderGroup.ratio((double) restingFilled, restingOrdered),

@@ -52,6 +52,7 @@ final class Records {
                 case "cancel" -> byKey.add(keyed(Kind.CANCEL_DUE, fields));
                 case "report" -> byOrder.add(report(fields));
                 case "end" -> run.tradersLeft(fields.whole("t", 0));
+                case "read" -> run.read(fields);
                 case "retry" -> run.retries++;
                 case "denied" ->
                     violations.add("order-denied", fields.text("orderId") + ": " + fields.textOrEmpty("reason"));

@@ -6,18 +6,22 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 
 /** What holds for the run as a whole, gathered in the first pass over its records. */
 final class RunFacts {
     long retries;
+    long readsFailed;
 
     private final Map<Kind, Long> lines = new EnumMap<>(Kind.class);
     private final Set<String> burstContracts = new HashSet<>();
     private final Map<String, Feed> feeds = new HashMap<>();
+    private final Map<String, Samples> reads = new TreeMap<>();
     private boolean declared;
     private boolean mayPause;
     private long timedFrom = Long.MAX_VALUE;
     private long timedUntil = Long.MIN_VALUE;
+    private long cancelAllMicros;
     private long end;
     private long tradersLeft = Long.MAX_VALUE;
 
@@ -26,6 +30,27 @@ final class RunFacts {
         timedFrom = fields.whole("timedFrom", 0);
         timedUntil = fields.whole("timedUntil", timedFrom);
         mayPause = fields.flag("mayPause", false);
+        cancelAllMicros = fields.wholeOr("cancelAllMicros", 0);
+    }
+
+    void read(LineFields fields) {
+        long asked = fields.whole("asked", 0);
+        if (!fields.flag("served", false)) {
+            readsFailed++;
+        } else if (asked >= timedFrom) {
+            reads.computeIfAbsent(fields.text("what"), first -> new Samples()).add(fields.whole("t", 0) - asked);
+        }
+    }
+
+    Map<String, Report.Times> timeToRead() {
+        Map<String, Report.Times> times = new TreeMap<>();
+        reads.forEach((what, samples) -> times.put(what, Report.Times.of(samples.sorted())));
+        return times;
+    }
+
+    /** What orders get beyond the usual time for ending, because the standing ones must all be cancelled. */
+    long cancelAllMicros() {
+        return cancelAllMicros;
     }
 
     void saw(Line line) {

@@ -45,7 +45,7 @@ final class ClientOrder {
         int shard = OrderIds.shardOfContract(order.contract(), floor.shards());
         floor.record().submit(order, shard, floor.dialer().interfaceOf(order.trader()), sentMicros);
         if (order.cancelAtMicros() != 0) {
-            floor.at(order.cancelAtMicros(), this::cancelFallsDue);
+            floor.at(order.cancelAtMicros(), () -> cancelFallsDue(order.cancelAtMicros()));
         }
         if (order.readAtMicros() != 0) {
             floor.at(order.readAtMicros(), this::read);
@@ -97,8 +97,8 @@ final class ClientOrder {
     }
 
     /** When it must have ended, given when new orders stopped; 0 if nothing more is expected of it. */
-    long deadlineMicros(long timeOverMicros) {
-        return givenUp ? 0 : Math.max(timeOverMicros, order.terms().expireAtMicros()) + TradingFloor.GRACE_MICROS;
+    long deadlineMicros(long timeOverMicros, long graceMicros) {
+        return givenUp ? 0 : Math.max(timeOverMicros, order.terms().expireAtMicros()) + graceMicros;
     }
 
     boolean submitting() {
@@ -133,11 +133,12 @@ final class ClientOrder {
         }
     }
 
-    private void cancelFallsDue() {
+    void cancelFallsDue(long dueMicros) {
+        // Also if it was given up, since a gtc order that proves to have been saved would otherwise never end.
+        cancelWanted = !givenUp || order.terms().expireAtMicros() == 0;
         if (!status.isFinal() && !givenUp) {
             trader.wake();
-            cancelWanted = true;
-            floor.record().cancel(order);
+            floor.record().cancel(dueMicros, order);
             cancel();
         }
     }

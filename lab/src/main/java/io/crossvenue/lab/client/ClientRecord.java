@@ -30,6 +30,7 @@ public final class ClientRecord {
                 .value("version", VERSION)
                 .value("timedFrom", startMicros + scenario.sinceStartMicros(0))
                 .value("timedUntil", startMicros + scenario.endMicros())
+                .value("cancelAllMicros", scenario.cancelAllMicros())
                 .flag("mayPause", scenario.mayLeaveOrdersPaused())
                 .end();
     }
@@ -70,8 +71,8 @@ public final class ClientRecord {
         begin(t, "retry").key(order).text("reason", reason).end();
     }
 
-    void cancel(PlannedOrder order) {
-        begin(order.cancelAtMicros(), "cancel").key(order).end();
+    void cancel(long t, PlannedOrder order) {
+        begin(t, "cancel").key(order).end();
     }
 
     /** A router denied knowing an order that had been acknowledged before it was asked. */
@@ -96,6 +97,15 @@ public final class ClientRecord {
             value("asked", askedMicros);
         }
         end();
+    }
+
+    /** A reader's request, which was due at {@code askedMicros}, has been answered or has failed. */
+    void read(long t, String what, long askedMicros, boolean served) {
+        begin(t, "read")
+                .text("what", what)
+                .value("asked", askedMicros)
+                .flag("served", served)
+                .end();
     }
 
     /** The traders hear nothing from now on. */

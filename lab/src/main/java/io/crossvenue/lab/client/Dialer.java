@@ -16,6 +16,12 @@ public interface Dialer {
     /** Looks an order up on any router, apart from the trader's own line. */
     void readAside(int router, PlannedOrder order, String orderId, ReplyListener answer);
 
+    /** Reads the first page of a trader's open orders, and says whether it was served. */
+    void listOpenOrders(int router, int trader, Consumer<Boolean> answer);
+
+    /** Reads a contract's merged book, and says whether it was served. */
+    void readBook(int router, int trader, String contract, Consumer<Boolean> answer);
+
     /** Asks whether a router can take orders. A paused one may never answer. */
     void probe(int router, Consumer<Probed> answer);
 }

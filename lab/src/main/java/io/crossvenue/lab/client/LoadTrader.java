@@ -33,11 +33,12 @@ final class LoadTrader implements TraderLine.Listener {
         router = home;
     }
 
-    void place(PlannedOrder order) {
+    ClientOrder place(PlannedOrder order) {
         wake();
         ClientOrder clientOrder = new ClientOrder(floor, this, order);
         clientOrders.put(order.clientOrderId(), clientOrder);
         clientOrder.start();
+        return clientOrder;
     }
 
     void forget(PlannedOrder order) {

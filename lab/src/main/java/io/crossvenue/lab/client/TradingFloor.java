@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TradingFloor {
     /** How long an order has to end, once the time is over and it has expired. */
-    public static final long GRACE_MICROS = 30_000_000;
+    private static final long GRACE_MICROS = 30_000_000;
 
     /** How long traders stay after the last order's end, if corrections may follow. */
     private static final long CORRECTIONS_NS = 15_000_000_000L;
@@ -35,6 +35,7 @@ public final class TradingFloor {
     private final Tally tally = new Tally();
     private final List<LoadTrader> traders = new ArrayList<>();
     private final CompletableFuture<Void> finished = new CompletableFuture<>();
+    private final @Nullable StandingBook standing;
     private String lastFailure = "none";
     private int visited;
 
@@ -46,6 +47,9 @@ public final class TradingFloor {
         this.record = record;
         watch = new RouterWatch(
                 loop, dialer, routers(), this::evacuate, () -> traders.forEach(LoadTrader::wakeIfWaiting));
+        standing = scenario.standing() == null
+                ? null
+                : new StandingBook(this, scenario, scenario.standing(), plan.idPrefix);
     }
 
     /** Completes once every trader is connected. Call it before {@link #trade}. */
@@ -54,6 +58,17 @@ public final class TradingFloor {
         watch.tick();
         dialSome(connected);
         return connected;
+    }
+
+    /** Completes once every standing order is answered. Call it between {@link #connect} and {@link #trade}. */
+    public CompletableFuture<Void> placeStandingOrders() {
+        CompletableFuture<Void> placed = new CompletableFuture<>();
+        if (standing == null) {
+            placed.complete(null);
+        } else {
+            standing.place(placed);
+        }
+        return placed;
     }
 
     /** Sends the traffic. Completes when every order has ended or run out of time, with all lines closed. */
@@ -68,7 +83,14 @@ public final class TradingFloor {
         sendFrom(nextOfOurs(traffic), traffic);
         rebalance();
         long timeOverMicros = startMicros + scenario.endMicros();
-        at(timeOverMicros, () -> later(TICK_NS, () -> finishOnceSettled(timeOverMicros)));
+        if (standing != null) {
+            standing.keep(startMicros, marketStartMicros, timeOverMicros);
+        }
+        if (scenario.readers() != null) {
+            new Screens(this, scenario, scenario.readers(), startMicros).readOn();
+        }
+        long graceMicros = GRACE_MICROS + scenario.cancelAllMicros();
+        at(timeOverMicros, () -> later(TICK_NS, () -> finishOnceSettled(timeOverMicros, graceMicros)));
         return finished;
     }
 
@@ -108,8 +130,7 @@ public final class TradingFloor {
     private void sendFrom(@Nullable PlannedOrder first, Traffic traffic) {
         PlannedOrder order = first;
         while (order != null && order.dueMicros() <= now()) {
-            tally.sent();
-            traders.get(order.trader() / plan.parts).place(order);
+            placeIfOurs(order);
             order = nextOfOurs(traffic);
         }
         PlannedOrder next = order;
@@ -120,7 +141,7 @@ public final class TradingFloor {
 
     private @Nullable PlannedOrder nextOfOurs(Traffic traffic) {
         PlannedOrder order = traffic.next();
-        while (order != null && order.trader() % plan.parts != plan.part) {
+        while (order != null && traderIfOurs(order.trader()) == null) {
             order = traffic.next();
         }
         return order;
@@ -143,12 +164,12 @@ public final class TradingFloor {
         later(TICK_NS, this::rebalance);
     }
 
-    private void finishOnceSettled(long timeOverMicros) {
+    private void finishOnceSettled(long timeOverMicros, long graceMicros) {
         long now = now();
         if (traders.stream()
                 .flatMap(trader -> trader.clientOrders().stream())
-                .anyMatch(clientOrder -> clientOrder.deadlineMicros(timeOverMicros) > now)) {
-            later(10 * TICK_NS, () -> finishOnceSettled(timeOverMicros));
+                .anyMatch(clientOrder -> clientOrder.deadlineMicros(timeOverMicros, graceMicros) > now)) {
+            later(10 * TICK_NS, () -> finishOnceSettled(timeOverMicros, graceMicros));
         } else if (scenario.correctsFills() || record.sawSettlement()) {
             later(CORRECTIONS_NS, this::leave);
         } else {
@@ -159,6 +180,22 @@ public final class TradingFloor {
     private void leave() {
         record.left(now());
         stop();
+    }
+
+    /** Null if its trader is on another floor. */
+    @Nullable
+    ClientOrder placeIfOurs(PlannedOrder order) {
+        LoadTrader trader = traderIfOurs(order.trader());
+        if (trader == null) {
+            return null;
+        }
+        tally.sent();
+        return trader.place(order);
+    }
+
+    @Nullable
+    LoadTrader traderIfOurs(int number) {
+        return number % plan.parts == plan.part ? traders.get(number / plan.parts) : null;
     }
 
     void lineFailed(int router, String why) {

@@ -31,7 +31,7 @@ final class Loads {
     private final ClusterFolder folder;
     private final List<ClusterProcess> parts = new ArrayList<>();
 
-    /** Returns once every trader is connected. */
+    /** Returns once every trader is connected, and the standing orders are placed. */
     Loads(LocalCluster cluster) throws IOException {
         folder = cluster.folder();
         ClusterInfo info = cluster.info();
@@ -112,9 +112,11 @@ final class Loads {
     }
 
     private static int processesFor(Scenario scenario) {
-        double needed = Math.max(
-                (double) scenario.traders() / TRADERS_PER_PROCESS,
-                scenario.orders().perSec() / ORDERS_PER_SEC_PER_PROCESS);
+        double ordersPerSec = scenario.orders().perSec()
+                + (scenario.standing() == null ? 0 : scenario.standing().replacementsPerSec())
+                + (scenario.readers() == null ? 0 : scenario.readers().perSec() / 2);
+        double needed =
+                Math.max((double) scenario.traders() / TRADERS_PER_PROCESS, ordersPerSec / ORDERS_PER_SEC_PER_PROCESS);
         return Math.min(scenario.traders(), (int) Math.ceil(needed));
     }
 }

@@ -98,14 +98,18 @@ record ScenarioConfigs(
                                         IntStream.range(0, scenario.contracts()).mapToObj(Scenario::contractName))
                                 .toList()));
         keys.put("venues", venueEntries);
+        if (scenario.limits() != null) {
+            keys.put("limits", scenario.limits());
+        }
         return keys;
     }
 
     /** The routers took these from the first scenario and will not read them again. */
     private static void checkSameDesk(Scenario now, Scenario before, ClusterFolder folder) {
         if (!desk(now).equals(desk(before))) {
-            throw new IllegalArgumentException(folder.root() + " holds a cluster with other routers, traders, contracts"
-                    + " or venue terms; leave the scenario out to resume it, or choose another folder");
+            throw new IllegalArgumentException(
+                    folder.root() + " holds a cluster with other routers, traders, contracts,"
+                            + " limits or venue terms; leave the scenario out to resume it, or choose another folder");
         }
     }
 
@@ -114,6 +118,7 @@ record ScenarioConfigs(
                 scenario.cluster(),
                 scenario.traders(),
                 scenario.contracts(),
+                scenario.deskLimits(),
                 scenario.venueNames(),
                 scenario.venues().values().stream()
                         .map(venue -> List.of(venue.finality(), venue.tick(), venue.fee()))

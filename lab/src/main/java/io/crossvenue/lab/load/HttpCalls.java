@@ -38,6 +38,14 @@ final class HttpCalls {
         call(HttpMethod.GET, ORDERS + "/" + orderId, key, null, reply -> tell(reply, answer));
     }
 
+    void listOpenOrders(String key, Consumer<Boolean> served) {
+        call(HttpMethod.GET, ORDERS + "?open=true", key, null, reply -> served.accept(reply.status == 200));
+    }
+
+    void readBook(String key, String contract, Consumer<Boolean> served) {
+        call(HttpMethod.GET, "/v1/books/" + contract, key, null, reply -> served.accept(reply.status == 200));
+    }
+
     void probe(Consumer<Probed> answer) {
         call(
                 HttpMethod.GET,

@@ -53,10 +53,17 @@ public final class Load implements AutoCloseable {
                 new ClientRecord(record)));
     }
 
+    /** Returns once every trader is connected, and the standing orders are placed. */
     public void connect() {
         if (!within(onLoop(floor::connect), CONNECT_WITHIN_SEC)) {
             throw new IllegalStateException("not every trader had connected after " + CONNECT_WITHIN_SEC
                     + " s; the last failure was " + onLoop(floor::lastFailure));
+        }
+        CompletableFuture<Void> placed = onLoop(floor::placeStandingOrders);
+        for (long before = 0; !within(placed, CONNECT_WITHIN_SEC); before = sent()) {
+            if (sent() == before) {
+                throw new IllegalStateException("no standing order was answered for " + CONNECT_WITHIN_SEC + " s");
+            }
         }
     }
 

@@ -58,6 +58,7 @@ final class RealDialer implements Dialer {
                         router,
                         streams(router),
                         calls(router, SHARED_CONNECTIONS_MAX),
+                        calls(router, SHARED_CONNECTIONS_MAX),
                         calls(router, SHARED_CONNECTIONS_MAX)))
                 .toList();
     }
@@ -93,6 +94,16 @@ final class RealDialer implements Dialer {
     @Override
     public void readAside(int router, PlannedOrder order, String orderId, ReplyListener answer) {
         routers.get(router).aside.read(keys.get(order.trader()), orderId, answer);
+    }
+
+    @Override
+    public void listOpenOrders(int router, int trader, Consumer<Boolean> answer) {
+        routers.get(router).screens.listOpenOrders(keys.get(trader), answer);
+    }
+
+    @Override
+    public void readBook(int router, int trader, String contract, Consumer<Boolean> answer) {
+        routers.get(router).screens.readBook(keys.get(trader), contract, answer);
     }
 
     @Override
@@ -134,6 +145,7 @@ final class RealDialer implements Dialer {
         return vertx.createWebSocketClient(options);
     }
 
-    /** {@code aside} and {@code probes} are shared by all traders, and apart so that a probe never waits. */
-    private record Remote(LoadConfig.Router address, WebSocketClient streams, HttpCalls aside, HttpCalls probes) {}
+    /** The pools of calls are shared by all traders, and apart so that one kind of call never waits for another. */
+    private record Remote(
+            LoadConfig.Router address, WebSocketClient streams, HttpCalls aside, HttpCalls screens, HttpCalls probes) {}
 }

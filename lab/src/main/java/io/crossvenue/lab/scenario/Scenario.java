@@ -1,6 +1,9 @@
 package io.crossvenue.lab.scenario;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.crossvenue.config.LimitsEntry;
+import io.crossvenue.core.Refusal;
+import io.crossvenue.core.desk.Limits;
 import io.crossvenue.platform.Address;
 import io.crossvenue.venue.config.Fault;
 import io.crossvenue.venue.config.Faults;
@@ -30,6 +33,9 @@ public record Scenario(
         int contracts,
         MarketSettings market,
         OrderFlow orders,
+        @Nullable StandingOrders standing,
+        @Nullable LimitsEntry limits,
+        @Nullable Readers readers,
         Faults faults,
         Map<String, VenueSettings> venues,
         List<ScenarioEvent> events,
@@ -53,6 +59,34 @@ public record Scenario(
                     "venues cannot name one " + name);
         }
         faults = Objects.requireNonNullElse(faults, Faults.NONE);
+        try {
+            deskLimits(limits);
+        } catch (Refusal wrong) {
+            throw new IllegalArgumentException("limits are wrong: " + wrong.detail(), wrong);
+        }
+    }
+
+    public Limits deskLimits() {
+        return deskLimits(limits);
+    }
+
+    private static Limits deskLimits(@Nullable LimitsEntry limits) {
+        return limits == null ? Limits.DEFAULT : limits.over(Limits.DEFAULT);
+    }
+
+    /** All the venues' message limits together, and at least 1. Infinite if one has none. */
+    public double venueMessagesPerSec() {
+        return Math.max(
+                1,
+                venues.values().stream()
+                        .mapToDouble(
+                                venue -> Objects.requireNonNullElse(venue.messagesPerSec(), Double.POSITIVE_INFINITY))
+                        .sum());
+    }
+
+    /** How long cancelling the standing orders takes at the venues' message limits. */
+    public long cancelAllMicros() {
+        return standing == null ? 0 : micros(standing.orders() / venueMessagesPerSec());
     }
 
     public static String traderName(int trader) {
@@ -112,6 +146,9 @@ public record Scenario(
                 contracts,
                 market,
                 orders,
+                standing,
+                limits,
+                readers,
                 faults,
                 venues,
                 others,

@@ -3,6 +3,7 @@ package io.crossvenue.lab.sim;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.OrderRef;
+import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.lab.client.Dialer;
 import io.crossvenue.lab.client.OrderUpdate;
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Connects the load client's traders to simulated routers, by the calls that the HTTP API makes for them. */
 final class FrontDialer implements Dialer {
+    /** The default of the HTTP API. */
+    private static final int PAGE = 100;
+
     private final Loop loop;
     private final List<SimRouter> routers;
     private final Habits habits;
@@ -65,6 +69,16 @@ final class FrontDialer implements Dialer {
     }
 
     @Override
+    public void listOpenOrders(int router, int trader, Consumer<Boolean> answer) {
+        look(router, front -> front.orders(Scenario.traderName(trader), true, Cursor.START, PAGE), answer);
+    }
+
+    @Override
+    public void readBook(int router, int trader, String contract, Consumer<Boolean> answer) {
+        look(router, front -> front.book(contract, Outcome.YES), answer);
+    }
+
+    @Override
     public void probe(int router, Consumer<Probed> answer) {
         Channel channel = new Channel(loop, routers.get(router), why -> answer.accept(Probed.DOWN));
         channel.send(front -> {
@@ -74,6 +88,15 @@ final class FrontDialer implements Dialer {
                 answer.accept(ready ? Probed.READY : Probed.UNREADY);
             });
         });
+    }
+
+    private <T> void look(int router, Function<Front, CompletableFuture<T>> request, Consumer<Boolean> answer) {
+        Channel channel = new Channel(loop, routers.get(router), why -> answer.accept(false));
+        Consumer<Boolean> closing = served -> {
+            channel.close();
+            answer.accept(served);
+        };
+        channel.call(request, result -> closing.accept(true), refusal -> closing.accept(false));
     }
 
     private Function<Front, CompletableFuture<Order>> submitting(PlannedOrder order) {

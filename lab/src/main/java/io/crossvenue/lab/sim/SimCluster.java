@@ -221,7 +221,11 @@ final class SimCluster implements Timetable.Stage {
                         IntStream.range(0, scenario.traders()).mapToObj(Scenario::traderName))
                 .map(SimCluster::trader)
                 .toList();
-        return new DeskChange.Together(
-                List.of(new DeskChange.PutContracts(contracts), new DeskChange.PutTraders(traders)));
+        List<DeskChange> changes =
+                new ArrayList<>(List.of(new DeskChange.PutContracts(contracts), new DeskChange.PutTraders(traders)));
+        if (scenario.limits() != null) {
+            changes.add(new DeskChange.SetLimits("", scenario.deskLimits()));
+        }
+        return new DeskChange.Together(changes);
     }
 }

@@ -125,6 +125,16 @@ public final class Simulation {
             return;
         }
         world.runFor(LEAD);
+        CompletableFuture<Void> placed = floor.placeStandingOrders();
+        for (long sent = 0;
+                !placed.isDone() && !world.runUntil(placed::isDone, RECOVERY_LIMIT);
+                sent = floor.tally().sentCount()) {
+            if (floor.tally().sentCount() == sent) {
+                checker.notRecovered("the standing orders were not answered: "
+                        + floor.tally().progress());
+                return;
+            }
+        }
         long startMicros = world.wallMicros();
         scenario.venueNames().forEach(venue -> cluster.play(venue, new VenueEvent.Start(startMicros)));
         new Timetable(scenario, desk, startMicros, cluster).start();

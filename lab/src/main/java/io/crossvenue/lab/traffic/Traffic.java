@@ -7,21 +7,13 @@ import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TimeInForce;
 import io.crossvenue.lab.scenario.OrderFlow;
 import io.crossvenue.lab.scenario.Scenario;
-import io.crossvenue.lab.scenario.ScenarioEvent;
-import io.crossvenue.venue.config.VenueEvent;
-import io.crossvenue.venue.market.FairPrices;
 import io.crossvenue.venue.random.LogNormal;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** A scenario's orders, in the order in which they fall due. They follow from the seed, whatever a router does. */
 public final class Traffic {
-    private static final int CENT = 100;
-    private static final int LIMIT_LEAST = CENT;
-    private static final int LIMIT_MOST = 99 * CENT;
     private static final double READ_SHARE = 0.02;
     private static final long IOC_READ_WITHIN_MICROS = 30_000;
 
@@ -30,9 +22,7 @@ public final class Traffic {
     private final long pricesLeadMicros;
     private final String idPrefix;
     private final Arrivals arrivals;
-    private final FairPrices fair;
-    private final Deque<ScenarioEvent.AtVenues> jumps = new ArrayDeque<>();
-    private final int referenceGap;
+    private final ReferencePrices prices;
     private long count;
 
     /**
@@ -47,14 +37,7 @@ public final class Traffic {
         this.pricesLeadMicros = startMicros - marketStartMicros;
         this.idPrefix = idPrefix;
         arrivals = new Arrivals(scenario);
-        fair = new FairPrices(
-                scenario.seed(), scenario.contracts(), scenario.venues().size(), scenario.market());
-        referenceGap = scenario.market().spread().movePointRight(4).intValue() / 2 + CENT;
-        for (ScenarioEvent event : scenario.events()) {
-            if (event instanceof ScenarioEvent.AtVenues at && at.event() instanceof VenueEvent.Jump) {
-                jumps.add(at);
-            }
-        }
+        prices = new ReferencePrices(scenario);
     }
 
     /** Null once the time is over. */
@@ -67,11 +50,11 @@ public final class Traffic {
         RandomGenerator random = arrival.random();
         long due = startMicros + arrival.atMicros();
 
-        Side side = random.nextDouble() < flow.buyShare() ? Side.BUY : Side.SELL;
+        Side side = side(flow, random);
         boolean ioc = random.nextDouble() < flow.iocShare();
-        long size = LogNormal.withP99(flow.size().median(), flow.size().p99()).sampleSize(random, Terms.SIZE_MAX);
-        long reach = Math.round(uniform(ioc ? flow.iocReach() : flow.gtdReach(), random) * 10_000);
-        long limit = fairPrice(arrival) + side.cost(referenceGap + reach);
+        long size = size(flow, random);
+        prices.advanceTo(arrival.atMicros(), pricesLeadMicros);
+        int limit = prices.limit(arrival.contract(), side, uniform(ioc ? flow.iocReach() : flow.gtdReach(), random));
         long life = (long) (uniform(flow.gtdLifeMs(), random) * 1000);
         long cancelAt = perhapsWithin(flow.cancelShare(), due, life, random);
         long readAt = perhapsWithin(READ_SHARE, due, ioc ? IOC_READ_WITHIN_MICROS : life, random);
@@ -88,7 +71,7 @@ public final class Traffic {
                         side,
                         Outcome.YES,
                         size,
-                        (int) Math.max(LIMIT_LEAST, Math.min(LIMIT_MOST, limit)),
+                        limit,
                         ioc ? TimeInForce.IOC : TimeInForce.GTD,
                         expireAt,
                         OrderOptions.NONE.withEnterByMicros(enterBy)),
@@ -104,12 +87,12 @@ public final class Traffic {
         return (micros + 999) / 1000 * 1000;
     }
 
-    private int fairPrice(Arrivals.Arrival arrival) {
-        while (!jumps.isEmpty() && scenario.sinceStartMicros(jumps.getFirst().atSec()) <= arrival.atMicros()) {
-            fair.jump((VenueEvent.Jump) jumps.removeFirst().event());
-        }
-        fair.advanceTo(pricesLeadMicros + arrival.atMicros());
-        return fair.price(arrival.contract());
+    static Side side(OrderFlow flow, RandomGenerator random) {
+        return random.nextDouble() < flow.buyShare() ? Side.BUY : Side.SELL;
+    }
+
+    static long size(OrderFlow flow, RandomGenerator random) {
+        return LogNormal.withP99(flow.size().median(), flow.size().p99()).sampleSize(random, Terms.SIZE_MAX);
     }
 
     /** Always draws twice, so that changing a share leaves every other order as it was. */
@@ -118,7 +101,7 @@ public final class Traffic {
         return random.nextDouble() < share ? at : 0;
     }
 
-    private static double uniform(List<? extends Number> ends, RandomGenerator random) {
+    static double uniform(List<? extends Number> ends, RandomGenerator random) {
         double least = ends.get(0).doubleValue();
         return least + random.nextDouble() * (ends.get(1).doubleValue() - least);
     }

@@ -212,6 +212,12 @@ class TradingFloorTest implements Dialer {
     public void readAside(int router, PlannedOrder order, String orderId, ReplyListener answer) {}
 
     @Override
+    public void listOpenOrders(int router, int trader, Consumer<Boolean> answer) {}
+
+    @Override
+    public void readBook(int router, int trader, String contract, Consumer<Boolean> answer) {}
+
+    @Override
     public void probe(int router, Consumer<Probed> answer) {
         if (router != pausedRouter) {
             loop.execute(() ->
