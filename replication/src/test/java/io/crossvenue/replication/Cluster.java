@@ -110,6 +110,17 @@ public final class Cluster {
         return ledger == null ? run(router).replication.unidentifiedStatus() : ledger.replica.status();
     }
 
+    /** What the router says of each of its shards. One that is down says nothing. */
+    List<ReplicaStatus> statuses(int router) {
+        Run run = run(router);
+        if (!run.host.alive()) {
+            return List.of();
+        }
+        return run.ledgers.isEmpty()
+                ? List.of(run.replication.unidentifiedStatus())
+                : run.ledgers.values().stream().map(ledger -> ledger.replica.status()).toList();
+    }
+
     long count(ReplicationEvent event) {
         return world.counts().getOrDefault(Host.nameOf(event), 0L);
     }

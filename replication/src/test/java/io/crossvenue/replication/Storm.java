@@ -276,14 +276,20 @@ final class Storm {
         if (!wasWhole) {
             threats.add(new Threat(router, old::alive));
         }
-        world.schedule(8_000_000_000L, () -> {
-            if (!wasWhole || !cluster.hasRecovered(router)) {
-                old.kill();
-            }
-        });
+        world.schedule(8_000_000_000L, wasWhole ? () -> stopIfAsked(router, old) : old::kill);
         cluster.replaceMachine(router);
         machines.add(cluster.machine(router));
         cluster.start(router);
+    }
+
+    /** A replacement that is stuck for any other reason stays stuck, and fails the storm. */
+    private void stopIfAsked(int router, VirtualHost old) {
+        if (cluster.statuses(router).stream()
+                .anyMatch(status -> status.waitingFor().contains(NextStep.stopOneOfTwo(router)))) {
+            old.kill();
+        } else if (old.alive()) {
+            world.schedule(1_000_000_000L, () -> stopIfAsked(router, old));
+        }
     }
 
     private boolean isWholeAgain(int router) {

@@ -25,7 +25,8 @@ class RepliesTest {
             Reason.CLOSED,
             Reason.TOO_LATE,
             Reason.INVALID,
-            Reason.SELF_TRADE);
+            Reason.SELF_TRADE,
+            Reason.WOULD_TAKE);
 
     @ParameterizedTest
     @EnumSource
