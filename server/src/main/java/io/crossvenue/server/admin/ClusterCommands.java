@@ -36,7 +36,7 @@ final class ClusterCommands {
                             .section(
                                     "Venues",
                                     ofEachShard(health, "venues"),
-                                    "shard venue=name loggedOn feedLive roundTripMs openChildren halt")
+                                    "shard venue=name loggedOn feedLive roundTripMs? openChildren halt")
                             .section(
                                     "Unknown children",
                                     ofEachShard(health, "oldestUnknown"),

@@ -208,7 +208,7 @@ final class ListingCommands {
                             .section(
                                     "Terms",
                                     saved.path("terms"),
-                                    "venue tick minSize taker=fee/taker maker=fee/maker"));
+                                    "venue tick? minSize? taker=fee/taker maker=fee/maker"));
         }
     }
 

@@ -15,6 +15,7 @@ public final class Printer {
     private static final String NOTHING = "-";
     private static final Pattern SLOT = Pattern.compile("\\{([\\w/]+)}");
     private static final Pattern NUMBER = Pattern.compile("-?[0-9]+(\\.[0-9]+)?");
+    private static final Pattern ZERO = Pattern.compile("0(\\.0+)?");
     private static final Pattern CONTROL = Pattern.compile("[\\p{Cc}\\p{Cf}]");
 
     private final PrintWriter out;
@@ -46,7 +47,9 @@ public final class Printer {
     /**
      * A heading, and a line for each row.
      *
-     * @param columns fields with spaces between, each a path such as {@code limits/position} or {@code HEADING=path} */
+     * @param columns fields with spaces between, each a path such as {@code limits/position} or {@code HEADING=path}.
+     *     A path that ends with {@code ?} is of a number for which 0 means that there is none.
+     */
     public Printer table(Iterable<JsonNode> rows, String columns) {
         List<List<String>> cells = Stream.of(columns.split(" ", -1))
                 .map(field -> column(rows, field))
@@ -88,12 +91,12 @@ public final class Printer {
         String name = field.contains("=")
                 ? field.substring(0, field.indexOf('='))
                 : field.substring(field.lastIndexOf('/') + 1);
-        return name.replaceAll("(?<=[a-z])(?=[A-Z])", " ").toUpperCase(Locale.ROOT);
+        return name.replace("?", "").replaceAll("(?<=[a-z])(?=[A-Z])", " ").toUpperCase(Locale.ROOT);
     }
 
     private static String cell(JsonNode row, String path) {
-        String text = CONTROL.matcher(text(row.at("/" + path))).replaceAll("?");
-        return text.isEmpty() ? NOTHING : text;
+        String text = CONTROL.matcher(text(row.at("/" + path.replace("?", "")))).replaceAll("?");
+        return text.isEmpty() || (path.endsWith("?") && ZERO.matcher(text).matches()) ? NOTHING : text;
     }
 
     private static String text(JsonNode value) {
