@@ -118,7 +118,9 @@ public final class Cluster {
         }
         return run.ledgers.isEmpty()
                 ? List.of(run.replication.unidentifiedStatus())
-                : run.ledgers.values().stream().map(ledger -> ledger.replica.status()).toList();
+                : run.ledgers.values().stream()
+                        .map(ledger -> ledger.replica.status())
+                        .toList();
     }
 
     long count(ReplicationEvent event) {

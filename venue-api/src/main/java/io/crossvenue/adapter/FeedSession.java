@@ -6,7 +6,10 @@ import java.util.Map;
 /** One connection to a venue's books. It never reconnects: after a gap it says {@code closed}, and the router opens another. */
 public interface FeedSession {
 
-    /** Asks for a snapshot of each symbol and then its changes. The listener hears each by the key given here. */
+    /**
+     * Asks for a snapshot of each symbol and then its changes. The listener hears each by the key given here. A
+     * symbol that has passed to another contract comes again with a new key, and its old key is then ignored.
+     */
     void subscribe(Map<Integer, String> symbolsByKey);
 
     void close();

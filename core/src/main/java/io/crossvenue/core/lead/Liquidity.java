@@ -87,7 +87,7 @@ final class Liquidity {
     }
 
     Stream<Book> unlisted(String venue) {
-        return market.feed(venue).unlisted().stream().filter(market::inUse);
+        return market.feed(venue).unlisted().stream();
     }
 
     boolean closed(String contract) {

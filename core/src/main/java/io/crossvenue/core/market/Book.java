@@ -21,6 +21,9 @@ public final class Book {
     /** The largest tick that every price shown so far is on. */
     private int shownTick;
 
+    /** Its place among its feed's books. */
+    int key;
+
     @Nullable
     Watcher watcher;
 

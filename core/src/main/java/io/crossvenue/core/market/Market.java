@@ -33,10 +33,6 @@ public final class Market {
         return byContract.getOrDefault(contract, List.of());
     }
 
-    public boolean inUse(Book book) {
-        return books(book.contract()).contains(book);
-    }
-
     /** Whether its venues have closed it: one at least says so, and none trades it. */
     public boolean closed(String contract) {
         boolean closed = false;
@@ -49,13 +45,18 @@ public final class Market {
         return closed && books(contract).stream().noneMatch(book -> book.state() == Book.State.AWAITED);
     }
 
-    /** Adds a book for each new listing. */
+    /** Adds a book for each new listing, and drops those of listings that are gone. */
     public void follow(Desk desk) {
         for (Contract contract : desk.contracts()) {
             boolean same = contract.equals(followed.contract(contract.name()))
                     && desk.venues().size() == followed.venues().size();
             if (!same && OrderIds.shardOfContract(contract.name(), shards) == shard) {
-                byContract.put(contract.name(), booksOf(desk, contract));
+                List<Book> before = books(contract.name());
+                List<Book> now = booksOf(desk, contract);
+                byContract.put(contract.name(), now);
+                before.stream()
+                        .filter(book -> !now.contains(book))
+                        .forEach(book -> book.feed().drop(book));
             }
         }
         followed = desk;

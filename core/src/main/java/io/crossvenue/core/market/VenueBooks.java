@@ -9,12 +9,15 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** One venue's books for one shard, kept up by that venue's feed. A book's key is its place in {@link #books}. */
 public final class VenueBooks {
     private final String venue;
-    private final List<Book> books = new ArrayList<>();
+    private final List<@Nullable Book> books = new ArrayList<>();
+    private int dropped;
     private long caughtUpMicros;
     private boolean live;
     private boolean halted;
@@ -29,9 +32,14 @@ public final class VenueBooks {
         return venue;
     }
 
-    /** It only grows. A book whose listing has changed stays here, unused. */
-    public List<Book> books() {
+    /** A book that was dropped leaves a null, so that the other keys hold until the feed next breaks. */
+    public List<@Nullable Book> books() {
         return Collections.unmodifiableList(books);
+    }
+
+    /** How many of {@link #books} are null. */
+    public int dropped() {
+        return dropped;
     }
 
     /** Every change up to this time on the venue's clock is in the books. */
@@ -57,8 +65,8 @@ public final class VenueBooks {
     }
 
     public void reset(int key, Book.State state) {
-        if (key >= 0 && key < books.size()) {
-            Book book = books.get(key);
+        Book book = book(key);
+        if (book != null) {
             if (state == Book.State.UNLISTED) {
                 unlisted.add(book);
             } else {
@@ -69,14 +77,16 @@ public final class VenueBooks {
     }
 
     public void publish(int key, ListingTerms terms) {
-        if (key >= 0 && key < books.size()) {
-            books.get(key).publish(terms);
+        Book book = book(key);
+        if (book != null) {
+            book.publish(terms);
         }
     }
 
     public void level(int key, boolean bid, int price, long size) {
-        if (key >= 0 && key < books.size() && price > 0 && price < Dollars.ONE) {
-            books.get(key).set(bid ? Side.BUY : Side.SELL, price, Math.min(size, Terms.SIZE_MAX * 1_000));
+        Book book = book(key);
+        if (book != null && price > 0 && price < Dollars.ONE) {
+            book.set(bid ? Side.BUY : Side.SELL, price, Math.min(size, Terms.SIZE_MAX * 1_000));
         }
     }
 
@@ -85,20 +95,40 @@ public final class VenueBooks {
         live = true;
     }
 
-    /** After a gap or silence no open book can be trusted until its next snapshot. */
+    /** After a gap or silence no open book can be trusted until its next snapshot. The books get new keys. */
     public void broke() {
         live = false;
         halted = false;
-        for (Book book : books) {
+        List<Book> kept = books.stream().filter(Objects::nonNull).toList();
+        books.clear();
+        dropped = 0;
+        kept.forEach(this::giveKey);
+        for (Book book : kept) {
             if (book.state() == Book.State.OPEN) {
                 book.reset(Book.State.AWAITED);
             }
         }
     }
 
+    /** Whatever the feed still says under the book's key is ignored. */
+    void drop(Book book) {
+        reset(book.key, Book.State.AWAITED);
+        books.set(book.key, null);
+        dropped++;
+    }
+
+    private void giveKey(Book book) {
+        book.key = books.size();
+        books.add(book);
+    }
+
+    private @Nullable Book book(int key) {
+        return key >= 0 && key < books.size() ? books.get(key) : null;
+    }
+
     Book add(String contract, Listing listing) {
         Book book = new Book(contract, this, listing);
-        books.add(book);
+        giveKey(book);
         return book;
     }
 }

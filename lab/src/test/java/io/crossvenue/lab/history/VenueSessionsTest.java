@@ -42,6 +42,25 @@ class VenueSessionsTest {
         assertThat(routers.count(RoutingEvent.OUTCOME_VAGUE)).isEqualTo(routers.childrenAtVenue());
     }
 
+    @Test
+    void aVenueThatHangsUpAfterEachLogonIsDialledLessAndLessOften() {
+        Routers routers = Routers.trading(1);
+
+        for (int millis = 0; millis < 5_000; millis += 10) {
+            routers.play(new VenueEvent.Cut(0.001));
+        }
+
+        assertThat(routers.count(RouterEvent.VENUE_SESSION_LOST))
+                .as("of 500, and each new leader starts afresh")
+                .isBetween(5L, 30L);
+        routers.runFor(2_500);
+        routers.play(new VenueEvent.Cut(0.001));
+        routers.runFor(20);
+        assertThat(routers.venue.stats().orderConnections())
+                .as("after a steady session")
+                .isOne();
+    }
+
     @ParameterizedTest
     @EnumSource
     void race05ALeaderThatWakesWithAChildInHandCannotOverfill(Finality finality) {

@@ -9,13 +9,11 @@ import io.crossvenue.core.market.VenueBooks;
 import io.crossvenue.platform.Host;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.router.RouterEvent;
-import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,17 +25,21 @@ public final class FeedReader implements FeedSession.Listener {
     private static final int SILENT_CHECKS = 4;
 
     private static final int FIRST_BATCH_CHECKS = 100;
+    private static final int DROPPED_TOLERATED = 1_000;
     private static final long REDIAL_NS = 50 * Time.MILLIS;
     private static final Logger LOG = LoggerFactory.getLogger(FeedReader.class);
 
     private final Host host;
     private final Loop loop;
     private final Function<FeedSession.Listener, FeedSession> dial;
-    private final Market market;
     private final VenueBooks feed;
-    private final List<Book> subscribed = new ArrayList<>();
     private FeedSession session;
     private boolean open;
+    private boolean renewing;
+
+    /** The keys below this one have been asked for on this connection. */
+    private int subscribed;
+
     private int checksLeft = FIRST_BATCH_CHECKS;
 
     public FeedReader(
@@ -45,28 +47,31 @@ public final class FeedReader implements FeedSession.Listener {
         this.host = host;
         this.loop = loop;
         this.dial = dial;
-        this.market = market;
         feed = market.feed(venue);
         session = dial.apply(this);
         loop.schedule(CHECK_NS, this::check);
     }
 
-    /** Asks for the books that the market has gained. Dropping one takes a new connection. */
+    /**
+     * Asks for the books that the market has gained. Only a new connection ends a subscription, and that stops trading at
+     * the venue for a moment, so it waits until most subscriptions are unused.
+     */
     public void subscribe() {
         if (!open) {
             return;
         }
-        if (!subscribed.stream().allMatch(market::inUse)) {
+        List<@Nullable Book> books = feed.books();
+        if (feed.dropped() > Math.max(DROPPED_TOLERATED, books.size() / 2)) {
+            LOG.info("Reconnecting to the feed of {}, to drop {} replaced symbols", feed.venue(), feed.dropped());
+            renewing = true;
             close();
             return;
         }
         Map<Integer, String> symbols = new LinkedHashMap<>();
-        Set<Book> known = new HashSet<>(subscribed);
-        List<Book> books = feed.books();
-        for (int key = 0; key < books.size(); key++) {
-            if (!known.contains(books.get(key)) && market.inUse(books.get(key))) {
-                subscribed.add(books.get(key));
-                symbols.put(key, books.get(key).listing().symbol());
+        for (; subscribed < books.size(); subscribed++) {
+            Book book = books.get(subscribed);
+            if (book != null) {
+                symbols.put(subscribed, book.listing().symbol());
             }
         }
         if (!symbols.isEmpty()) {
@@ -117,12 +122,13 @@ public final class FeedReader implements FeedSession.Listener {
 
     @Override
     public void closed(String why) {
-        if (feed.live()) {
+        if (feed.live() && !renewing) {
             host.count(RouterEvent.FEED_BROKE);
             LOG.warn("The feed of {} broke ({}); no orders go there until it has sent new books", feed.venue(), why);
         }
         open = false;
-        subscribed.clear();
+        renewing = false;
+        subscribed = 0;
         feed.broke();
         loop.schedule(REDIAL_NS, () -> session = dial.apply(this));
     }

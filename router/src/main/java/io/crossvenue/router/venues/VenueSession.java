@@ -18,6 +18,10 @@ import org.slf4j.LoggerFactory;
 public final class VenueSession {
     private static final long REDIAL_FIRST_NS = 5 * Time.MILLIS;
     private static final long REDIAL_MAX_NS = 100 * Time.MILLIS;
+
+    /** A session that ends sooner than this doubles the wait before the next logon, up to the same time. */
+    private static final long STEADY_NS = 1_000 * Time.MILLIS;
+
     private static final Logger LOG = LoggerFactory.getLogger(VenueSession.class);
 
     private final Host host;
@@ -27,6 +31,7 @@ public final class VenueSession {
     private final Consumer<Runnable> ifStillLeading;
     private Logon current;
     private long redialNs = REDIAL_FIRST_NS;
+    private long afterBriefSessionNs = REDIAL_FIRST_NS;
     private boolean closed;
 
     public VenueSession(
@@ -60,12 +65,14 @@ public final class VenueSession {
     /** It ignores whatever an adapter says after its own close or ours. */
     private final class Logon implements OrderSession.Listener {
         private final OrderSession session = dial.apply(this);
+        private long loggedOnNs;
         private boolean ended;
 
         @Override
         public void loggedOn(long venueMicros) {
             if (live()) {
                 LOG.info("Logged on to {}", gateway.terms().name());
+                loggedOnNs = time.nowNs();
                 redialNs = REDIAL_FIRST_NS;
                 gateway.connected(session, venueMicros);
             }
@@ -117,7 +124,10 @@ public final class VenueSession {
             }
             ended = true;
             String venue = gateway.terms().name();
+            long delayNs = redialNs;
             if (gateway.loggedOn()) {
+                delayNs = time.nowNs() - loggedOnNs < STEADY_NS ? afterBriefSessionNs : REDIAL_FIRST_NS;
+                afterBriefSessionNs = Math.min(2 * delayNs, STEADY_NS);
                 host.count(RouterEvent.VENUE_SESSION_LOST);
                 LOG.warn("Lost the order session with {} ({}); its children stay reserved", venue, why);
                 gateway.disconnected();
@@ -125,7 +135,7 @@ public final class VenueSession {
                 LOG.warn("Cannot log on to {} ({}); trying again", venue, why);
             }
             // A leader that has been replaced would only throw its successor off the session.
-            time.after(redialNs, () -> ifStillLeading.accept(() -> current = new Logon()));
+            time.after(delayNs, () -> ifStillLeading.accept(() -> current = new Logon()));
             redialNs = Math.min(2 * redialNs, REDIAL_MAX_NS);
         }
 

@@ -1,0 +1,105 @@
+package io.crossvenue.router.venues;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossvenue.adapter.FeedSession;
+import io.crossvenue.core.desk.Contract;
+import io.crossvenue.core.desk.Desk;
+import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.Finality;
+import io.crossvenue.core.desk.Revision;
+import io.crossvenue.core.desk.VenueTerms;
+import io.crossvenue.core.market.Book;
+import io.crossvenue.core.market.Market;
+import io.crossvenue.core.money.FeeRates;
+import io.crossvenue.core.money.FeeSchedule;
+import io.crossvenue.core.money.Rounding;
+import io.crossvenue.core.order.Listing;
+import io.crossvenue.core.order.Outcome;
+import io.crossvenue.platform.Host;
+import io.crossvenue.virtual.World;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class FeedReaderTest {
+    private final World world = new World(1);
+    private final Market market = new Market(0, 1);
+    private final Map<String, Integer> keys = new HashMap<>();
+    private Desk desk = Desk.EMPTY;
+    private FeedReader reader;
+    private int dials;
+
+    @BeforeEach
+    void connect() {
+        Host host = world.machine("router").start();
+        reader = new FeedReader(host, host.newLoop("shard"), this::dial, market, "alder");
+        FeeSchedule free = new FeeSchedule(FeeRates.FREE, FeeRates.FREE, 1, Rounding.UP);
+        change(new DeskChange.PutVenues(List.of(new VenueTerms("alder", Finality.ORDERED, 100, 100, 0, free))));
+        list("other", "OTHER");
+        list("C", "S0");
+        reader.opened();
+        reader.reset(keys.get("OTHER"), FeedSession.SymbolState.OPEN);
+        reader.caughtUp(1);
+    }
+
+    @Test
+    void aReplacedSymbolCostsNoOtherBookAndIsNoLongerHeard() {
+        Book old = market.books("C").get(0);
+
+        list("C", "S1");
+        reader.reset(keys.get("S0"), FeedSession.SymbolState.UNLISTED);
+        reader.reset(keys.get("S1"), FeedSession.SymbolState.CLOSED);
+
+        assertThat(market.books("other").get(0).state()).isEqualTo(Book.State.OPEN);
+        assertThat(market.books("C").get(0).state()).isEqualTo(Book.State.CLOSED);
+        assertThat(market.feed("alder").books()).doesNotContain(old);
+        assertThat(market.feed("alder").unlisted()).isEmpty();
+    }
+
+    @Test
+    void unusedSubscriptionsAreShedTogetherAndThatIsNoBreak() {
+        for (int n = 1; n <= 1_001; n++) {
+            list("C", "S" + n);
+        }
+        world.runFor(Duration.ofMillis(60));
+        reader.opened();
+        reader.reset(keys.get("S1001"), FeedSession.SymbolState.OPEN);
+
+        assertThat(dials).isEqualTo(2);
+        assertThat(keys).containsOnlyKeys("OTHER", "S1001");
+        assertThat(market.feed("alder").books()).hasSize(2);
+        assertThat(market.books("C").get(0).state()).isEqualTo(Book.State.OPEN);
+        assertThat(world.counts()).doesNotContainKey("RouterEvent.FEED_BROKE");
+    }
+
+    private void list(String contract, String symbol) {
+        change(new DeskChange.PutContracts(
+                List.of(new Contract(contract, "", List.of(new Listing("alder", symbol, Outcome.YES))))));
+    }
+
+    private void change(DeskChange change) {
+        desk = desk.after(new Revision(desk.revision() + 1, 0, "ops", 1, change));
+        market.follow(desk);
+        reader.subscribe();
+    }
+
+    private FeedSession dial(FeedSession.Listener listener) {
+        dials++;
+        keys.clear();
+        return new FeedSession() {
+            @Override
+            public void subscribe(Map<Integer, String> symbolsByKey) {
+                symbolsByKey.forEach((key, symbol) -> keys.put(symbol, key));
+            }
+
+            @Override
+            public void close() {
+                listener.closed("closed");
+            }
+        };
+    }
+}
