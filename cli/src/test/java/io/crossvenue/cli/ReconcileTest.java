@@ -106,6 +106,26 @@ class ReconcileTest {
                 .contains("4 agree", "Side and symbol were not checked for 4");
     }
 
+    @Test
+    void aChildThatWasSettledByHandIsComparedByItsTotals() throws IOException {
+        router.removeContext("/v1/admin/fills");
+        serve("/v1/admin/fills", """
+                time,venueAt,kind,execId,price,size,fee,childId,venue,symbol,outcome,side,venueOutcome,byHand
+                2030-01-31T00:20:00Z,,fill,mine,0.70,9,0.20,K-1,alder,'-DRY,yes,buy,no,true
+                2030-01-31T00:30:00Z,2030-01-31T00:00:01Z,late-fill,e2,0.70,4,0.10,K-1,alder,'-DRY,yes,buy,no,true
+                2030-01-31T00:30:00Z,2030-01-31T00:00:02Z,bust,mine,0.70,-5,-0.10,K-1,alder,'-DRY,yes,buy,no,true
+                """);
+        String record = RECORD.replace("correct", "note");
+
+        Terminal.Run right = reconcile(record, "--to 2030-02-01");
+        Terminal.Run wrong = reconcile(record.replace("\"size\":8", "\"size\":7"), "--to 2030-02-01");
+
+        assertThat(right.out()).contains("1 agree, 0 differ");
+        assertThat(right.exit()).isZero();
+        assertThat(wrong.out()).contains("(total)", "8 at 0.30, fee 0.20", "7 at 0.30, fee 0.20");
+        assertThat(wrong.exit()).isEqualTo(1);
+    }
+
     private Terminal.Run reconcile(String record, String options) throws IOException {
         return Terminal.execute(
                 "admin reconcile --key k --url http://localhost:"

@@ -1,5 +1,6 @@
 package io.crossvenue.api.http;
 
+import io.crossvenue.core.order.Child;
 import io.crossvenue.api.json.Words;
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.order.Correction;
@@ -18,7 +19,7 @@ import org.apache.commons.csv.CSVFormat;
 /** Fills and corrections as lines of CSV that a spreadsheet will not run. Sums of their sizes and fees are net. */
 public final class FillRows {
     static final String HEADER =
-            "time,trader,contract,outcome,side,orderId,clientOrderId,childId,execId,venue,symbol,venueOutcome,price,size,fee,venueAt,liquidity,kind,correctionId,account\r\n";
+            "time,trader,contract,outcome,side,orderId,clientOrderId,childId,execId,venue,symbol,venueOutcome,price,size,fee,venueAt,liquidity,kind,correctionId,account,byHand\r\n";
 
     /** Some locales' spreadsheets start a cell after a semicolon or a tab, and read full-width signs as formulas. */
     private static final Pattern FORMULA =
@@ -68,8 +69,8 @@ public final class FillRows {
 
     private static void append(StringBuilder rows, Order order, Fill fill, String kind, String correctionId)
             throws IOException {
-        Listing listing =
-                Objects.requireNonNull(order.child(fill.childId())).intent().listing();
+        Child child = Objects.requireNonNull(order.child(fill.childId()));
+        Listing listing = child.intent().listing();
         CSVFormat.RFC4180.printRecord(
                 rows,
                 Words.time(fill.atMicros()),
@@ -91,7 +92,8 @@ public final class FillRows {
                 fill.liquidity() == LiquidityFlag.UNKNOWN ? "" : Words.of(fill.liquidity()),
                 kind,
                 inert(correctionId),
-                inert(order.terms().options().account()));
+                inert(order.terms().options().account()),
+                child.settledByHand());
     }
 
     /** Puts an apostrophe before what could start a formula. Names need none: they start with a letter or a digit. */

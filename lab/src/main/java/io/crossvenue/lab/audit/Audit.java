@@ -84,7 +84,7 @@ public final class Audit {
         byOrder.drain(lines -> {
             Parent parent = new Parent(lines, violations);
             promises.check(parent);
-            Crossings.file(parent, options.clockSlackMicros(), byContract);
+            Crossings.file(parent, run, options.clockSlackMicros(), byContract);
             figures.add(parent, promises.isHeld(parent));
             if (parent.submit == null && !(parent.children.isEmpty() && parent.reports.isEmpty())) {
                 orphans.add(parent);

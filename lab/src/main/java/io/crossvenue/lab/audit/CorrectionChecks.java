@@ -41,32 +41,40 @@ final class CorrectionChecks {
                 .ifPresent(most -> violations.add("correction-missed", told(parent, most) + ", of " + state(due)));
     }
 
-    /** The operator's word may be wrong for a while, but the child must end and the books must come right. */
+    /** Each of the venues' fills may become a late fill, and their busts may be split between that and an operator's fill. */
     private void checkSettled(Parent parent, List<Line> made) {
+        List<Line> fills = parent.fills();
+        for (Line report : parent.reports) {
+            long heardAt = report.t + options.clockSlackMicros();
+            List<Line> before = until(made, heardAt);
+            List<Line> filled = until(fills, heardAt);
+            if (report.corrections > filled.size() + 2L * before.size()
+                    || report.sizeChange < -busted(before)
+                    || report.sizeChange > Math.max(0, sizeOf(filled) - report.size)) {
+                violations.add(
+                        "correction-invented",
+                        told(parent, report) + ", when venues had filled " + sizeOf(filled) + " and " + state(before));
+                return;
+            }
+        }
         long due = run.tradersLeft() - HEARD_WITHIN_MICROS;
         Line last = parent.reports.stream()
                 .max(Comparator.<Line>comparingLong(report -> report.corrections)
                         .thenComparingLong(report -> report.size))
                 .orElseThrow();
-        Line ending = parent.ending();
-        if (ending == null || ending.t > due) {
-            return;
-        }
-        for (Child child : parent.children) {
-            if (child.done == null && child.order.t <= due) {
-                violations.add("open-child", child + " was never ended, though its order was settled by hand");
-            }
-        }
-        List<Line> fills = parent.fills();
-        boolean quiet =
-                until(fills, due).size() == fills.size() && until(made, due).size() == made.size();
-        long net = parent.filled() - busted(made);
-        if (quiet && last.size + last.sizeChange != net) {
+        long net = last.size + last.sizeChange;
+        if (net < sizeOf(until(fills, due)) - busted(made) || net > parent.filled() - busted(until(made, due))) {
             violations.add(
                     "final-total",
-                    parent.id + " was settled by hand and shows " + (last.size + last.sizeChange)
-                            + " after corrections, but venues have " + net);
+                    parent.id + " was settled by hand and shows " + net + " after corrections, but venues have "
+                            + (parent.filled() - busted(made)));
+        } else if (last.corrections < until(made, due).size()) {
+            violations.add("correction-missed", told(parent, last) + ", of " + state(until(made, due)));
         }
+    }
+
+    private static long sizeOf(List<Line> fills) {
+        return fills.stream().mapToLong(fill -> fill.size).sum();
     }
 
     private static List<Line> until(List<Line> lines, long t) {

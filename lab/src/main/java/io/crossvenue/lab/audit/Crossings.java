@@ -14,12 +14,11 @@ final class Crossings {
     private Crossings() {}
 
     /** Files the times at which each of the order's children joined and left a book. */
-    static void file(Parent parent, long clockSlackMicros, LinePartitions byContract) {
-        if (parent.settledByHand()) {
-            return; // The router was told that a child had ended, and may have rested against it before its cancel
-            // landed.
-        }
+    static void file(Parent parent, RunFacts run, long clockSlackMicros, LinePartitions byContract) {
         for (Child child : parent.children) {
+            if (run.mayPause() && parent.settledByHand() && deniedBeforeResting(parent, child)) {
+                continue;
+            }
             long joined = child.restedAt + clockSlackMicros;
             if (child.restedAt != Line.NEVER && (child.done == null || child.done.t > joined)) {
                 byContract.add(step(child, Line.Kind.REST, joined));
@@ -49,6 +48,23 @@ final class Crossings {
                                 + offers.first().id);
             }
         }
+    }
+
+    /**
+     * Whether the venue refused the child's cancel and then answered a query about it, all before the child arrived. A
+     * venue with no finality can give no better proof that a child will never rest.
+     */
+    private static boolean deniedBeforeResting(Parent parent, Child child) {
+        List<Line> early = parent.requests.stream()
+                .filter(request -> request.id.equals(child.order.id) && request.t <= child.restedAt)
+                .toList();
+        long cancelledAt = early.stream()
+                .filter(request -> request.kind == Line.Kind.CANCEL)
+                .mapToLong(cancel -> cancel.t)
+                .min()
+                .orElse(Long.MAX_VALUE);
+        return early.stream()
+                .anyMatch(request -> request.kind == Line.Kind.QUERY && request.reason.isEmpty() && request.t >= cancelledAt);
     }
 
     private static Line step(Child child, Line.Kind kind, long t) {

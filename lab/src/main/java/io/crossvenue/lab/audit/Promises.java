@@ -33,20 +33,16 @@ final class Promises {
     void check(Parent parent) {
         reportsNeverGoBack(parent);
         corrections.check(parent);
-        // An operator's word is not the venues', so such an order is judged with its corrections.
-        boolean byHand = parent.settledByHand();
-        if (!byHand) {
-            reportsNeverRunAhead(parent);
-        }
+        reportsNeverRunAhead(parent);
         Line submit = parent.submit;
         if (submit == null) {
             return;
         }
         keepsToItsTerms(parent, submit, violations);
         Line ending = parent.ending();
-        if (ending != null && !byHand) {
+        if (ending != null) {
             endsTruly(parent, submit, ending);
-        } else if (ending == null && !isHeld(parent)) {
+        } else if (!isHeld(parent)) {
             violations.add("not-final", parent.id + ": last status " + lastStatus(parent));
         }
     }
@@ -128,7 +124,9 @@ final class Promises {
     }
 
     private void endsTruly(Parent parent, Line submit, Line ending) {
-        long filled = parent.filled();
+        // What the venues added after a settlement by hand is a correction, which CorrectionChecks counts.
+        boolean byHand = parent.settledByHand();
+        long filled = byHand ? ending.size : parent.filled();
         String ended = parent.id + ": " + state(ending);
         if (ending.size != filled) {
             violations.add("final-total", ended + ", but venues have " + filled);
@@ -139,7 +137,7 @@ final class Promises {
         if (run.declared() && ending.t > Math.max(run.timedUntil(), submit.expireAt) + END_WITHIN_MICROS) {
             violations.add("late-final", ended + ", over 30 s after both its expiry and the end of the traffic");
         }
-        long endedAt = ending.t + options.clockSlackMicros();
+        long endedAt = byHand ? Long.MAX_VALUE : ending.t + options.clockSlackMicros();
         for (Child child : parent.children) {
             if (child.fills.stream().anyMatch(fill -> fill.t > endedAt)) {
                 violations.add("fill-after-final", child + " filled after " + ended);
@@ -162,8 +160,16 @@ final class Promises {
         return child.filled < child.order.size && !mayBeLate;
     }
 
+    /** A slow answer can be older than the reports that were heard while it was on its way, so it dates from its request. */
     private static String lastStatus(Parent parent) {
-        return parent.reports.isEmpty() ? "unheard" : parent.reports.get(parent.reports.size() - 1).status;
+        return parent.reports.stream()
+                .reduce((newest, next) -> knownFrom(next) >= knownFrom(newest) ? next : newest)
+                .map(report -> report.status)
+                .orElse("unheard");
+    }
+
+    private static long knownFrom(Line report) {
+        return report.began == Line.NEVER ? report.t : report.began;
     }
 
     private static String state(Line report) {

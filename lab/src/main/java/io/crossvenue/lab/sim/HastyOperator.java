@@ -26,8 +26,20 @@ final class HastyOperator {
         this.world = world;
         this.loop = loop;
         this.cluster = cluster;
-        random = new SplittableRandom(setup.scenario().seed() ^ "settlements".hashCode());
-        present = setup.varied() && random.nextDouble() < SHARE_OF_SEEDS;
+        random = randomFor(setup.scenario().seed());
+        present = setup.varied() && attends(random);
+    }
+
+    static boolean attends(long seed) {
+        return attends(randomFor(seed));
+    }
+
+    private static boolean attends(RandomGenerator random) {
+        return random.nextDouble() < SHARE_OF_SEEDS;
+    }
+
+    private static RandomGenerator randomFor(long seed) {
+        return new SplittableRandom(seed ^ "settlements".hashCode());
     }
 
     void sees(Order order) {

@@ -41,14 +41,102 @@ class CorrectionChecksTest {
                 .contains("open-child");
     }
 
+    @Test
+    void aSettledOrderMayNotRunAheadOrInventALateFill() {
+        assertThat(violations(told(corrected(), 300, "working", 60, 0, 0, true)))
+                .singleElement()
+                .asString()
+                .contains("ahead-of-venues");
+        assertThat(violations(told(corrected(), 600, "cancelled", 60, 1, 10, true)))
+                .singleElement()
+                .asString()
+                .contains("correction-invented");
+    }
+
+    @Test
+    void aRecentFillExcusesOnlyItself() {
+        RunRecords recent = corrected().child(23, "alder", "S-2", 30).fill(15_000, "alder", "S-2", 30, "0.50", "0");
+        assertThat(violations(recent)).isEmpty();
+        assertThat(violations(settled()
+                        .fill(15_000, "alder", "S-1", 5, "0.50", "0")
+                        .done(15_001, "alder", "S-1", "cancelled")))
+                .singleElement()
+                .asString()
+                .contains("final-total", "shows 60");
+    }
+
+    @Test
+    void anOrderThatWasSettledLateIsStillChecked() {
+        RunRecords records = RunRecords.oneGoodOrder()
+                .order(20, "S", 100)
+                .child(22, "alder", "S-1", 100)
+                .fill(400, "alder", "S-1", 60, "0.50", "0");
+        assertThat(violations(told(records, 15_000, "cancelled", 0, 0, 0, true)))
+                .asString()
+                .contains("final-total", "open-child");
+    }
+
+    @Test
+    void aSettledChildCrossesTheDeskUnlessAVenueWithNoFinalityDeniedItFirst() {
+        assertThat(violations(crossed(true))).singleElement().asString().contains("desk-crossed");
+        assertThat(violations(denied(crossed(false)))).singleElement().asString().contains("desk-crossed");
+        assertThat(violations(denied(crossed(true)))).isEmpty();
+    }
+
+    @Test
+    void aSlowAnswerDoesNotTakeBackAPauseThatWasStreamedSince() {
+        assertThat(violations(paused().read(20, 600, "P", "working", 0))).isEmpty();
+        assertThat(violations(paused().read(550, 600, "P", "working", 0)))
+                .singleElement()
+                .asString()
+                .contains("not-final");
+    }
+
+    private static RunRecords paused() {
+        return withFinality(true).order(20, "P", 100).report(500, "P", "paused", 0);
+    }
+
+    private static RunRecords withFinality(boolean none) {
+        return RunRecords.oneGoodOrder().client(0, "run", "'timedFrom':0,'timedUntil':10000000,'mayPause':" + none);
+    }
+
+    /** The settled bid S-1 and the offer O-1 rest at one price. */
+    private static RunRecords crossed(boolean noFinality) {
+        String child = "'contract':'C0','side':'%s','price':'0.50','size':100,'timeInForce':'gtc'";
+        RunRecords records = withFinality(noFinality)
+                .order(20, "S", 100)
+                .client(20, "submit", "'key':'O','side':'sell','contract':'C0','size':100,'limit':'0.40','timeInForce':'gtc'")
+                .ack(21, "O", "O")
+                .venue(22, "alder", "order", "S-1", child.formatted("buy"))
+                .venue(600, "birch", "order", "O-1", child.formatted("sell"))
+                .venue(601, "birch", "rest", "O-1", "'size':100")
+                .venue(700, "alder", "rest", "S-1", "'size':100")
+                .done(800, "alder", "S-1", "cancelled")
+                .done(800, "birch", "O-1", "cancelled")
+                .report(900, "O", "cancelled", 0);
+        return told(records, 500, "cancelled", 0, 0, 0, true);
+    }
+
+    private static RunRecords denied(RunRecords records) {
+        return records.venue(510, "alder", "cancel", "S-1", "'reason':'unknown-order'")
+                .venue(520, "alder", "query", "S-1", "'reason':''");
+    }
+
     private static RunRecords busted() {
         return RunRecords.oneGoodOrder().venue(2_000, "alder", "bust", "K-1", "'execId':'e13','size':100");
     }
 
-    /** An operator books 60, and the venue fills 70 afterwards. */
+    /** The venue fills 60, an operator books them, and the venue fills 10 more. */
     private static RunRecords settled() {
-        RunRecords records = RunRecords.oneGoodOrder().order(20, "S", 100).child(22, "alder", "S-1", 100);
-        return told(records, 500, "cancelled", 60, 0, 0, true).fill(800, "alder", "S-1", 70, "0.50", "0");
+        RunRecords records = RunRecords.oneGoodOrder()
+                .order(20, "S", 100)
+                .child(22, "alder", "S-1", 100)
+                .fill(400, "alder", "S-1", 60, "0.50", "0");
+        return told(records, 500, "cancelled", 60, 0, 0, true).fill(800, "alder", "S-1", 10, "0.50", "0");
+    }
+
+    private static RunRecords corrected() {
+        return told(settled().done(900, "alder", "S-1", "cancelled"), 950, "cancelled", 60, 1, 10, true);
     }
 
     private static RunRecords told(

@@ -1,5 +1,6 @@
 package io.crossvenue.lab.sim;
 
+import java.util.stream.LongStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.lab.policy.Policy;
@@ -10,6 +11,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class CampaignTest {
+    /** An operator would settle a child that a fault of ours has left stuck, so seeds with one come on top of these. */
+    private static final int SEEDS_WITHOUT_OPERATOR = 300;
+
     /** Branches that these seeds cannot or need not reach. docs/simulator.md says why. */
     private static final List<String> RARER = List.of(
             "ArchiveEvent.COPY_INTERRUPTED",
@@ -35,8 +39,13 @@ class CampaignTest {
             }
         });
 
+        long lastSeed = LongStream.iterate(1, seed -> seed + 1)
+                .filter(seed -> !HastyOperator.attends(seed))
+                .skip(SEEDS_WITHOUT_OPERATOR - 1)
+                .findFirst()
+                .orElseThrow();
         Coverage coverage =
-                campaign.run(1, 300, Math.min(8, Runtime.getRuntime().availableProcessors()), folder);
+                campaign.run(1, lastSeed, Math.min(8, Runtime.getRuntime().availableProcessors()), folder);
 
         assertThat(failures).isEmpty();
         assertThat(coverage.neverReached()).isSubsetOf(RARER);

@@ -50,11 +50,12 @@ final class DeskRecord {
                 row.get("childId"),
                 FillRows.original(row.get("execId")),
                 Words.of(side) + " " + FillRows.original(row.get("symbol")),
-                RecordedFill.figures(
+                RecordedFill.Figures.of(
                         sign * Long.parseLong(row.get("size")),
                         traded.price(Dollars.price("price", new BigDecimal(row.get("price"))), listed),
                         sign * Dollars.micros("fee", new BigDecimal(row.get("fee")))),
                 Words.micros("time", row.get(venuesTime ? "venueAt" : "time")),
-                venuesTime);
+                venuesTime,
+                row.isMapped("byHand") && Boolean.parseBoolean(row.get("byHand")));
     }
 }

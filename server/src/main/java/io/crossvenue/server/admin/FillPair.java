@@ -27,8 +27,8 @@ record FillPair(List<RecordedFill> atDesk, List<RecordedFill> atVenue, String ve
         lines.stream()
                 .filter(line -> line.kind() == Kind.ORDER)
                 .forEach(order -> trades.putIfAbsent(order.child(), order.trade()));
-        return lines.stream()
-                .filter(line -> line.kind() != Kind.ORDER)
+        return SettledTotals.replacing(
+                        lines.stream().filter(line -> line.kind() != Kind.ORDER).toList())
                 .collect(Collectors.groupingBy(RecordedFill::identity))
                 .values()
                 .stream()
@@ -62,7 +62,7 @@ record FillPair(List<RecordedFill> atDesk, List<RecordedFill> atVenue, String ve
 
     private boolean same(RecordedFill ours, RecordedFill theirs) {
         return (venuesTrade.isEmpty() || venuesTrade.equals(ours.trade()))
-                && (theirs.figures().isEmpty() || theirs.figures().equals(ours.figures()))
+                && (theirs.figures() == null || theirs.figures().equals(ours.figures()))
                 && !apart(ours, theirs);
     }
 
@@ -76,7 +76,7 @@ record FillPair(List<RecordedFill> atDesk, List<RecordedFill> atVenue, String ve
                 .map(line -> Stream.of(
                                 line.kind() == Kind.FILL ? "" : Words.of(line.kind()) + ":",
                                 line.byVenue() ? venuesTrade : line.trade(),
-                                line.figures(),
+                                line.figures() == null ? "" : line.figures().describe(),
                                 timed ? "on " + Words.time(line.atMicros()) : "")
                         .filter(part -> !part.isEmpty())
                         .collect(Collectors.joining(" ")))

@@ -1,5 +1,6 @@
 package io.crossvenue.server.admin;
 
+import org.jspecify.annotations.Nullable;
 import io.crossvenue.core.money.Dollars;
 import java.util.List;
 
@@ -8,8 +9,9 @@ import java.util.List;
  * outcome where it lists that.
  *
  * @param trade the side and the symbol, as in "buy RAIN-5"; empty if the line does not have them
- * @param figures size, price and fee, or empty for a bust that does not repeat them
+ * @param figures null for a bust that does not repeat them
  * @param atMicros the venue's time, if {@code venuesTime}; else when the desk heard of it
+ * @param byHand an operator settled its child, so the desk's execution ids need not be the venue's
  */
 record RecordedFill(
         boolean byVenue,
@@ -18,9 +20,10 @@ record RecordedFill(
         String childId,
         String execId,
         String trade,
-        String figures,
+        @Nullable Figures figures,
         long atMicros,
-        boolean venuesTime) {
+        boolean venuesTime,
+        boolean byHand) {
     enum Kind {
         FILL,
         BUST,
@@ -29,8 +32,28 @@ record RecordedFill(
         ORDER
     }
 
-    static String figures(long size, int price, long feeMicros) {
-        return size + " at " + Dollars.priceText(price) + ", fee " + Dollars.moneyText(feeMicros);
+    /** A size, what it traded for in ten-thousandths of a dollar, and its fee. */
+    record Figures(long size, long value, long feeMicros) {
+        static final Figures NONE = new Figures(0, 0, 0);
+
+        static Figures of(long size, int price, long feeMicros) {
+            return new Figures(size, size * price, feeMicros);
+        }
+
+        Figures plus(Figures other) {
+            return new Figures(size + other.size, value + other.value, feeMicros + other.feeMicros);
+        }
+
+        Figures minus(Figures other) {
+            return new Figures(size - other.size, value - other.value, feeMicros - other.feeMicros);
+        }
+
+        String describe() {
+            String price = size != 0 && value % size == 0
+                    ? " at " + Dollars.priceText((int) (value / size))
+                    : " for " + Dollars.moneyText(value * Dollars.MICROS_PER_PRICE_UNIT);
+            return size + price + ", fee " + Dollars.moneyText(feeMicros);
+        }
     }
 
     List<String> child() {

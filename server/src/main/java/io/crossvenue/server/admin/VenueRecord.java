@@ -1,5 +1,6 @@
 package io.crossvenue.server.admin;
 
+import io.crossvenue.server.admin.RecordedFill.Figures;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
@@ -57,11 +58,11 @@ final class VenueRecord {
     private static void event(String venue, JsonNode line, Consumer<RecordedFill> each) {
         Kind kind = KINDS.get(text(line, "event").toLowerCase(Locale.ROOT));
         if (kind == Kind.ORDER) {
-            each.accept(new RecordedFill(true, kind, venue, text(line, "id"), "", trade(line), "", 0, true));
+            each.accept(new RecordedFill(true, kind, venue, text(line, "id"), "", trade(line), null, 0, true, false));
         } else if (kind != null) {
-            String figures = (kind == Kind.BUST && !line.has("size")) ? "" : figures(line);
+            Figures figures = (kind == Kind.BUST && !line.has("size")) ? null : figures(line);
             each.accept(new RecordedFill(
-                    true, kind, venue, text(line, "id"), text(line, "execId"), trade(line), figures, time(line), true));
+                    true, kind, venue, text(line, "id"), text(line, "execId"), trade(line), figures, time(line), true, false));
         }
     }
 
@@ -72,10 +73,10 @@ final class VenueRecord {
                 : "";
     }
 
-    private static String figures(JsonNode line) {
+    private static Figures figures(JsonNode line) {
         String size = text(line, "size");
         Refusal.require(size.matches("[0-9]{1,18}"), "size must be a whole number, not '" + size + "'");
-        return RecordedFill.figures(
+        return Figures.of(
                 Long.parseLong(size),
                 Dollars.price("price", decimal(line, "price")),
                 Dollars.micros("fee", decimal(line, "fee")));
