@@ -87,7 +87,7 @@ class DeskCommandsTest {
                 .hasSize(2)
                 .last()
                 .asString()
-                .matches(".*,alder,C1,yes,0\\.60,30,0\\.51,[-0-9T:.]+Z,taker,fill,,");
+                .matches(".*,alder,C1,yes,0\\.60,30,0\\.51,[-0-9T:.]+Z,taker,fill,,,false");
         assertThat(terminal.run("buy C1 1 1.5"))
                 .isEqualTo(new Terminal.Run(2, "", "crossvenue: limit must be from 0 to 1\n"));
         assertThat(terminal.refused("admin kill desk --as T1")).contains("operator");

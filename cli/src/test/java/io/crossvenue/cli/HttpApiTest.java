@@ -89,7 +89,7 @@ class HttpApiTest {
         api.call(200, trader, "cancelOrder", "", id);
         api.call(200, trader, "explainOrder", "", id);
         assertThat(api.call(200, trader, "exportFills", "").asText())
-                .containsPattern(",alder,C0,yes,0\\.50,60,1\\.05,[-0-9T:.]+Z,taker,fill,,\r\n");
+                .containsPattern(",alder,C0,yes,0\\.50,60,1\\.05,[-0-9T:.]+Z,taker,fill,,,false\r\n");
 
         String resting = api.call(
                         201,

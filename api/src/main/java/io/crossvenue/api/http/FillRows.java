@@ -1,8 +1,8 @@
 package io.crossvenue.api.http;
 
-import io.crossvenue.core.order.Child;
 import io.crossvenue.api.json.Words;
 import io.crossvenue.core.money.Dollars;
+import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.Correction;
 import io.crossvenue.core.order.Fill;
 import io.crossvenue.core.order.LiquidityFlag;

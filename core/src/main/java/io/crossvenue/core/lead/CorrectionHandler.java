@@ -4,22 +4,26 @@ import io.crossvenue.core.Refusal;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.ledger.Ledger;
+import io.crossvenue.core.ledger.OrderSlices;
 import io.crossvenue.core.ledger.Stray;
 import io.crossvenue.core.order.Child;
-import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderIds;
-import io.crossvenue.core.order.TradeList;
 import io.crossvenue.core.settle.CorrectionPoller;
 import io.crossvenue.core.settle.Gateway;
 import io.crossvenue.core.settle.StrayPoller;
 import io.crossvenue.core.venue.CorrectionPage;
 import io.crossvenue.core.venue.VenueOrder;
 import io.crossvenue.core.venue.VenueReport;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A leader's dealings with children past their end: settling by hand, late reports, and the venues' corrections. */
@@ -27,8 +31,8 @@ final class CorrectionHandler {
     /** A venue that can never rule a child out is asked about it for this long. */
     private static final long STRAY_LIFE_MICROS = 7 * 86_400_000_000L;
 
-    /** An archived order comes back in one log entry, which can hold this many fills, or half as many corrections. */
-    private static final int RECALLED_ROWS_MAX = 50_000;
+    /** Each correction stores its order again, so one with more fills than this takes them a page at a time. */
+    private static final int PROMPT_FILLS_MAX = 1_000;
 
     private final Proposals proposals;
     private final ChildEnds ends;
@@ -36,6 +40,11 @@ final class CorrectionHandler {
     private final Time time;
     private final Leader.Listener listener;
     private final BiConsumer<String, VenueReport.Found> openOrders;
+    private final OrderStaging staging;
+    private final PagedAnswers pages = new PagedAnswers();
+
+    /** A child and its order. {@code through} is the archive's position, if the order was read from there. */
+    private record Located(Order order, Child child, boolean archived, long through) {}
 
     /** @param openOrders takes a report about a child that can still change */
     CorrectionHandler(
@@ -51,6 +60,7 @@ final class CorrectionHandler {
         this.time = time;
         this.listener = listener;
         this.openOrders = openOrders;
+        staging = new OrderStaging(proposals, listener::whenCommitted);
     }
 
     /** Whether a report about the child can only add corrections. */
@@ -67,12 +77,20 @@ final class CorrectionHandler {
             return;
         }
         Gateway gateway = gateways.apply(child.venue());
-        gateway.liveCheck().ask(VenueOrder.of(order.terms(), child), child, live -> {
-            Refusal refusal = live
-                    ? new Refusal(
-                            Refusal.Kind.CONFLICT,
-                            child.venue() + " still reports " + child.id() + " as live; cancel its order instead")
-                    : propose(command);
+        Supplier<@Nullable Child> current = () -> {
+            Order held = ledger().orders().byNumber(order.number());
+            return held == null ? null : held.child(child.id());
+        };
+        gateway.liveCheck().ask(VenueOrder.of(order.terms(), child), current, obstacle -> {
+            Refusal refusal = switch (obstacle) {
+                case NONE -> propose(command);
+                case LIVE -> conflict(child, "%s still reports %s as live; cancel its order instead");
+                case LAST_SEEN_LIVE ->
+                    conflict(
+                            child,
+                            "%s is within reach and last reported %s as live, but has not answered since; cancel its order instead, or try again once the venue answers or is logged out");
+                case TOO_SOON -> conflict(child, "%s is within reach and may yet acknowledge %s; try again in 10 s");
+            };
             if (refusal == null) {
                 gateway.forget(child.id());
                 ends.ended(
@@ -101,21 +119,31 @@ final class CorrectionHandler {
                     public void neverArrived() {
                         proposals.propose(new Command.ForgetStray(childId));
                     }
+
+                    @Override
+                    public void notFound() {
+                        proposals.propose(new Command.StrayNotFound(childId));
+                    }
                 });
     }
 
-    /** Takes in a report about any order, in memory or archived, and then runs the task. It does not if a read fails. */
-    void report(String venue, VenueReport.Found report, Runnable done) {
-        long number = ledger().ids().number(OrderIds.parentOf(report.childId()));
-        if (ledger().orders().byNumber(number) != null) {
-            take(venue, report, number, null, 0);
-            done.run();
-        } else {
-            listener.findArchived(number, venue, report, (archived, through) -> {
-                take(venue, report, number, archived, through);
-                done.run();
-            });
-        }
+    void strayEnded(String childId) {
+        pages.forget(childId);
+    }
+
+    /** Takes in a report about any order, in memory or archived. */
+    void report(String venue, VenueReport.Found report) {
+        locate(venue, report, () -> {}, found -> {
+            if (PagedAnswers.isPage(found.child, report)) {
+                // The size alone makes the child a stray if some of it is not booked.
+                book(found, PagedAnswers.with(report, List.of()), () -> {
+                    boolean stray = ledger().followUps().strays().containsKey(report.childId());
+                    bookAll(venue, stray ? pages.add(report) : List.of(report), () -> {});
+                });
+            } else if (!leftToTheList(found, report)) {
+                book(found, report, () -> {});
+            }
+        });
     }
 
     CorrectionPoller.Reader readerFor(String venue) {
@@ -127,52 +155,87 @@ final class CorrectionHandler {
 
             @Override
             public void read(CorrectionPage page, Runnable done) {
-                readFrom(venue, page, 0, done);
+                bookAll(venue, oneForEachChild(page.reports()), () -> {
+                    proposals.propose(new Command.CorrectionsRead(venue, page.cursor()));
+                    done.run();
+                });
             }
         };
     }
 
-    private void readFrom(String venue, CorrectionPage page, int place, Runnable done) {
-        if (place < page.reports().size()) {
-            report(venue, page.reports().get(place), () -> readFrom(venue, page, place + 1, done));
-        } else {
-            proposals.propose(new Command.CorrectionsRead(venue, page.cursor()));
-            done.run();
+    private static List<VenueReport.Found> oneForEachChild(List<VenueReport.Found> reports) {
+        Map<String, VenueReport.Found> byChild = new LinkedHashMap<>();
+        for (VenueReport.Found report : reports) {
+            byChild.merge(
+                    report.childId(),
+                    report,
+                    (first, next) -> PagedAnswers.with(
+                            next.filled() >= first.filled() ? next : first,
+                            Stream.concat(first.executions().stream(), next.executions().stream())
+                                    .toList()));
         }
+        return List.copyOf(byChild.values());
     }
 
-    private void take(String venue, VenueReport.Found report, long number, @Nullable Order archived, long through) {
-        // An order that came back into memory during the read is newer there.
-        Order held = ledger().orders().byNumber(number);
-        Order order = held == null ? archived : held;
-        Child child = order == null ? null : order.child(report.childId());
-        if (order == null || child == null || !child.venue().equals(venue)) {
+    /** Whether the report only corrects a large final order, as the venue's list of corrections also will. */
+    private boolean leftToTheList(Located found, VenueReport.Found report) {
+        return found.order.isFinal()
+                && found.order.fills().size() > PROMPT_FILLS_MAX
+                && gateways.apply(found.child.venue()).listsCorrections()
+                && report.queryId() == 0
+                && !report.executions().isEmpty()
+                && report.executions().stream().allMatch(each -> each.restatement() != null);
+    }
+
+    /** Takes in the reports in turn, and then runs the task. It does not if a read of the archive fails. */
+    private void bookAll(String venue, List<VenueReport.Found> reports, Runnable done) {
+        if (reports.isEmpty()) {
+            done.run();
             return;
         }
-        if (held == null && order.fills().size() + 2 * order.corrections().size() > RECALLED_ROWS_MAX) {
-            tooLarge(order, child, report);
-        } else if (late(order, child.id())) {
-            proposals.propose(
-                    new Command.Correct(Leader.command(order, child, report, 0), held == null ? order : null, through));
+        Runnable rest = () -> bookAll(venue, reports.subList(1, reports.size()), done);
+        locate(venue, reports.get(0), rest, found -> book(found, reports.get(0), rest));
+    }
+
+    private void locate(String venue, VenueReport.Found report, Runnable unknown, Consumer<Located> then) {
+        long number = ledger().ids().number(OrderIds.parentOf(report.childId()));
+        BiConsumer<@Nullable Order, Long> read = (archived, through) -> {
+            // An order that came back into memory during the read is newer there.
+            Order held = ledger().orders().byNumber(number);
+            Order order = held == null ? archived : held;
+            Child child = order == null ? null : order.child(report.childId());
+            if (order == null || child == null || !child.venue().equals(venue)) {
+                unknown.run();
+            } else {
+                then.accept(new Located(order, child, held == null, through));
+            }
+        };
+        if (ledger().orders().byNumber(number) == null) {
+            listener.findArchived(number, venue, report, read);
         } else {
-            openOrders.accept(venue, report);
+            read.accept(null, 0L);
         }
     }
 
-    private void tooLarge(Order order, Child child, VenueReport.Found report) {
-        boolean news = report.filled() > child.filled()
-                || report.executions().stream()
-                        .map(Execution::restatement)
-                        .anyMatch(word ->
-                                word != null && TradeList.find(order.corrections(), child.id(), word.id()) == null);
-        String text = child.id() + ": " + child.venue()
-                + " has corrections that are not booked, because the order has too many fills; run admin reconcile";
-        if (news && ledger().alerts().stream().noneMatch(alert -> alert.text().equals(text))) {
-            proposals.propose(new Command.Alert(child.venue(), text));
+    private void book(Located found, VenueReport.Found report, Runnable done) {
+        Order order = found.order;
+        String venue = found.child.venue();
+        Command.Report command = Leader.command(order, found.child, report, 0);
+        if (!late(order, report.childId())) {
+            openOrders.accept(venue, report);
+        } else if (!found.archived || OrderSlices.fitsOneEntry(order)) {
+            proposals.propose(new Command.Correct(command, found.archived ? order : null, found.through));
+        } else if (staging.staged(order)) {
+            proposals.propose(new Command.Correct(command, null, found.through));
+        } else if (OrderSlices.isNews(ledger(), order, command)) {
+            staging.stage(order, () -> bookAll(venue, List.of(report), done));
+            return;
         }
-        if (report.state().endedByVenue()) {
-            proposals.propose(new Command.ForgetStray(child.id()));
-        }
+        done.run();
+    }
+
+    private static Refusal conflict(Child child, String format) {
+        return new Refusal(Refusal.Kind.CONFLICT, format.formatted(child.venue(), child.id()));
     }
 
     private @Nullable Refusal propose(Command command) {

@@ -57,6 +57,7 @@ public final class Leader {
     private final Routing routing;
     private final RestingOrders restingOrders;
     private final CorrectionHandler corrections;
+    private final StrayPrices strayPrices;
     private final QueryPace pace = new QueryPace();
     private final Map<String, Gateway> gateways = new LinkedHashMap<>();
     private final Set<Long> undecided = new LinkedHashSet<>();
@@ -101,6 +102,8 @@ public final class Leader {
                 (venue, report) -> new Reports().report(venue, report, 0));
         admission = new Admission(proposals.ledger(), liquidity, routing::waiting, time);
         restingOrders = new RestingOrders(proposals, liquidity, routing, time, this::attend);
+        strayPrices = new StrayPrices(liquidity::own);
+        committed.followUps().strays().values().forEach(strayPrices::follow);
         committed.orders().open().forEach(this::inherit);
         committed.followUps().strays().values().forEach(corrections::chase);
     }
@@ -277,7 +280,14 @@ public final class Leader {
 
         @Override
         public void strayed(Stray stray) {
+            strayPrices.follow(stray);
             listener.whenCommitted(() -> corrections.chase(stray));
+        }
+
+        @Override
+        public void strayEnded(String childId) {
+            strayPrices.release(childId);
+            corrections.strayEnded(childId);
         }
 
         @Override
@@ -292,7 +302,7 @@ public final class Leader {
             long number = ahead().ids().number(OrderIds.parentOf(report.childId()));
             Order order = ahead().orders().byNumber(number);
             if (order == null || CorrectionHandler.late(order, report.childId())) {
-                corrections.report(venue, report, () -> {});
+                corrections.report(venue, report);
                 return null;
             }
             Child before = order.child(report.childId());

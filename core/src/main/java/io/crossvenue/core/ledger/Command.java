@@ -66,10 +66,16 @@ public sealed interface Command {
     /**
      * A report about a child whose order is final, or which an operator settled. It can add only corrections.
      *
-     * @param archived the order, if it has left memory
+     * @param archived the order, if it has left memory and has not been staged
      * @param through the archive's position when that was read
      */
     record Correct(Report report, @Nullable Order archived, long through) implements Command {}
+
+    /** An archived order with only its next fills and corrections, for a later {@link Correct}. */
+    record StageOrder(Order slice) implements Command {}
+
+    /** A venue with no finality did not find a {@link Stray} after its cancel, so that no longer counts as resting. */
+    record StrayNotFound(String childId) implements Command {}
 
     /** Nothing more is to be learned of a {@link Stray}. */
     record ForgetStray(String childId) implements Command {}

@@ -1,5 +1,6 @@
 package io.crossvenue.core.ledger;
 
+import io.crossvenue.core.order.Order;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -9,24 +10,34 @@ import java.util.function.Consumer;
  *
  * @param strays by child id
  * @param correctionCursors by venue: the ledger has every correction that the venue lists up to here
+ * @param staged by id: archived orders that are coming back in slices, with the rows that have come so far
  */
-public record FollowUps(Map<String, Stray> strays, Map<String, Long> correctionCursors) {
-    public static final FollowUps NONE = new FollowUps(Map.of(), Map.of());
+public record FollowUps(Map<String, Stray> strays, Map<String, Long> correctionCursors, Map<String, Order> staged) {
+    public static final FollowUps NONE = new FollowUps(Map.of(), Map.of(), Map.of());
 
     public long correctionCursor(String venue) {
         return correctionCursors.getOrDefault(venue, 0L);
     }
 
     FollowUps with(Stray stray) {
-        return new FollowUps(changed(strays, map -> map.put(stray.child().id(), stray)), correctionCursors);
+        return new FollowUps(changed(strays, map -> map.put(stray.child().id(), stray)), correctionCursors, staged);
     }
 
     FollowUps withoutStray(String childId) {
-        return new FollowUps(changed(strays, map -> map.remove(childId)), correctionCursors);
+        return new FollowUps(changed(strays, map -> map.remove(childId)), correctionCursors, staged);
     }
 
     FollowUps withCursor(String venue, long cursor) {
-        return new FollowUps(strays, changed(correctionCursors, map -> map.put(venue, cursor)));
+        return new FollowUps(strays, changed(correctionCursors, map -> map.put(venue, cursor)), staged);
+    }
+
+    FollowUps withSlice(Order slice) {
+        return new FollowUps(
+                strays, correctionCursors, changed(staged, map -> map.merge(slice.id(), slice, OrderSlices::join)));
+    }
+
+    FollowUps withoutStaged(String orderId) {
+        return new FollowUps(strays, correctionCursors, changed(staged, map -> map.remove(orderId)));
     }
 
     private static <T> Map<String, T> changed(Map<String, T> old, Consumer<Map<String, T>> change) {

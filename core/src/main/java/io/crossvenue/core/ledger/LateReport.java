@@ -35,10 +35,20 @@ final class LateReport {
         }
 
         boolean unitemised = report.filled() > merge.booked();
+        boolean mayRest = report.state() == ChildState.WORKING
+                || (known != null && known.mayRest() && !report.state().endedByVenue());
         if (!contradiction.isEmpty() || foundLive || (known == null && unitemised)) {
-            stray = new Stray(child, draft.old.terms(), known == null ? draft.atMicros : known.sinceMicros(), true);
+            long sinceMicros = known == null ? draft.atMicros : known.sinceMicros();
+            stray = new Stray(
+                            child,
+                            draft.old.terms(),
+                            sinceMicros,
+                            true,
+                            draft.old.key().contract(),
+                            false)
+                    .resting(mayRest);
         } else {
-            stray = report.state().endedByVenue() && !unitemised ? null : known;
+            stray = known == null || (report.state().endedByVenue() && !unitemised) ? null : known.resting(mayRest);
         }
     }
 }

@@ -64,6 +64,8 @@ public final class Ledger {
 
         /** The child is to be cancelled and asked about. */
         default void strayed(Stray stray) {}
+
+        default void strayEnded(String childId) {}
     }
 
     public Ledger(OrderIds ids, Listener listener) {
@@ -235,6 +237,12 @@ public final class Ledger {
             return settle(draft(byHand.settle().order(), atMicros), byHand);
         } else if (command instanceof Command.Correct correct) {
             return correct(correct, atMicros);
+        } else if (command instanceof Command.StageOrder stage) {
+            followUps = followUps.withSlice(stage.slice());
+            return true;
+        } else if (command instanceof Command.StrayNotFound absent) {
+            Stray stray = followUps.strays().get(absent.childId());
+            return stray != null && follow(absent.childId(), stray.resting(false));
         } else if (command instanceof Command.ForgetStray forget) {
             return follow(forget.childId(), null);
         } else if (command instanceof Command.CorrectionsRead read) {
@@ -366,12 +374,14 @@ public final class Ledger {
         Order order = draft.build();
         put(order);
         Child child = Objects.requireNonNull(order.child(command.settle().childId()));
-        return follow(child.id(), new Stray(child, order.terms(), draft.atMicros, false));
+        return follow(child.id(), Stray.settled(draft.old, child, draft.atMicros));
     }
 
     private boolean correct(Command.Correct command, long atMicros) {
         Command.Report report = command.report();
-        Order archived = orders.byNumber(report.order()) == null ? command.archived() : null;
+        Order staged = followUps.staged().get(OrderIds.parentOf(report.childId()));
+        Order given = command.archived() == null ? staged : command.archived();
+        Order archived = orders.byNumber(report.order()) == null ? given : null;
         if (archived != null) {
             // A newer version may have been evicted since the archive was read, and its corrections would be lost.
             requireFresh(new Command.Checked(command.through(), Holding.NONE));
@@ -387,7 +397,8 @@ public final class Ledger {
                     atMicros, child.venue(), child.id() + ": was settled by hand, but is live; it is being cancelled"));
         }
         boolean corrected = draft.corrected() && save(draft);
-        return follow(child.id(), late.stray) || corrected;
+        followUps = staged == null ? followUps : followUps.withoutStaged(staged.id());
+        return follow(child.id(), late.stray) || corrected || staged != null;
     }
 
     /** Returns whether that is news. */
@@ -396,7 +407,9 @@ public final class Ledger {
             return false;
         }
         followUps = stray == null ? followUps.withoutStray(childId) : followUps.with(stray);
-        if (stray != null) {
+        if (stray == null) {
+            listener.strayEnded(childId);
+        } else {
             listener.strayed(stray);
         }
         return true;

@@ -1,12 +1,38 @@
 package io.crossvenue.core.ledger;
 
 import io.crossvenue.core.order.Child;
+import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Terms;
+import java.util.Objects;
 
 /**
  * A child that has ended in our books, but not by its venue's word: an operator settled it, or the venue has since
  * contradicted its end. Every leader cancels it and asks about it, even once its order has been archived.
  *
  * @param alerted operators have been told that its venue disagrees
+ * @param contract its order's
+ * @param mayRest it may be on its venue's book, so the desk's other side must rest short of its price
  */
-public record Stray(Child child, Terms terms, long sinceMicros, boolean alerted) {}
+public record Stray(Child child, Terms terms, long sinceMicros, boolean alerted, String contract, boolean mayRest) {
+    /** A child that an operator has just settled. {@code before} is its order until then. */
+    static Stray settled(Order before, Child child, long atMicros) {
+        boolean open = !Objects.requireNonNull(before.child(child.id())).state().ended();
+        return new Stray(
+                child,
+                before.terms(),
+                atMicros,
+                false,
+                before.key().contract(),
+                open && child.intent().resting());
+    }
+
+    Stray resting(boolean may) {
+        return new Stray(
+                child,
+                terms,
+                sinceMicros,
+                alerted,
+                contract,
+                may && child.intent().resting());
+    }
+}

@@ -154,6 +154,11 @@ public final class Gateway {
                 && poller.guarantees().selfTrades().contains(SelfTrade.CANCEL_RESTING);
     }
 
+    /** Whether the venue's list of corrections is being read. */
+    public boolean listsCorrections() {
+        return poller.guarantees().reportsBusts();
+    }
+
     public void revise(VenueTerms terms) {
         if (terms.messagesPerSec() != venue.messagesPerSec() || terms.queriesPerSec() != venue.queriesPerSec()) {
             poller.scheduler.limit(terms, shards);
@@ -249,6 +254,7 @@ public final class Gateway {
 
     public void clock(long venueMicros) {
         timing.stamped(venueMicros, time.nowNs());
+        liveCheck.contact();
     }
 
     public void received(StatusPage page) {

@@ -30,6 +30,9 @@ public final class StrayPoller {
 
         /** The venue does not have the child, and can no longer take it. */
         void neverArrived();
+
+        /** The venue did not have the child after it had refused its cancel, but cannot rule out that it is on its way. */
+        void notFound();
     }
 
     private static final class Chase {
@@ -37,7 +40,12 @@ public final class StrayPoller {
         final Owner owner;
         final FillCursor fills = new FillCursor();
         long sinceNs;
+        long firstQueryId = Long.MAX_VALUE;
         long queryId;
+
+        /** On the venue's clock. */
+        long cancelRefusedMicros = Long.MAX_VALUE;
+
         Time.Alarm alarm = Time.Alarm.NONE;
 
         Chase(VenueOrder venueOrder, Owner owner) {
@@ -69,15 +77,30 @@ public final class StrayPoller {
         }
         if (report instanceof VenueReport.Found found) {
             boolean live = found.state() == ChildState.WORKING;
+            poll.cancelRefusedMicros = live ? Long.MAX_VALUE : poll.cancelRefusedMicros;
             if (live && found.queryId() == 0) {
                 restart(poll);
             } else if (poll.fills.heard(found) || live) {
                 poll.sinceNs = time.nowNs();
             }
-        } else if (report instanceof VenueReport.NotFound answer
-                && answer.queryId() == poll.queryId
-                && poll.venueOrder.cannotArrive(answer.asOfMicros(), finality, poller.guarantees())) {
+        } else if (report instanceof VenueReport.NotFound answer) {
+            notFound(poll, answer, finality);
+        } else if (report instanceof VenueReport.Unclear reply
+                && reply.about() == VenueReport.About.CANCEL
+                && reply.trouble() == VenueReport.Trouble.NONE) {
+            poll.cancelRefusedMicros = Math.min(poll.cancelRefusedMicros, reply.atMicros());
+        }
+    }
+
+    private void notFound(Chase poll, VenueReport.NotFound answer, Finality finality) {
+        if (answer.queryId() < poll.firstQueryId || answer.queryId() > poll.queryId) {
+            return;
+        }
+        if (poll.venueOrder.cannotArrive(answer.asOfMicros(), finality, poller.guarantees())) {
             poll.owner.neverArrived();
+        } else if (!poll.venueOrder.cannotArrive(Long.MAX_VALUE, finality, poller.guarantees())
+                && answer.asOfMicros() >= poll.cancelRefusedMicros) {
+            poll.owner.notFound();
         }
     }
 
@@ -98,6 +121,7 @@ public final class StrayPoller {
         if (session != null) {
             poller.scheduler.cancelStray(venueOrder.childId(), () -> session.cancel(venueOrder));
             poller.askAside(venueOrder, queryId -> {
+                poll.firstQueryId = Math.min(poll.firstQueryId, queryId);
                 poll.queryId = queryId;
                 return poll.fills.ask(queryId);
             });

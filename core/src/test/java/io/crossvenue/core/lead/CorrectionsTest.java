@@ -15,6 +15,7 @@ import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.desk.VenueTerms;
+import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Correction;
 import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.Fill;
@@ -192,8 +193,51 @@ class CorrectionsTest {
                 .containsExactly(Status.CANCELLED, Stop.FILL_CAP, (long) fills);
 
         shard.archive();
-        shard.a.reports(CANCELLED, fills, restated(fill("e1", 1), new Restatement("c1", true, 5)));
-        assertThat(shard.ledger.alerts()).singleElement().asString().contains("not booked");
+        List<Fill> kept = shard.order(order).fills();
+        Execution bust = restated(fill("e1", 1), new Restatement("c1", true, 5));
+        shard.logStalled = true;
+        shard.a.answers(CANCELLED, fills, bust);
+        shard.newLeader();
+        assertThat(shard.ledger.followUps().staged().values())
+                .singleElement()
+                .matches(part -> part.fills().size() < fills);
+        shard.a.answers(CANCELLED, fills, bust);
+
+        assertThat(shard.order(order).netFilled()).isEqualTo(fills - 1);
+        assertThat(shard.order(order).fills().equals(kept)).isTrue();
+        assertThat(shard.ledger.followUps().staged()).isEmpty();
+    }
+
+    @Test
+    void aLargeFinalOrderTakesAPageOfCorrectionsInOneVersion() {
+        shard.b.drop();
+        long order = shard.submit(new Terms(Side.BUY, Outcome.YES, 2_000, 5_200, TimeInForce.GTC, 0));
+        IntStream.rangeClosed(1, 2_000).forEach(n -> shard.a.reports(WORKING, n, fill("e" + n, 1)));
+        long version = shard.order(order).version();
+        List<VenueReport.Found> busts = IntStream.rangeClosed(1, 32)
+                .mapToObj(n -> restated(fill("e" + n, 1), new Restatement("c" + n, true, n)))
+                .map(bust -> new VenueReport.Found(
+                        shard.a.child().childId(),
+                        shard.a.now(),
+                        0,
+                        shard.a.now(),
+                        ChildState.PENDING,
+                        2_000,
+                        List.of(bust),
+                        VenueReport.Trouble.NONE,
+                        ""))
+                .toList();
+
+        busts.forEach(shard.a::says);
+        shard.waitMillis(2_000);
+        shard.leader
+                .gateway("A")
+                .received(new CorrectionPage(shard.a.polls.get(0).getKey(), shard.a.now(), busts, 32));
+        shard.commit();
+
+        assertThat(shard.order(order))
+                .extracting(Order::netFilled, Order::version)
+                .containsExactly(1_968L, version + 1);
     }
 
     private long filledForty() {

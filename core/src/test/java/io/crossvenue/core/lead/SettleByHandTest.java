@@ -12,12 +12,18 @@ import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.order.Correction;
 import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.Fill;
+import io.crossvenue.core.order.LiquidityFlag;
 import io.crossvenue.core.order.Note;
 import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Restatement;
+import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Status;
 import io.crossvenue.core.order.Stop;
+import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TimeInForce;
+import io.crossvenue.core.venue.VenueReport;
+import io.crossvenue.core.venue.VenueReport.About;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -51,15 +57,119 @@ class SettleByHandTest {
     }
 
     @Test
-    void aSilentVenueDoesNotHoldUpASettlementForGood() {
+    void aLoggedOnVenuesLastWordStandsWhenItsAnswersAreLostOrRefused() {
         long order = shard.restOnA();
 
+        List<Optional<Refusal>> outcome = shard.settle(order, true);
+        shard.a.refuses(About.QUERY);
+        shard.waitMillis(3_000);
+
+        assertThat(outcome.get(0).orElseThrow()).hasMessageContaining("last reported");
+        assertThat(shard.order(order).children()).singleElement().matches(child -> child.state() == WORKING);
+    }
+
+    @Test
+    void aLateAnswerFromBeforeTheAcknowledgementDoesNotMakeAChildLost() {
+        long before = shard.a.now();
+        shard.waitMillis(100);
+        long order = shard.restOnA();
+        shard.waitMillis(2_000);
+
+        List<Optional<Refusal>> outcome = shard.settle(order, true);
+        shard.a.says(new VenueReport.NotFound(shard.a.child().childId(), before, 1, before));
+
+        assertThat(outcome.get(0).orElseThrow()).hasMessageContaining("as live");
+    }
+
+    @Test
+    void aChildThatItsVenueHasLostCanBeSettled() {
+        long order = shard.restOnA();
+        shard.waitMillis(100);
+
         List<Optional<Refusal>> outcome = shard.settle(order, false);
-        shard.waitMillis(1_000);
-        assertThat(outcome).isEmpty();
-        shard.waitMillis(1_000);
+        shard.a.doesNotFind(shard.a.child().childId(), shard.a.lastQuery(), 50);
 
         assertThat(outcome).containsExactly(Optional.empty());
+    }
+
+    @Test
+    void aVenueIsOutOfReachOnlyOnceItHasStayedAway() {
+        long order = shard.restOnA();
+        shard.waitMillis(5_000);
+        shard.newLeader();
+        shard.a.drop();
+        List<Optional<Refusal>> flapping = shard.settle(order, false);
+        shard.waitMillis(2_000);
+        shard.a.logOn();
+        shard.a.drop();
+        shard.waitMillis(1_000);
+        assertThat(flapping.get(0).orElseThrow()).hasMessageContaining("last reported");
+
+        List<Optional<Refusal>> away = shard.settle(order, false);
+        shard.waitMillis(1_250);
+        assertThat(away).isEmpty();
+        shard.waitMillis(250);
+        assertThat(away).containsExactly(Optional.empty());
+    }
+
+    @Test
+    void aChildThatWasNeverAcknowledgedCanBeSettledOnceItsAcknowledgementIsLongOverdue() {
+        shard.a.asks(5_000, 100);
+        long order = shard.buy(TimeInForce.IOC);
+        List<Optional<Refusal>> early = shard.settle(order, true);
+        shard.a.doesNotFind(shard.a.child().childId(), shard.a.lastQuery(), 3_000);
+        shard.waitMillis(7_000);
+        assertThat(early.get(0).orElseThrow()).hasMessageContaining("may yet acknowledge");
+
+        List<Optional<Refusal>> later = shard.settle(order, false);
+        shard.waitMillis(3_000);
+        assertThat(later).containsExactly(Optional.empty());
+    }
+
+    @Test
+    void aSettledChildCountsAsRestingUnderEveryLeaderUntilItsVenueEndsIt() {
+        shard.settle(cutOff(), false);
+        assertThat(priceOfANewOffer()).isGreaterThan(shard.a.child().price());
+        shard.newLeader();
+        assertThat(priceOfANewOffer()).isGreaterThan(shard.a.child().price());
+
+        shard.a.answers(CANCELLED, 0);
+        assertThat(priceOfANewOffer()).isEqualTo(5_100);
+    }
+
+    @Test
+    void notFoundFreesThePriceOnlyAfterTheCancelAndUntilTheChildTurnsUp() {
+        shard.settle(cutOff(), false);
+        String child = shard.a.child().childId();
+        shard.a.logOn();
+        shard.a.doesNotFind(child, shard.a.lastQuery(), 0);
+        shard.a.refuses(About.CANCEL);
+        shard.a.doesNotFind(child, shard.a.lastQuery(), 1);
+        assertThat(priceOfANewOffer()).isGreaterThan(shard.a.child().price());
+
+        shard.a.doesNotFind(child, shard.a.lastQuery(), 0);
+        shard.newLeader();
+        assertThat(priceOfANewOffer()).isEqualTo(5_100);
+
+        shard.a.reports(WORKING, 0);
+        assertThat(priceOfANewOffer()).isGreaterThan(shard.a.child().price());
+    }
+
+    @Test
+    void theLateFillIsTheLastOfAnAnswerThatComesInPages() {
+        long order = cutOff();
+        shard.settle(order, false, fill("mine", 60));
+        shard.archive();
+        shard.a.logOn();
+
+        shard.a.answers(FILLED, 100, fillAt(1, 4_800, 30), fillAt(2, 4_800, 30));
+        shard.a.answers(FILLED, 100, fillAt(4, 5_100, 15));
+        shard.a.answers(FILLED, 100, fillAt(3, 5_000, 25));
+
+        assertThat(shard.order(order).corrections())
+                .extracting(each -> each.trade().execId(), each -> each.trade().price(), Correction::sizeChange)
+                .containsExactly(tuple("e4", 5_100, 15L), tuple("e3", 5_000, 25L));
+        assertThat(shard.ledger.followUps().strays()).isEmpty();
     }
 
     @Test
@@ -220,8 +330,22 @@ class SettleByHandTest {
     private long cutOff() {
         long order = shard.restOnA();
         shard.a.drop();
-        shard.waitMillis(200);
+        shard.waitMillis(2_500);
         return order;
+    }
+
+    /** Where a sell with a limit of 0.51 rests on B. It is cancelled again. */
+    private int priceOfANewOffer() {
+        shard.a.drop();
+        long order = shard.submit(new Terms(Side.SELL, Outcome.YES, 10, 5_100, TimeInForce.GTC, 0));
+        shard.cancel(order);
+        shard.b.reports(CANCELLED, 0);
+        shard.a.logOn();
+        return shard.b.child().price();
+    }
+
+    private static Execution fillAt(int time, int price, long size) {
+        return new Execution("e" + time, price, size, 0, time, LiquidityFlag.TAKER, null);
     }
 
     private String refusal(long order, Execution... fills) {

@@ -1,6 +1,5 @@
 package io.crossvenue.lab.audit;
 
-import io.crossvenue.lab.audit.Parent.Child;
 import java.util.Comparator;
 import java.util.List;
 
@@ -41,14 +40,17 @@ final class CorrectionChecks {
                 .ifPresent(most -> violations.add("correction-missed", told(parent, most) + ", of " + state(due)));
     }
 
-    /** Each of the venues' fills may become a late fill, and their busts may be split between that and an operator's fill. */
+    /** The venue's fills may become late fills or reprice an operator's, and a bust may be split between the two. */
     private void checkSettled(Parent parent, List<Line> made) {
         List<Line> fills = parent.fills();
         for (Line report : parent.reports) {
             long heardAt = report.t + options.clockSlackMicros();
             List<Line> before = until(made, heardAt);
             List<Line> filled = until(fills, heardAt);
-            if (report.corrections > filled.size() + 2L * before.size()
+            // A fill that is reported out of order can be booked in pieces, each of a contract or more.
+            long lateFillsMax = report.sizeChange + busted(before);
+            long repricedMax = report.size > 0 ? filled.size() : 0;
+            if (report.corrections > lateFillsMax + repricedMax + 2L * before.size()
                     || report.sizeChange < -busted(before)
                     || report.sizeChange > Math.max(0, sizeOf(filled) - report.size)) {
                 violations.add(

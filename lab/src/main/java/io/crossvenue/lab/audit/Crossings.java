@@ -64,7 +64,8 @@ final class Crossings {
                 .min()
                 .orElse(Long.MAX_VALUE);
         return early.stream()
-                .anyMatch(request -> request.kind == Line.Kind.QUERY && request.reason.isEmpty() && request.t >= cancelledAt);
+                .anyMatch(request ->
+                        request.kind == Line.Kind.QUERY && request.reason.isEmpty() && request.t >= cancelledAt);
     }
 
     private static Line step(Child child, Line.Kind kind, long t) {

@@ -79,7 +79,10 @@ class CorrectionChecksTest {
     @Test
     void aSettledChildCrossesTheDeskUnlessAVenueWithNoFinalityDeniedItFirst() {
         assertThat(violations(crossed(true))).singleElement().asString().contains("desk-crossed");
-        assertThat(violations(denied(crossed(false)))).singleElement().asString().contains("desk-crossed");
+        assertThat(violations(denied(crossed(false))))
+                .singleElement()
+                .asString()
+                .contains("desk-crossed");
         assertThat(violations(denied(crossed(true)))).isEmpty();
     }
 
@@ -105,7 +108,10 @@ class CorrectionChecksTest {
         String child = "'contract':'C0','side':'%s','price':'0.50','size':100,'timeInForce':'gtc'";
         RunRecords records = withFinality(noFinality)
                 .order(20, "S", 100)
-                .client(20, "submit", "'key':'O','side':'sell','contract':'C0','size':100,'limit':'0.40','timeInForce':'gtc'")
+                .client(
+                        20,
+                        "submit",
+                        "'key':'O','side':'sell','contract':'C0','size':100,'limit':'0.40','timeInForce':'gtc'")
                 .ack(21, "O", "O")
                 .venue(22, "alder", "order", "S-1", child.formatted("buy"))
                 .venue(600, "birch", "order", "O-1", child.formatted("sell"))

@@ -1,8 +1,8 @@
 package io.crossvenue.server.admin;
 
-import org.jspecify.annotations.Nullable;
 import io.crossvenue.core.money.Dollars;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A fill, or a correction of one, as one side recorded it. Its figures are the venue's own, which are of the opposite
@@ -50,7 +50,7 @@ record RecordedFill(
 
         String describe() {
             String price = size != 0 && value % size == 0
-                    ? " at " + Dollars.priceText((int) (value / size))
+                    ? " at " + Dollars.priceText(value / size)
                     : " for " + Dollars.moneyText(value * Dollars.MICROS_PER_PRICE_UNIT);
             return size + price + ", fee " + Dollars.moneyText(feeMicros);
         }

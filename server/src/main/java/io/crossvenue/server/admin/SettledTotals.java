@@ -20,8 +20,10 @@ final class SettledTotals {
 
     /** The lines, with one for each side in place of all those of each such child. */
     static Stream<RecordedFill> replacing(List<RecordedFill> lines) {
-        Set<List<String>> settled =
-                lines.stream().filter(RecordedFill::byHand).map(RecordedFill::child).collect(Collectors.toSet());
+        Set<List<String>> settled = lines.stream()
+                .filter(RecordedFill::byHand)
+                .map(RecordedFill::child)
+                .collect(Collectors.toSet());
         Stream<RecordedFill> totals = lines.stream()
                 .filter(line -> settled.contains(line.child()))
                 .collect(Collectors.groupingBy(line -> List.of(line.child(), line.byVenue())))

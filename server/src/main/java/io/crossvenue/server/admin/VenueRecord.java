@@ -1,6 +1,5 @@
 package io.crossvenue.server.admin;
 
-import io.crossvenue.server.admin.RecordedFill.Figures;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
@@ -8,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectReader;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.money.Dollars;
+import io.crossvenue.server.admin.RecordedFill.Figures;
 import io.crossvenue.server.admin.RecordedFill.Kind;
 import io.crossvenue.server.client.ApiClient;
 import java.io.BufferedReader;
@@ -62,7 +62,16 @@ final class VenueRecord {
         } else if (kind != null) {
             Figures figures = (kind == Kind.BUST && !line.has("size")) ? null : figures(line);
             each.accept(new RecordedFill(
-                    true, kind, venue, text(line, "id"), text(line, "execId"), trade(line), figures, time(line), true, false));
+                    true,
+                    kind,
+                    venue,
+                    text(line, "id"),
+                    text(line, "execId"),
+                    trade(line),
+                    figures,
+                    time(line),
+                    true,
+                    false));
         }
     }
 
