@@ -29,12 +29,34 @@ of the whole order for each correction, which would be quadratic for a large ord
 An operator's ids need not be the venue's. The first design kept, for each settled child, the venue's executions that had been
 absorbed. That state either changes a final order with nothing to show for it, or outlives the order somewhere else for good.
 Cumulative size needs no state: a late fill is what the venue's total has beyond what the child has booked, taken from the last
-executions that the order does not show. The size is always right. When a long status answer comes in pages, the excess can be
-put under the wrong one of the venue's execution ids, and so at another of that child's prices.
+executions that the order does not show.
+
+A status answer comes in pages of eight fills, and the first version took the excess from the first page: the right size under
+the wrong id and price. A place on each page would be exact, but every adapter would have to supply it. The leader now gathers the
+pages until their fills add up to the cumulative size, and orders them by the venue's time. Fills of one microsecond keep their order of
+arrival, so pages that also overtake each other can still swap those.
+
+Reconciliation paired fills by id, and so failed for good on an operator's id. Recording the venue's id on the order would change a
+final order with no correction to show. The export now marks the child, and both sides are compared by size, value and fees.
+
+## Settling a child that is live
 
 Refusing to settle a live child first looked at the child's last known state. That refuses a child whose venue has stalled, and
-allows one whose new leader has not logged on yet. The leader now asks the venue and waits for the answer. Silence allows the
-settlement, which is safe because by default nothing is routed on it, and the child is cancelled.
+allows one whose new leader has not logged on yet. The second design asked the venue, and took silence as consent. With
+every answer 2 to 3 s late, it settled a resting child after 1.5 s, and with `route` two children of 1,000 were live. No wait is long
+enough, since an answer can be lost or refused. So the last word now stands while the venue is logged on, and for 2.5 s after it was last
+heard. That is longer than the 2 s for which a venue can keep a new leader out, and shorter than the call's 4 s.
+
+The audit at first left settled orders out of `desk-crossed`, because seeds failed it. They were right: the router rested against a
+child that it had only been told was gone. Such a child now reserves its price. Keeping it until the venue's final word would block that price
+for seven days on a venue with no finality, so there a refused cancel and a later "not found" free it. That is logged, or each new leader
+would reserve the price again and recall the orders that had since rested across it.
+
+A stricter `correction-invented` first allowed one late fill for each of the venue's fills, and failed 63 of 500 seeds. Reports that come out
+of order book one fill in pieces (39, then 32 of 71, then the other 39), because each adds only its excess. The check now bounds their size.
+
+Campaign seed 921947 failed `not-final` when the answer to a submit, 3.4 s on its way, said `working` after the stream had said `paused`. That
+answer was true while its request was open, and the record gives that request's time for this reason. The audit now dates a read from its request.
 
 ## Finding a bust whose report was lost
 
@@ -66,5 +88,9 @@ answer now has 1,024 fills at most, and a query says after which cumulative size
 | Move old fills to the archive | A hard bound. Streams, FIX and exports would all have to page through one order. |
 | **Stop the order at 10,000 fills** | It loses nothing. What live children fill before their cancels land is still kept, so their size is the hard bound. |
 
-That leaves a gap. An archived order of over 50,000 fills may not fit in the entry that would correct it, so its correction only
-alerts. Storing fills apart from their order would close it.
+An archived order of over 50,000 fills did not fit in the entry that would correct it, so its correction only alerted. Keeping such
+orders in memory would have no bound. The order now comes back in slices, which the ledger holds, so that a new leader goes on where the last one stopped.
+
+Each version is stored whole, so busting 10,000 fills one by one stored 10,000 copies. A large final order now leaves streamed corrections to
+the venue's list, and takes a page of 32 in one version. That divides the cost and is still quadratic. Storing fills apart from their order would
+end it, and the limit of about 400,000 fills in a message too.
