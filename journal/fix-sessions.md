@@ -44,13 +44,20 @@ checkpoint, and the engine replays the order to a router that takes it. The trad
 
 | Option | Verdict |
 |---|---|
-| Save each refusal before telling it | A commit for each order that is shed, just when the log is overloaded |
 | Never enter a replayed order after a crash | It also refuses the order that was stored while disconnected, which is the common case. |
-| **Save "this session is refusing" before the first refusal, and keep it for 5 s** | One commit for a run of refusals. Only a crash within such a run makes replays doubtful. |
+| Save "this session is refusing" before the first refusal, and keep it for 5 s | Built first, to spare the log a commit for each order that is shed. Every order replayed after a crash in such a run was doubtful, and so were those of a router that was cut off, whose refusals were never told. A doubtful order waited unanswered for 2 minutes and held back the checkpoint. An outside check found that. |
+| Record each refusal on the order's own shard | Exact, and no session state. A kill switch at 200 orders a second would keep 24,000 records, and each shed order would still cost a command. |
+| **Save the MsgSeqNums of refusals before telling them** | Exact. An API thread's refusals share one save every 5 ms, so a flood costs at most 200 commands a second. |
 
-A doubtful order is looked up, not entered, and rejected once it is stale. If the flag cannot be saved, the order is reported as
-Pending New, which is then the truth. Sessions that log on with ResetSeqNumFlag or a cursor are not asked for replays, so they are
-always saved as refusing, and their refusals never wait.
+If the save fails, the refusal is dropped and the order is reported as Pending New, which is then the truth. A session lists 256
+numbers; older ones merge into one bound, under which everything is doubtful. Sessions that log on with ResetSeqNumFlag or a cursor
+are not asked for replays, so they are saved as "refusing", and their refusals never wait.
+
+A rejection is final only when no other copy can be saved, and a frozen router may hold one. Waiting for the deadline below made
+that so, but took 2 minutes. It also missed a case: a replay that the kill switch rejected, whose first copy arrived once the switch
+was off. Now an order in doubt is rejected through a fence, which is a command on its shard. It finds the order, or bars every FIX
+message with that key that was sent before the one being answered. The trader can still use the ClOrdID again. A fence is dropped a
+minute after its copies are stale, and the log's clock is moved past them in the same command.
 
 Every FIX order has a deadline of its first SendingTime plus 2 minutes, judged by the log's clock, so "stale" is final. Thirty
 seconds would suit an `ioc` order better, but would refuse every order of an engine whose clock is as slow as the standard
@@ -84,7 +91,27 @@ lost requests, which it discards itself.
 
 - With NextExpectedMsgSeqNum, it ended a replay with a gap fill of nothing and then used that number again. We rejected the first and
   logged out at the second. Such a gap fill is now ignored.
-- One trader's kill switch was flipped every 0.7 s, so its session was always refusing. After each crash all that it had stored
-  while disconnected was doubtful: 806 orders were rejected as stale, and none of the 705 refused ones was entered.
+- One trader's kill switch was flipped every 0.7 s, so its session was always refusing. Under the first design, all that it had
+  stored while disconnected was doubtful after each crash: 806 orders were rejected as stale, and none of the 705 refused ones was entered.
 - After an upgrade from the first release, whose sessions have no checkpoint, two of 173 fills were missed. Their orders had ended
   before the stream began, so their replays got only a status. Those orders are now told from their beginning.
+
+With exact refusals and fences, the same five engines ran for 90 s more, with routers also cut off four times. Six seconds after
+the last request, every order had its answer, but for three that the `ResetOnLogon` engine had discarded. Of the kill switch's
+trader's orders, 2 were rejected as stale in place of 806. None of its 919 refused orders was entered.
+
+## What the checkpoints cost
+
+One run of each, on a shared machine of 32 cores with a load average of 35 to 45, so small differences are noise. `desk-peak` ran
+for 32 s with 30,000 book updates a second; a third of its 1,800 traders use FIX.
+
+| Time to a venue in ms, p50 / p99 | Over FIX | Over HTTP |
+|---|---|---|
+| `desk-peak`, first release | 1.89 / 20.9 | 1.91 / 17.9 |
+| `desk-peak`, with checkpoints | 1.79 / 22.8 | 1.80 / 23.5 |
+
+In the log that this run left, checkpoints were 1,260 commands beside 16,931 submits, under 1% of the commands and 3% of the bytes.
+
+Logons play no part in the gap after a total outage. With 200 FIX traders and all routers killed for 2 s, it was 6.3 s (8.0 s in
+the first release): 2.3 s for the routers to start, 1.5 s more until a leader, and 0.4 s for the venues' logons. The slowest order
+took 6.89 s to reach a venue over FIX, and 6.86 s over HTTP.

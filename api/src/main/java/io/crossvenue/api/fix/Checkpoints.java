@@ -8,7 +8,9 @@ import io.crossvenue.router.call.Call;
 import io.crossvenue.router.front.Cursor;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -19,8 +21,6 @@ import org.jspecify.annotations.Nullable;
 final class Checkpoints {
     private static final long CONFIRM_AFTER_NS = TimeUnit.SECONDS.toNanos(2);
     private static final long CONFIRM_WAIT_NS = TimeUnit.SECONDS.toNanos(30);
-    /** For so long after a refusal the saved session says that there may be more, and those need not wait. */
-    private static final long REFUSING_NS = TimeUnit.SECONDS.toNanos(5);
 
     private final SessionTasks tasks;
     private final AcceptorSession session;
@@ -44,13 +44,13 @@ final class Checkpoints {
     private long serial;
     private long askedNs;
     private boolean confirming;
-    /** An earlier connection may have refused the trader's messages through this number. */
-    private long refusedEarlier;
+    /** What the trader may have been told on an earlier connection. */
+    private RefusedNumbers refusedEarlier = RefusedNumbers.through(0);
+    /** Those, and what it has been told on this one. */
+    private RefusedNumbers refused;
+    /** Refusals that will be told once they have been saved. */
+    private final NavigableSet<Long> refusalsWaiting = new TreeSet<>();
 
-    private long refusedThrough;
-    private long refusedNs;
-    private int refusalsWaiting;
-    private boolean refusing;
     private boolean refusingSaved;
 
     /** {@code nextExpected} is the first of our numbers that the trader has not read, or 0 if it did not say. */
@@ -69,14 +69,17 @@ final class Checkpoints {
             origin = was.origin();
             confirmed = lastRead(was, nextExpected);
             boolean readOn = nextExpected == 0 ? was.connection() != 0 : nextExpected > was.nextOut();
-            refusedEarlier = was.refusing() && readOn ? logon.sequence() : was.refusedThrough();
-            if (logon.sequence() < confirmed.nextIn() || logon.sequence() < refusedEarlier) {
+            refusedEarlier = was.refusing() && readOn
+                    ? RefusedNumbers.through(logon.sequence())
+                    : new RefusedNumbers(was.refusedThrough(), was.refused());
+            if (logon.sequence() < confirmed.nextIn() || logon.sequence() < refusedEarlier.last()) {
                 // The engine has lost numbers, so ours for its messages mean nothing.
                 confirmed = new Checkpoint(1, confirmed.nextOut(), confirmed.cursor());
-                refusedEarlier = logon.sequence();
+                refusedEarlier = RefusedNumbers.through(logon.sequence());
             }
         }
-        refusedThrough = refusedEarlier;
+        refused = refusedEarlier.copy();
+        refusingSaved = logon.reset();
         cursor = confirmed.cursor();
         from = logon.hasCursor() ? logon.cursor() : new Cursor(cursor);
         firstWanted = recoversItself ? logon.sequence() : confirmed.nextIn();
@@ -110,6 +113,10 @@ final class Checkpoints {
         return firstWanted;
     }
 
+    void saveFirst() {
+        saver.saveNow(this, saved -> refusingSaved |= saved && recoversItself);
+    }
+
     /** Every report through this cursor has been sent. */
     void reached(Cursor at) {
         boolean first = cursor.isEmpty();
@@ -131,10 +138,6 @@ final class Checkpoints {
         };
     }
 
-    int unanswered() {
-        return unanswered.size();
-    }
-
     void changed() {
         saver.saveSoon(this);
         if (!confirming) {
@@ -147,6 +150,7 @@ final class Checkpoints {
     void read() {
         if (asked != null) {
             confirmed = asked;
+            refused.mergeBefore(confirmed.nextIn());
             asked = null;
             saver.saveSoon(this);
         }
@@ -157,54 +161,52 @@ final class Checkpoints {
         confirmed = origin;
         asked = null;
         unanswered = new TreeMap<>();
-        refusedEarlier = 0;
-        refusedThrough = 0;
+        refusedEarlier = RefusedNumbers.through(0);
+        refused = RefusedNumbers.through(0);
         saver.saveNow(this, saved -> {});
     }
 
     /** Whether the trader may have been told, on an earlier connection, that this message was refused. */
     boolean mayHaveRefused(long sequence) {
-        return sequence <= refusedEarlier;
+        return refusedEarlier.contains(sequence);
     }
 
     /** Refuses a message once every router will know not to act on its replay. If that cannot be saved, it may not. */
     void refuse(long sequence, Runnable refusal, Runnable otherwise) {
-        refusedThrough = Math.max(refusedThrough, Math.min(sequence, session.nextIn()));
-        refusedNs = tasks.loop().nowNs();
-        if (recoversItself || refusingSaved) {
+        long number = Math.min(sequence, session.nextIn()); // It may be from before a reset.
+        Runnable tell = () -> {
+            refused.add(number);
             refusal.run();
+        };
+        if (refusingSaved) {
+            tell.run();
             return;
         }
-        if (!refusing) {
-            refusing = true;
-            tasks.later(REFUSING_NS, this::stopRefusing);
-        }
-        refusalsWaiting++;
-        saver.saveNow(
-                this,
-                saved -> tasks.run(() -> {
-                    refusalsWaiting--;
-                    refusingSaved |= saved;
-                    (saved ? refusal : otherwise).run();
-                }));
+        refusalsWaiting.add(number);
+        saver.saveNow(this, saved -> {
+            refusalsWaiting.remove(number);
+            refusingSaved |= saved && recoversItself;
+            tasks.run(saved ? tell : otherwise);
+        });
     }
 
     /** The session as it stands, to be saved. */
     FixSession next() {
-        boolean more = session.active() && (recoversItself || refusing);
-        return new FixSession(
-                id, connection, ++serial, origin, confirmed, now(), session.nextSequence(), refusedThrough, more);
-    }
-
-    private void stopRefusing() {
-        long leftNs = refusedNs + REFUSING_NS - tasks.loop().nowNs();
-        if (leftNs > 0 || refusalsWaiting > 0) {
-            tasks.later(REFUSING_NS, this::stopRefusing);
-        } else {
-            refusing = false;
-            refusingSaved = false;
-            saver.saveSoon(this);
+        RefusedNumbers numbers = refused.copy();
+        if (session.active()) {
+            refusalsWaiting.forEach(numbers::add);
         }
+        return new FixSession(
+                id,
+                connection,
+                ++serial,
+                origin,
+                confirmed,
+                now(),
+                session.nextSequence(),
+                numbers.through(),
+                session.active() && recoversItself,
+                numbers.listed());
     }
 
     private void confirm() {

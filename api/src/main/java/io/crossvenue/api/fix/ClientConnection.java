@@ -101,7 +101,7 @@ final class ClientConnection implements AcceptorSession.Application {
         Checkpoints resumed = new Checkpoints(tasks, saver, was, id, logon, nextExpected);
         trading = new TradingSession(tasks, front, known, resumed, logon.cursor(), id);
         checkpoints = resumed;
-        saver.saveNow(resumed, saved -> {});
+        resumed.saveFirst();
         LOG.debug("{} logged on over FIX", trader);
         return resumed.firstWanted();
     }

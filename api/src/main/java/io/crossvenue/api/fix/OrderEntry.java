@@ -12,17 +12,13 @@ import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.router.front.Front;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.function.LongConsumer;
 
 /**
  * One NewOrderSingle, until its outcome is known. A trader takes "rejected" to mean that its ClOrdID is dead, so that
- * is said only once a leader has confirmed that the id names no order. Other refusals reject the message alone.
+ * is said only once a leader has confirmed that the id names no order, and that no copy on its way can make one. Other
+ * refusals reject the message alone.
  */
 final class OrderEntry {
-    /** By then the order is stale by any router's idea of the majority's time. */
-    private static final long CLOCKS_APART_MICROS = TimeUnit.SECONDS.toMicros(5);
-
     private final SessionContext sessionContext;
     private final ApplicationRequest.NewOrder request;
     private final Origin origin;
@@ -57,8 +53,7 @@ final class OrderEntry {
         sessionContext.answers().rejectOrder(request, listed, refusal);
     }
 
-    /** {@code startAgain} has the request started afresh after so many nanoseconds. */
-    void start(LongConsumer startAgain) {
+    void start() {
         Terms terms;
         try {
             Terms stated = request.orderFields().terms();
@@ -67,23 +62,35 @@ final class OrderEntry {
             lookUp(refusal, () -> reject(refusal), () -> rejectMessage(Answers.NOT_ACCEPTED, refusal));
             return;
         }
-        long freshMicros = terms.options().deadlineMicros()
-                + CLOCKS_APART_MICROS
-                - sessionContext.front().clockMicros();
-        if (freshMicros > 0 && sessionContext.checkpoints().mayHaveRefused(origin.sequence())) {
-            awaitStale(() -> startAgain.accept(TimeUnit.MICROSECONDS.toNanos(freshMicros + 1)));
+        sessionContext.reporter().entering(key, !inDoubt);
+        attempt(terms);
+    }
+
+    private void attempt(Terms terms) {
+        if (sessionContext.checkpoints().mayHaveRefused(origin.sequence())) {
+            // The trader may think this order dead, so it is not entered.
+            fence(terms, stale(terms), "its terms differ");
         } else {
-            sessionContext.reporter().entering(key, !inDoubt);
             submit(terms);
         }
     }
 
-    /** The trader may think this order dead, so it is not entered. Nor is it rejected while an earlier copy could be. */
-    private void awaitStale(Runnable startWhenStale) {
-        sessionContext.calls().change(this::named, true, order -> found(order, "its terms differ"), unknown -> {
-            startWhenStale.run();
-            done.run();
-        });
+    /** Rejects an order of which another router, or an earlier attempt, may still hold a copy. */
+    private void fence(Terms terms, Refusal why, String whyNot) {
+        sessionContext
+                .calls()
+                .call(
+                        () -> sessionContext.front().fence(key, terms, origin.copiesStaleAtMicros()),
+                        order -> found(order, whyNot),
+                        refusal -> {
+                            if (refusal.kind() == Refusal.Kind.NEVER_ENTERED) {
+                                reject(why);
+                            } else if (ClusterRequests.passing(refusal)) {
+                                keepTrying(terms);
+                            } else {
+                                rejectMessage(Answers.NOT_ACCEPTED, refusal);
+                            }
+                        });
     }
 
     private void submit(Terms terms) {
@@ -93,8 +100,7 @@ final class OrderEntry {
                     () -> rejectMessage(
                             ClusterRequests.passing(refusal) ? Answers.NOT_AVAILABLE : Answers.NOT_ACCEPTED, refusal));
             if (refusal.kind() == Refusal.Kind.NEVER_ENTERED) {
-                sessionContext.host().count(FixEvent.STALE_REQUEST);
-                reject(new Refusal(refusal.kind(), "stale: " + lateness(terms) + "; the order was never entered"));
+                reject(stale(terms));
             } else if (refusal.kind() == Refusal.Kind.FORGOTTEN) {
                 String why =
                         "stale: it was first sent so long ago that its order, if it had one, may no longer be kept";
@@ -103,19 +109,25 @@ final class OrderEntry {
                 keepTrying(terms);
             } else if (ClusterRequests.passing(refusal)) {
                 rejectMessage.run();
+            } else if (inDoubt) {
+                fence(terms, refusal, refusal.detail());
             } else {
-                lookUp(
-                        refusal,
-                        () -> refuse(terms, () -> reject(refusal)),
-                        inDoubt ? () -> keepTrying(terms) : rejectMessage);
+                lookUp(refusal, () -> refuse(terms, () -> reject(refusal)), rejectMessage);
             }
         });
     }
 
-    private String lateness(Terms terms) {
-        return terms.options().deadlineMicros() == origin.staleAtMicros()
-                ? "the message was first sent over 2 minutes ago"
-                : "ValidUntilTime(62) has passed";
+    private Refusal stale(Terms terms) {
+        long deadlineMicros = terms.options().deadlineMicros();
+        String why;
+        if (sessionContext.front().clockMicros() <= deadlineMicros) {
+            why = "a router may have refused it before";
+        } else if (deadlineMicros == origin.staleAtMicros()) {
+            why = "the message was first sent over 2 minutes ago";
+        } else {
+            why = "ValidUntilTime(62) has passed";
+        }
+        return new Refusal(Refusal.Kind.NEVER_ENTERED, "stale: " + why + "; the order was never entered");
     }
 
     /** A replay could still enter the order unless the refusal is saved, so then the truth is that it is pending. */
@@ -141,7 +153,7 @@ final class OrderEntry {
         }
         toldPending = true;
         inDoubt = true;
-        sessionContext.calls().retry(() -> submit(terms));
+        sessionContext.calls().retry(() -> attempt(terms));
     }
 
     private CompletableFuture<Order> named() {
@@ -178,6 +190,9 @@ final class OrderEntry {
     }
 
     private void reject(Refusal refusal) {
+        if (refusal.kind() == Refusal.Kind.NEVER_ENTERED) {
+            sessionContext.host().count(FixEvent.STALE_REQUEST);
+        }
         reject(sessionContext, request, refusal);
         done.run();
     }

@@ -2,6 +2,7 @@ package io.crossvenue.api.fix;
 
 import io.crossvenue.api.ApiThread;
 import io.crossvenue.core.session.FixSession;
+import io.crossvenue.platform.Loop;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -12,6 +13,9 @@ import java.util.function.Consumer;
 /** Saves one API thread's sessions together, so that however many there are, they cost the log a few entries a second. */
 final class SessionSaver {
     private static final long SOON_NS = TimeUnit.MILLISECONDS.toNanos(500);
+    /** Every refusal waits for a save, so a flood of them must share a few. */
+    private static final long HURRIED_APART_NS = TimeUnit.MILLISECONDS.toNanos(5);
+
     private static final int BATCH_MAX = 200;
 
     private final ApiThread apiThread;
@@ -20,9 +24,11 @@ final class SessionSaver {
 
     private boolean timed;
     private boolean hurried;
+    private long hurriedNs;
 
     SessionSaver(ApiThread apiThread) {
         this.apiThread = apiThread;
+        hurriedNs = apiThread.loop().nowNs() - HURRIED_APART_NS;
     }
 
     /** It is tried until it succeeds. */
@@ -43,8 +49,10 @@ final class SessionSaver {
                 .add(saved);
         if (!hurried) {
             hurried = true;
-            apiThread.loop().execute(() -> {
+            Loop loop = apiThread.loop();
+            loop.schedule(Math.max(0, hurriedNs + HURRIED_APART_NS - loop.nowNs()), () -> {
                 hurried = false;
+                hurriedNs = loop.nowNs();
                 flush();
             });
         }

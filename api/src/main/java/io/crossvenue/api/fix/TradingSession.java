@@ -136,11 +136,7 @@ final class TradingSession implements Front.StreamListener {
         String trader = sessionContext.trader().name();
         if (request instanceof ApplicationRequest.NewOrder order) {
             OrderKey key = order.target().key(trader);
-            take(
-                    request,
-                    List.of(key),
-                    done -> new OrderEntry(sessionContext, order, key, ++lastToken, done)
-                            .start(delayNs -> startLater(order, delayNs)));
+            take(request, List.of(key), done -> new OrderEntry(sessionContext, order, key, ++lastToken, done).start());
         } else if (request instanceof ApplicationRequest.Cancel cancel) {
             OrderRef ref = cancel.target().ref(trader);
             take(
@@ -183,18 +179,8 @@ final class TradingSession implements Front.StreamListener {
                 }));
     }
 
-    /** Others may take the request's turn meanwhile. */
-    private void startLater(ApplicationRequest request, long delayNs) {
-        Runnable started = sessionContext.checkpoints().began(request.origin().sequence());
-        tasks.later(delayNs, () -> {
-            start(request);
-            started.run();
-        });
-    }
-
     private void pauseWhileBusy() {
         boolean busy = sequencer.unfinished() >= REQUESTS_MAX / 2
-                || sessionContext.checkpoints().unanswered() >= REQUESTS_AND_CANCELS_MAX
                 || sessionContext.sink().crowded();
         if (busy != paused) {
             paused = busy;

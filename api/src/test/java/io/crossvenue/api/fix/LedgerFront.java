@@ -13,6 +13,7 @@ import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.lead.ShardHealth;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.ledger.Ledger;
+import io.crossvenue.core.ledger.OrderFences;
 import io.crossvenue.core.money.FeeRates;
 import io.crossvenue.core.money.FeeSchedule;
 import io.crossvenue.core.money.Rounding;
@@ -42,7 +43,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -55,6 +58,9 @@ final class LedgerFront implements Front {
     final Gate stream = new Gate();
     /** How the next calls fail. */
     final Deque<Failure> failures = new ArrayDeque<>();
+
+    /** The first submit of each id, saved or not, which a test may deliver late. */
+    final Map<String, Terms> submitted = new HashMap<>();
 
     boolean cutOff;
     /** Sessions can be neither opened nor saved. */
@@ -233,6 +239,7 @@ final class LedgerFront implements Front {
 
     @Override
     public CompletableFuture<Accepted> submit(OrderKey key, Terms terms) {
+        submitted.putIfAbsent(key.clientOrderId(), terms);
         return call(() -> {
             apply(new Command.AdvanceClock(loop.wallMicros()));
             boolean changed = apply(new Command.Submit(key, terms, CHECKED, Arrival.UNSEEN));
@@ -241,6 +248,18 @@ final class LedgerFront implements Front {
                 throw new Refusal(Refusal.Kind.CONFLICT, "clientOrderId is already used, with other terms");
             }
             return new Accepted(order, changed);
+        });
+    }
+
+    @Override
+    public CompletableFuture<Order> fence(OrderKey key, Terms terms, long staleAtMicros) {
+        return call(() -> {
+            Order order = ledger.orders().byKey(key);
+            if (order == null) {
+                apply(new Command.FenceOrder(new OrderFences.Fence(key, staleAtMicros)));
+                throw OrderFences.fenced();
+            }
+            return order;
         });
     }
 

@@ -2,13 +2,18 @@ package io.crossvenue.api.fix;
 
 import static io.crossvenue.api.fix.Bench.BUY_100;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Kill;
+import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.order.Status;
+import io.crossvenue.core.session.FixSession;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -168,12 +173,127 @@ class StockEngineTest {
 
         logOnAgain();
         replay(order, 1, "D", "11=b|" + BUY_100);
-        bench.pass(100);
-        assertThat(reports(11)).isEmpty();
-        bench.pass(30);
 
         assertThat(reports(11, 150, 103)).containsExactly("11=b 150=8 103=8");
-        assertThat(cluster.all()).hasSize(1);
+        assertNoCopyCanEnter("b");
+        bench.pass(3);
+        disconnect(true);
+        logOnAgain();
+        assertThat(alice.all)
+                .as("nothing is asked for again")
+                .noneMatch(message -> message.get(35).equals("2"));
+    }
+
+    @Test
+    void onlyTheRefusedOrderOfAReplayIsRejected() {
+        long first = alice.nextOut;
+        bench.failNext(1, Refusal.Kind.OUTCOME_UNKNOWN, false);
+        alice.send("D", "11=pending|" + BUY_100);
+        bench.failNext(1, Refusal.Kind.TOO_FAST, false);
+        alice.send("D", "11=refused|" + BUY_100);
+        assertThat(alice.heard(35, 150)).endsWith("35=8 150=A", "35=j");
+        disconnect(true);
+        nextOut++;
+
+        logOnAgain();
+        replay(first, 1, "D", "11=pending|" + BUY_100, "11=refused|" + BUY_100, "11=stored|" + BUY_100);
+
+        assertThat(reports(11, 150)).containsExactly("11=pending 150=0", "11=refused 150=8", "11=stored 150=0");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void anOrderThatWasPendingOnARouterThatWasCutOffIsEnteredByItsReplay(boolean heals) {
+        cluster.sessionsDown = true;
+        bench.failNext(1_000, Refusal.Kind.UNAVAILABLE, false);
+        long order = alice.nextOut;
+        alice.send("D", "11=b|" + BUY_100);
+        assertThat(alice.heard(11, 150)).endsWith("11=b 150=A");
+        cluster.sessionsDown = !heals;
+        bench.pass(1);
+        disconnect(true);
+        cluster.failures.clear();
+
+        logOnAgain();
+        replay(order, 2, "D", "11=b|" + BUY_100);
+
+        assertThat(reports(11, 150)).containsExactly("11=b 150=0");
+    }
+
+    @Test
+    void noOrderOfARunOfRefusalsTooLongToListIsEnteredByItsReplay() {
+        remember();
+        long unread = nextIn;
+        long first = alice.nextOut;
+        String[] orders = IntStream.range(0, RefusedNumbers.LISTED_MAX + 10)
+                .mapToObj(i -> "11=n" + i + "|" + BUY_100)
+                .toArray(String[]::new);
+        bench.failNext(orders.length, Refusal.Kind.TOO_FAST, false);
+        alice.answersTestRequests = false;
+        Stream.of(orders).forEach(order -> alice.queue("D", order));
+        bench.settle();
+        disconnect(true);
+        assertThat(reports(35)).filteredOn("35=j"::equals).hasSize(orders.length);
+        nextIn = unread;
+
+        logOnAgain();
+        replay(first, 1, "D", orders);
+
+        assertThat(reports(150)).hasSize(orders.length).containsOnly("150=8");
+    }
+
+    @Test
+    void aLogonThatWasNeverAnsweredLeavesNoDoubt() {
+        bench.pass(40);
+        disconnect(false);
+        long order = nextOut++;
+        cluster.apply(new Command.OpenSession(new FixSession.Id("alice", "alice"), 2, false));
+        nextIn++;
+
+        logOnAgain();
+        replay(order, 1, "D", "11=b|" + BUY_100);
+
+        assertThat(reports(11, 150)).containsExactly("11=b 150=0");
+    }
+
+    @Test
+    void aRefusedOrderWhoseShardHasNoLeaderIsPendingUntilItCanBeRejected() {
+        bench.failNext(1, Refusal.Kind.TOO_FAST, false);
+        long order = alice.nextOut;
+        alice.send("D", "11=b|" + BUY_100);
+        disconnect(true);
+        bench.failNext(3, Refusal.Kind.UNAVAILABLE, false);
+
+        logOnAgain();
+        replay(order, 1, "D", "11=b|" + BUY_100);
+        assertThat(reports(11, 150)).containsExactly("11=b 150=A");
+        bench.pass(1);
+
+        assertThat(reports(11, 150)).containsExactly("11=b 150=8");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aCopyThatAnotherRouterStillHoldsCannotEnterAnOrderThatWasRejected(boolean replayed) {
+        bench.failNext(1, Refusal.Kind.OUTCOME_UNKNOWN, false);
+        long order = alice.nextOut;
+        alice.send("D", "11=b|" + BUY_100);
+        disconnect(true);
+        kill(true);
+
+        logOnAgain();
+        if (replayed) {
+            replay(order, 0, "D", "11=b|" + BUY_100);
+        } else {
+            replay(order, 0, "0", "");
+            alice.send("D", "97=Y|11=b|" + BUY_100);
+        }
+        assertThat(reports(11, 150)).endsWith("11=b 150=8");
+        kill(false);
+
+        assertNoCopyCanEnter("b");
+        alice.send("D", "11=b|" + BUY_100);
+        assertThat(reports(11, 150)).as("a later message may use the id").containsExactly("11=b 150=0");
     }
 
     @Test
@@ -255,6 +375,13 @@ class StockEngineTest {
         assertThat(alice.heard(35, 34, 58))
                 .containsExactly(
                         "35=5 34=" + 100 * nextOut + " 58=this router cannot open the session; try another: no leader");
+    }
+
+    private void assertNoCopyCanEnter(String clOrdId) {
+        assertThatThrownBy(() -> cluster.enter(clOrdId, cluster.submitted.get(clOrdId)))
+                .isInstanceOfSatisfying(
+                        Refusal.class, refusal -> assertThat(refusal.kind()).isEqualTo(Refusal.Kind.NEVER_ENTERED));
+        assertThat(cluster.all()).hasSize(1);
     }
 
     private void kill(boolean on) {

@@ -202,6 +202,11 @@ final class ScriptedFront implements Front {
     }
 
     @Override
+    public CompletableFuture<Order> fence(OrderKey key, Terms terms, long staleAtMicros) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
     public CompletableFuture<FixSession> openSession(FixSession.Id id, long connection, boolean reset) {
         throw new UnsupportedOperationException();
     }

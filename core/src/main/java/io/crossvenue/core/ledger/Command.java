@@ -101,6 +101,9 @@ public sealed interface Command {
     /** Moves the log's clock on to a time that a majority of the replicas' clocks have reached. */
     record AdvanceClock(long toMicros) implements Command {}
 
+    /** No copy of a FIX order that is being rejected may become an order. */
+    record FenceOrder(OrderFences.Fence fence) implements Command {}
+
     /** A connection takes over a trader's FIX session. */
     record OpenSession(FixSession.Id id, long connection, boolean reset) implements Command {}
 

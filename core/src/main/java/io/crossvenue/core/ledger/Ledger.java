@@ -40,6 +40,7 @@ public final class Ledger {
     private final OrderTable orders;
     private final HistoryIntegrity history;
     private final FixSessions sessions;
+    private final OrderFences fences;
     private final Map<String, Note> halts = new LinkedHashMap<>();
     private List<Note> alerts;
     private FollowUps followUps;
@@ -72,7 +73,8 @@ public final class Ledger {
         this(
                 ids,
                 new LedgerState(
-                        0, 0, 0, List.of(), List.of(), List.of(), List.of(), 0, null, null, List.of(), null, null),
+                        0, 0, 0, List.of(), List.of(), List.of(), List.of(), 0, null, null, List.of(), null, null,
+                        List.of()),
                 listener);
     }
 
@@ -86,6 +88,7 @@ public final class Ledger {
         staging = Objects.requireNonNullElse(state.staging(), DeskStaging.NONE);
         this.listener = listener;
         sessions = new FixSessions(state.sessions());
+        fences = new OrderFences(state.fences());
         orders = new OrderTable(state.orders());
         history = new HistoryIntegrity(this, Objects.requireNonNullElse(state.history(), HistoryState.NONE));
         state.halts().forEach(halt -> halts.put(halt.by(), halt));
@@ -121,7 +124,8 @@ public final class Ledger {
                 staged,
                 sessions.all(),
                 history.state(),
-                followUps);
+                followUps,
+                fences.all());
     }
 
     public Ledger copy(Listener other) {
@@ -265,6 +269,9 @@ public final class Ledger {
             return replaceDesk(whole, whole.past().after(whole.past().lastSharedWith(desk.past())), atMicros);
         } else if (command instanceof Command.AdvanceClock advance) {
             return advanceClock(advance.toMicros());
+        } else if (command instanceof Command.FenceOrder fence) {
+            advanceClock(fences.set(fence.fence(), atMicros));
+            return true;
         } else if (command instanceof Command.OpenSession open) {
             return sessions.open(open.id(), open.connection(), open.reset());
         } else if (command instanceof Command.SaveSessions save) {
@@ -319,6 +326,7 @@ public final class Ledger {
         }
         requireFresh(submit.checked());
         requireInTime(terms);
+        fences.requireUnfenced(key, terms);
         RiskCheck.order(this, key, terms, submit.checked().holding(), 0);
         Refusal.require(!terms.expiredAt(atMicros), "expireAt is in the past");
         long number = ++lastNumber;

@@ -30,8 +30,10 @@ public record LedgerState(
         @Nullable DeskStaging staging,
         List<FixSession> sessions,
         @Nullable HistoryState history,
-        @Nullable FollowUps followUps) {
+        @Nullable FollowUps followUps,
+        List<OrderFences.Fence> fences) {
     public LedgerState {
+        fences = Objects.requireNonNullElse(fences, List.of());
         sessions = Objects.requireNonNullElse(sessions, List.of());
     }
 }

@@ -1,6 +1,7 @@
 package io.crossvenue.core.session;
 
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,8 +14,9 @@ import org.jspecify.annotations.Nullable;
  * @param confirmed the last checkpoint that the trader is known to have read
  * @param latest a later one, which holds only if the trader's next Logon shows that it read that far
  * @param nextOut the router's next sequence number when this was saved
- * @param refusedThrough none of the trader's messages after this one had been refused by then
- * @param refusing the connection may have refused more since
+ * @param refusedThrough any of the trader's messages through this one may have been refused
+ * @param refusing the connection may have refused more since, because its refusals do not wait to be saved
+ * @param refused the later messages that may have been refused
  */
 public record FixSession(
         Id id,
@@ -25,7 +27,11 @@ public record FixSession(
         @Nullable Checkpoint latest,
         long nextOut,
         long refusedThrough,
-        boolean refusing) {
+        boolean refusing,
+        List<Long> refused) {
+    public FixSession {
+        refused = Objects.requireNonNullElse(refused, List.of());
+    }
 
     /** A trader may have a session for each of its engines. */
     public record Id(String trader, String senderCompId) {}
@@ -50,13 +56,24 @@ public record FixSession(
 
     /** A session of which nothing is known, so anything may have been refused in it. */
     public static FixSession unknown(Id id) {
-        return new FixSession(id, 0, 0, Checkpoint.START, Checkpoint.START, null, 1, 0, true);
+        return new FixSession(id, 0, 0, Checkpoint.START, Checkpoint.START, null, 1, 0, true, List.of());
     }
 
     /** The new connection will move the trader's sequence numbers on, after which they say nothing of {@code latest}. */
     FixSession takenBy(long newConnection, boolean reset) {
         return reset
-                ? new FixSession(id, newConnection, 0, confirmed.renumbered(), confirmed.renumbered(), null, 1, 0, true)
-                : new FixSession(id, newConnection, 0, origin, confirmed, null, nextOut, refusedThrough, true);
+                ? new FixSession(
+                        id,
+                        newConnection,
+                        0,
+                        confirmed.renumbered(),
+                        confirmed.renumbered(),
+                        null,
+                        1,
+                        0,
+                        true,
+                        List.of())
+                : new FixSession(
+                        id, newConnection, 0, origin, confirmed, null, nextOut, refusedThrough, refusing, refused);
     }
 }

@@ -17,6 +17,7 @@ public sealed interface Call {
     /** Whether it can change anything, so that an unanswered attempt leaves its outcome unknown. */
     default boolean writes() {
         return this instanceof Submit
+                || this instanceof Fence
                 || this instanceof Cancel
                 || this instanceof Amend
                 || this instanceof Settle
@@ -30,6 +31,9 @@ public sealed interface Call {
 
     /** Answered with {@link Notice.One}. */
     record Submit(OrderKey key, Terms terms) implements Call {}
+
+    /** Answered with {@link Notice.One} if the key names an order, and otherwise refused as never entered. */
+    record Fence(OrderKey key, Terms terms, long staleAtMicros) implements Call {}
 
     /** Answered with {@link Notice.One}. */
     record Cancel(String owner, OrderRef order) implements Call {}

@@ -109,6 +109,12 @@ public final class ClusterFront implements Front {
     }
 
     @Override
+    public CompletableFuture<Order> fence(OrderKey key, Terms terms, long staleAtMicros) {
+        return map(
+                one(shardOf(key.contract()), key.trader(), new Call.Fence(key, terms, staleAtMicros)), Accepted::order);
+    }
+
+    @Override
     public CompletableFuture<Accepted> cancel(Trader viewer, OrderRef order) {
         return one(shardOf(order), viewer.name(), new Call.Cancel(owner(viewer), order));
     }

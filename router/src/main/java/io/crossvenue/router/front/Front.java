@@ -48,6 +48,12 @@ public interface Front {
 
     CompletableFuture<Accepted> submit(OrderKey key, Terms terms);
 
+    /**
+     * Gives the order that has this key. If there is none, it fails with {@code NEVER_ENTERED} once no FIX message with
+     * the key that is stale by this time can become an order.
+     */
+    CompletableFuture<Order> fence(OrderKey key, Terms terms, long staleAtMicros);
+
     CompletableFuture<Accepted> cancel(Trader viewer, OrderRef order);
 
     /** The order shows {@link Order#amending} until no open child could break the new terms. */

@@ -44,12 +44,17 @@ final class EntryDeadline {
                     Kind.FORGOTTEN,
                     "enterBy is so long ago that an order made by this submit may no longer be kept; none can be made now");
         }
-        long lossMicros = ahead.history().lastLossMicros();
-        if (lossMicros != 0 && enterBy < lossMicros + AFTER_LOSS_MICROS) {
+        requireNoLoss(terms);
+        ahead.requireInTime(terms);
+    }
+
+    /** "Never entered" cannot be said of a submit that may have been made before history was lost. */
+    void requireNoLoss(Terms terms) {
+        long lossMicros = term.leader.ahead().history().lastLossMicros();
+        if (lossMicros != 0 && terms.options().deadlineMicros() < lossMicros + AFTER_LOSS_MICROS) {
             throw new Refusal(
                     Kind.FORGOTTEN,
                     "the cluster has lost history, so an order made by this submit may be missing; none can be made now");
         }
-        ahead.requireInTime(terms);
     }
 }

@@ -65,6 +65,9 @@ final class LeaderService {
             } else {
                 queue.offer(caller);
             }
+        } else if (caller.ask().call() instanceof Call.Fence
+                && history.reopening().closed()) {
+            history.reopening().await(caller, () -> take(caller));
         } else {
             serve(caller);
         }
@@ -90,6 +93,8 @@ final class LeaderService {
         long id = caller.id();
         if (call instanceof Call.Submit submit) {
             orders.submit(caller, submit);
+        } else if (call instanceof Call.Fence fence) {
+            orders.fence(caller, fence);
         } else if (call instanceof Call.Cancel cancel) {
             orders.cancel(caller, cancel);
         } else if (call instanceof Call.Get get) {

@@ -6,6 +6,7 @@ import io.crossvenue.core.Refusal.Kind;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.ledger.HandSettlement;
 import io.crossvenue.core.ledger.Ledger;
+import io.crossvenue.core.ledger.OrderFences;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Holding;
 import io.crossvenue.core.order.Order;
@@ -60,6 +61,19 @@ final class OrderHandler {
                 throw new Refusal(
                         Kind.CONFLICT, "clientOrderId is already used by order " + earlier.id() + ", with other terms");
             }
+        });
+    }
+
+    void fence(Caller caller, Call.Fence call) {
+        check(caller, call.key(), (earlier, checked) -> {
+            if (earlier != null) {
+                answer(caller, earlier, false);
+                return;
+            }
+            term.leader.propose(new Command.FenceOrder(new OrderFences.Fence(call.key(), call.staleAtMicros())));
+            deadline.check(call.terms());
+            deadline.requireNoLoss(call.terms());
+            throw OrderFences.fenced();
         });
     }
 

@@ -11,6 +11,7 @@ import io.crossvenue.fix.Tag;
  * @param id the request's own ClOrdID or request id
  * @param resent the trader says that it may have sent this before, perhaps to another router
  * @param replayed the trader's engine has sent it again by number, perhaps long after the trader wanted it
+ * @param copiesStaleAtMicros when all that the trader sent before this copy of the message is stale
  */
 public record Origin(
         String type,
@@ -19,6 +20,7 @@ public record Origin(
         boolean resent,
         boolean replayed,
         long staleAtMicros,
+        long copiesStaleAtMicros,
         ReturnAddress address) {
 
     static Origin of(Inbound message, int idTag) {
@@ -33,6 +35,7 @@ public record Origin(
                 message.resent(),
                 message.flag(Tag.POSS_DUP_FLAG),
                 message.firstSentMicros() + Header.AGE_MICROS_MAX,
+                Math.max(message.firstSentMicros(), message.micros(Tag.SENDING_TIME)) + Header.AGE_MICROS_MAX,
                 ReturnAddress.of(message));
     }
 }

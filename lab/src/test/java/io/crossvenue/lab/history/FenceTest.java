@@ -1,0 +1,84 @@
+package io.crossvenue.lab.history;
+
+import static io.crossvenue.lab.history.Routers.buy;
+import static io.crossvenue.lab.history.Routers.key;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossvenue.core.Refusal.Kind;
+import io.crossvenue.core.order.FixOrigin;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderOptions;
+import io.crossvenue.core.order.Terms;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** A fence gives a FIX order a final answer before it is stale: its order, or that no copy will enter. */
+class FenceTest {
+    private final Routers routers = Routers.trading(1);
+    private final Terms terms = sentNow();
+
+    @Test
+    void aFenceOutlastsASnapshotAndARestartAndLetsALaterMessageIn() {
+        assertThat(routers.refusal(fence(routers.follower(), "a", terms))).isEqualTo(Kind.NEVER_ENTERED);
+        for (int i = 0; i < 30; i++) {
+            routers.trade("fills the log " + i, 1);
+        }
+        for (Routers.Node node : routers.nodes) {
+            node.host.kill();
+            node.start();
+        }
+        routers.awaitReady();
+
+        assertThat(lateCopy()).isEqualTo(Kind.NEVER_ENTERED);
+        Terms later = sentNow();
+        assertThat(routers.ask(front -> front.submit(key("a"), later)).changed())
+                .isTrue();
+    }
+
+    @Test
+    void anOrderThatEnteredIsFoundEvenInTheArchive() {
+        String id = routers.ask(front -> front.submit(key("a"), terms)).order().id();
+        routers.runFor(5_000);
+
+        assertThat(routers.result(fence(routers.leader(), "a", terms)).id()).isEqualTo(id);
+    }
+
+    @Test
+    void aLeaderThatIsCutOffGivesNoFinalAnswer() {
+        Routers.Node leader = routers.leader();
+        routers.partition(leader);
+
+        assertThat(routers.refusal(fence(leader, "a", terms))).isEqualTo(Kind.OUTCOME_UNKNOWN);
+    }
+
+    @Test
+    void aFenceThatHasMadeWayStillHoldsWhenEveryClockGoesBack() {
+        routers.refusal(fence(routers.leader(), "a", terms));
+        routers.nodes.forEach(node -> node.host.skewClock(200_000));
+        routers.runFor(1_000);
+        routers.refusal(fence(routers.leader(), "b", staleIn(320_000)));
+        routers.nodes.forEach(node -> node.host.skewClock(0));
+        routers.runFor(1_000);
+
+        assertThat(lateCopy()).isEqualTo(Kind.NEVER_ENTERED);
+        assertThat(routers.childrenAtVenue()).isZero();
+    }
+
+    private Kind lateCopy() {
+        return routers.refusal(routers.leader().send(front -> front.submit(key("a"), terms)));
+    }
+
+    private Terms sentNow() {
+        return staleIn(120_000);
+    }
+
+    private Terms staleIn(long millis) {
+        long staleAtMicros = routers.world.wallMicros() + 1_000 * millis;
+        return buy(100).with(OrderOptions.NONE.withFix(new FixOrigin(1, staleAtMicros, List.of())));
+    }
+
+    private static CompletableFuture<Order> fence(Routers.Node at, String id, Terms terms) {
+        return at.send(front -> front.fence(key(id), terms, terms.options().deadlineMicros()));
+    }
+}
