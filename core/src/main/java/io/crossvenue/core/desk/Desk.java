@@ -129,6 +129,12 @@ public final class Desk {
         return contracts.values();
     }
 
+    /** A quick test: true if this desk came from the other by revisions that saved no contract. False proves nothing. */
+    @SuppressWarnings("ReferenceEquality")
+    public boolean sharesContractsWith(Desk other) {
+        return contracts == other.contracts;
+    }
+
     public @Nullable Contract contract(String name) {
         return contracts.get(name);
     }

@@ -24,6 +24,9 @@ import io.crossvenue.core.plan.Quote;
 import io.crossvenue.core.settle.Gateway;
 import io.crossvenue.core.settle.QueryPace;
 import io.crossvenue.core.venue.VenueReport;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -45,6 +48,8 @@ public final class Leader {
     /** A kill switch or a new term touches every open order, and Raft's heartbeats must get a turn meanwhile. */
     private static final int DECISIONS_MAX = 1_000;
 
+    private static final int INHERITED_PER_TURN = 1_000;
+
     private final long term;
     private final int shards;
     private final Time time;
@@ -52,15 +57,21 @@ public final class Leader {
     private final Listener listener;
     private final Proposals proposals;
     private final CancelLog cancels;
-    private final Liquidity liquidity;
+    final Liquidity liquidity;
     private final Admission admission;
     private final Routing routing;
     private final RestingOrders restingOrders;
+    private final OrderWalk<Long> reconsidering;
     private final CorrectionHandler corrections;
     private final StrayPrices strayPrices;
     private final QueryPace pace = new QueryPace();
     private final Map<String, Gateway> gateways = new LinkedHashMap<>();
     private final Set<Long> undecided = new LinkedHashSet<>();
+    /** Immediate orders that would otherwise wait behind more than a turn's decisions. */
+    private final Set<Long> overtaking = new LinkedHashSet<>();
+
+    private final List<Long> inheritedImmediate = new ArrayList<>();
+    private Iterator<Order> toInherit;
     private boolean pressing;
     private boolean resuming;
 
@@ -100,12 +111,41 @@ public final class Leader {
                 time,
                 listener,
                 (venue, report) -> new Reports().report(venue, report, 0));
+        SlicedJobs jobs = new SlicedJobs(time);
+        reconsidering =
+                new OrderWalk<>(jobs, List.of(ahead().orders().openByNumber().navigableKeySet()), number -> {
+                    attend(number);
+                    return true;
+                });
         admission = new Admission(proposals.ledger(), liquidity, routing::waiting, time);
-        restingOrders = new RestingOrders(proposals, liquidity, routing, time, this::attend);
+        restingOrders = new RestingOrders(proposals, liquidity, routing, time, jobs, this::attend);
         strayPrices = new StrayPrices(liquidity::own);
         committed.followUps().strays().values().forEach(strayPrices::follow);
-        committed.orders().open().forEach(this::inherit);
+        toInherit = committed.orders().open().toList().iterator();
+        inheritMore();
         committed.followUps().strays().values().forEach(corrections::chase);
+    }
+
+    /**
+     * Takes over some more of the open orders, so that Raft gets turns in between. Until {@link #inheriting} is false,
+     * the leader does not know all the desk's own children, and must be given no request or connection.
+     */
+    public void inheritMore() {
+        for (int taken = 0; taken < INHERITED_PER_TURN && toInherit.hasNext(); taken++) {
+            inherit(toInherit.next());
+        }
+        if (!toInherit.hasNext()) {
+            toInherit = Collections.emptyIterator();
+            reconsidering.start();
+            // An immediate order must not wait for its turn behind a large standing book.
+            inheritedImmediate.forEach(this::attend);
+            inheritedImmediate.clear();
+            listener.entryWanted();
+        }
+    }
+
+    public boolean inheriting() {
+        return toInherit.hasNext();
     }
 
     /** The ledger as it will be once all that has been proposed commits. Nothing in it may be told to anyone. */
@@ -136,6 +176,7 @@ public final class Leader {
         proposals.propose(new Command.Submit(key, terms, checked, routing.survey.arrival(key.contract(), terms)));
         long number = Objects.requireNonNull(ahead().orders().byKey(key)).number();
         routing.arrive(number);
+        overtaking.remove(number);
         undecided.remove(number);
         return proposals.order(number);
     }
@@ -171,8 +212,10 @@ public final class Leader {
      */
     public boolean decide() {
         for (int made = 0; made < DECISIONS_MAX && !undecided.isEmpty(); made++) {
-            long number = undecided.iterator().next();
+            long number =
+                    (overtaking.isEmpty() ? undecided : overtaking).iterator().next();
             routing.decide(number);
+            overtaking.remove(number);
             undecided.remove(number);
         }
         if (!undecided.isEmpty() && !resuming) {
@@ -205,7 +248,7 @@ public final class Leader {
     /** The desk, a halt or the books in use have changed. */
     public void reconsider() {
         ahead().desk().venues().forEach(venue -> gateway(venue.name()).revise(venue));
-        ahead().orders().open().forEach(order -> attend(order.number()));
+        reconsidering.start();
     }
 
     public Quote quote(String contract, Terms terms) {
@@ -246,7 +289,9 @@ public final class Leader {
             }
         }
         restingOrders.follow(order);
-        attend(order.number());
+        if (order.terms().immediate()) {
+            inheritedImmediate.add(order.number());
+        }
     }
 
     /** The report in the prices of the order's own outcome. */
@@ -262,6 +307,10 @@ public final class Leader {
 
     private void attend(long order) {
         undecided.add(order);
+        Order late = undecided.size() > DECISIONS_MAX ? ahead().orders().byNumber(order) : null;
+        if (late != null && late.terms().immediate()) {
+            overtaking.add(order);
+        }
         listener.entryWanted();
     }
 

@@ -11,6 +11,7 @@ import io.crossvenue.core.market.Ladder;
 import io.crossvenue.core.market.Market;
 import io.crossvenue.core.market.OwnOrders;
 import io.crossvenue.core.market.OwnOrders.Own;
+import io.crossvenue.core.market.OwnSizes;
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildState;
@@ -47,6 +48,7 @@ final class Liquidity {
     private final Tactics tactics;
     private final Map<String, Claims> claims = new HashMap<>();
     private final Map<String, OwnOrders> own = new HashMap<>();
+    private final Map<String, OwnSizes> ownSizes = new HashMap<>();
 
     Liquidity(Market market, Proposals proposals, Function<String, Gateway> gateways, Tactics tactics, Time time) {
         this.market = market;
@@ -100,6 +102,10 @@ final class Liquidity {
 
     OwnOrders own(String contract) {
         return own.computeIfAbsent(contract, name -> new OwnOrders());
+    }
+
+    OwnSizes ownSizes(String contract) {
+        return ownSizes.computeIfAbsent(contract, name -> new OwnSizes());
     }
 
     Gateway gateway(Book book) {
@@ -175,11 +181,7 @@ final class Liquidity {
 
     /** What a displayed level holds besides the desk's own children. */
     long othersSize(Book book, Side maker, int price, long shown) {
-        long others = shown;
-        for (Own child : own(book.contract()).restingAt(book.venue(), maker, price)) {
-            others -= sizeOf(child);
-        }
-        return Math.max(0, others);
+        return Math.max(0, shown - ownSizes(book.contract()).total(book.venue(), maker, price));
     }
 
     /** What may yet fill of one of the desk's open children. */
@@ -259,6 +261,19 @@ final class Liquidity {
 
     void opened(Order order, Child child) {
         own(order.key().contract()).add(ownChild(order, child));
+        if (child.intent().resting()) {
+            ownSizes(order.key().contract()).add(ownChild(order, child), child.atRisk());
+        }
+    }
+
+    /** Call it after each change to an order that may have resting children. */
+    void resized(Order order) {
+        OwnSizes sizes = ownSizes(order.key().contract());
+        for (Child child : order.children()) {
+            if (child.intent().resting()) {
+                sizes.resize(child.id(), child.atRisk());
+            }
+        }
     }
 
     /** What a child's end says of the book, as of that time on its venue's clock. */
@@ -267,6 +282,7 @@ final class Liquidity {
         Own ours = ownChild(order, child);
         own(order.key().contract()).remove(ours);
         if (ours.resting()) {
+            ownSizes(order.key().contract()).remove(child.id());
             inPlay.markWithdrawn(
                     child.venue(), ours.side(), ours.price(), child.intent().size(), venueMicros);
         }

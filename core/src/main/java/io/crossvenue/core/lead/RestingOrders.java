@@ -2,20 +2,21 @@ package io.crossvenue.core.lead;
 
 import io.crossvenue.core.Time;
 import io.crossvenue.core.market.Book;
-import io.crossvenue.core.market.OwnOrders;
+import io.crossvenue.core.market.OwnSizes;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Side;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.LongConsumer;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps an eye on the books for orders that wait for size, and on the clock for their expiry. */
 final class RestingOrders {
@@ -25,14 +26,15 @@ final class RestingOrders {
     /** Claims run out and venues come back without any book changing, so every order is also looked at this often. */
     private static final long ROUND_NS = 250 * Time.MILLIS;
 
-    /** The wall clock can jump, so a long wait for an expiry is made of short ones. */
-    private static final long EXPIRY_STEP_MICROS = 5_000_000;
+    private static final long NO_ORDER = Long.MIN_VALUE;
 
     private final Proposals proposals;
     private final Liquidity liquidity;
     private final Routing routing;
     private final Time time;
     private final LongConsumer attend;
+    private final SlicedJobs jobs;
+    private final Expiries expiries;
     private final Map<String, OnContract> contracts = new LinkedHashMap<>();
     private final Map<Long, Place> places = new HashMap<>();
     private final Set<OnContract> changed = new LinkedHashSet<>();
@@ -44,10 +46,48 @@ final class RestingOrders {
         final String name;
         final NavigableSet<Place> buys = queue();
         final NavigableSet<Place> sells = queue();
+        /** Those that have size at no venue. */
+        final NavigableSet<Place> freeBuys = queue();
+
+        final NavigableSet<Place> freeSells = queue();
+        final OrderWalk<Place> attendFree =
+                new OrderWalk<>(jobs, List.of(freeBuys, freeSells), RestingOrders.this::attend);
+        final OrderWalk<Place> attendAll = new OrderWalk<>(jobs, List.of(buys, sells), RestingOrders.this::attend);
+        /** Starts again at each change, so that new size is offered to the boldest orders first. */
+        final OrderWalk<Place> reviewFirst = new OrderWalk<>(jobs, List.of(buys, sells), RestingOrders.this::review);
+        /** Runs to its end, so that a long queue's last orders get their turn however often the books change. */
+        final OrderWalk<Place> reviewAll = new OrderWalk<>(jobs, List.of(buys, sells), RestingOrders.this::review);
+
+        final OwnSizes ownSizes;
         Time.Alarm round = Time.Alarm.NONE;
+        boolean roundDue;
+        /** The best limits as costs, which every book change is compared with. */
+        long boldestBuy = NO_ORDER;
+
+        long boldestSell = NO_ORDER;
 
         OnContract(String name) {
             this.name = name;
+            ownSizes = liquidity.ownSizes(name);
+        }
+
+        long boldest(Side side) {
+            return side == Side.BUY ? boldestBuy : boldestSell;
+        }
+
+        void move(Side side, @Nullable Place from, @Nullable Place to) {
+            if (from != null) {
+                side(side).remove(from);
+            }
+            if (to != null) {
+                side(side).add(to);
+            }
+            boldestBuy = buys.isEmpty() ? NO_ORDER : -buys.first().rank;
+            boldestSell = sells.isEmpty() ? NO_ORDER : -sells.first().rank;
+        }
+
+        NavigableSet<Place> free(Side side) {
+            return side == Side.BUY ? freeBuys : freeSells;
         }
 
         NavigableSet<Place> side(Side side) {
@@ -57,28 +97,39 @@ final class RestingOrders {
         @Override
         public void levelChanged(Book book, Side maker, int price, long size) {
             Side taker = maker.opposite();
-            if (size > 0
-                    && !side(taker).isEmpty()
-                    && taker.cost(price) <= -side(taker).first().rank) {
+            if (size > 0 && taker.cost(price) <= boldest(taker)) {
                 markChanged(this);
             }
-            if (!side(maker).isEmpty()) {
-                doubtOwn(book, maker, price, size);
+            if (boldest(maker) != NO_ORDER) {
+                ownSizes.eachOver(
+                        book.venue(),
+                        maker,
+                        price,
+                        size,
+                        child -> liquidity.gateway(book).doubt(child));
             }
         }
 
         @Override
         public void stateChanged() {
-            Stream.concat(buys.stream(), sells.stream()).forEach(place -> attend.accept(place.order));
+            attendAll.start();
         }
     }
 
-    RestingOrders(Proposals proposals, Liquidity liquidity, Routing routing, Time time, LongConsumer attend) {
+    RestingOrders(
+            Proposals proposals,
+            Liquidity liquidity,
+            Routing routing,
+            Time time,
+            SlicedJobs jobs,
+            LongConsumer attend) {
         this.proposals = proposals;
         this.liquidity = liquidity;
         this.routing = routing;
         this.time = time;
         this.attend = attend;
+        this.jobs = jobs;
+        expiries = new Expiries(time, jobs, attend);
     }
 
     /** Follows an order as it is made, amended and finished. */
@@ -86,22 +137,32 @@ final class RestingOrders {
         if (!OrderWork.patient(order.terms())) {
             return;
         }
+        liquidity.resized(order);
         Side side = order.terms().yesSide();
         Place place =
                 order.isFinal() ? null : new Place(-side.cost(order.terms().yesLimit()), order.number());
         Place old = place == null ? places.remove(order.number()) : places.put(order.number(), place);
-        if (Objects.equals(old, place)) {
+        if (old == null && place == null) {
             return;
         }
         OnContract contract = contracts.computeIfAbsent(order.key().contract(), this::watch);
         if (old == null) {
-            awaitExpiry(order.number(), order.terms().expireAtMicros());
+            expiries.add(order.number(), order.terms().expireAtMicros());
         } else {
-            contract.side(side).remove(old);
+            contract.free(side).remove(old);
         }
+        if (place != null && order.free() > 0) {
+            contract.free(side).add(place);
+        }
+        if (Objects.equals(old, place)) {
+            return;
+        }
+        contract.move(side, old, place);
         if (place != null) {
-            contract.side(side).add(place);
-        } else if (contract.buys.isEmpty() && contract.sells.isEmpty()) {
+            return;
+        }
+        expiries.remove(order.number());
+        if (contract.buys.isEmpty() && contract.sells.isEmpty()) {
             contracts.remove(contract.name);
             contract.round.cancel();
             liquidity.books(contract.name).forEach(book -> book.watch(null));
@@ -121,11 +182,8 @@ final class RestingOrders {
     private void round(OnContract contract) {
         liquidity.books(contract.name).forEach(book -> book.watch(contract));
         contract.round = time.after(ROUND_NS, () -> {
-            for (Side side : Side.values()) {
-                contract.side(side).stream()
-                        .filter(place -> proposals.order(place.order).free() > 0)
-                        .forEach(place -> attend.accept(place.order));
-            }
+            contract.attendFree.start();
+            contract.roundDue = true;
             markChanged(contract);
             round(contract);
         });
@@ -133,41 +191,30 @@ final class RestingOrders {
 
     private void markChanged(OnContract contract) {
         if (changed.add(contract) && changed.size() == 1) {
-            time.after(GATHER_NS, this::review);
+            time.after(GATHER_NS, this::reviewChanged);
         }
     }
 
-    private void review() {
+    private void reviewChanged() {
         for (OnContract contract : changed) {
-            for (Side side : Side.values()) {
-                for (Place place : contract.side(side)) {
-                    if (!routing.recalls.review(proposals.order(place.order))) {
-                        break;
-                    }
-                }
+            if (contract.roundDue) {
+                contract.reviewAll.start();
             }
+            if (!contract.roundDue || contract.reviewAll.isUnderWay()) {
+                contract.reviewFirst.restart();
+            }
+            contract.roundDue = false;
         }
         changed.clear();
     }
 
-    private void doubtOwn(Book book, Side maker, int price, long size) {
-        for (OwnOrders.Own own : liquidity.own(book.contract()).restingAt(book.venue(), maker, price)) {
-            if (size < liquidity.sizeOf(own)) {
-                liquidity.gateway(book).doubt(own.id());
-            }
-        }
+    private boolean review(Place place) {
+        return routing.recalls.review(proposals.order(place.order));
     }
 
-    private void awaitExpiry(long order, long expireAtMicros) {
-        long leftMicros = expireAtMicros - time.wallMicros();
-        if (expireAtMicros == 0 || !places.containsKey(order)) {
-            return;
-        }
-        if (leftMicros <= 0) {
-            attend.accept(order);
-        }
-        long stepMicros = leftMicros <= 0 ? EXPIRY_STEP_MICROS : Math.min(leftMicros, EXPIRY_STEP_MICROS);
-        time.after(stepMicros * 1_000, () -> awaitExpiry(order, expireAtMicros));
+    private boolean attend(Place place) {
+        attend.accept(place.order);
+        return true;
     }
 
     private static NavigableSet<Place> queue() {

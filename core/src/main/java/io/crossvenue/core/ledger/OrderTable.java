@@ -2,6 +2,7 @@ package io.crossvenue.core.ledger;
 
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderKey;
+import io.crossvenue.core.order.Status;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -10,11 +11,10 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,10 +22,12 @@ import org.jspecify.annotations.Nullable;
 public final class OrderTable {
     private final Map<Long, Order> byNumber = new LinkedHashMap<>();
     private final Map<OrderKey, Long> byKey = new HashMap<>();
-    private final Map<String, Set<Long>> byTrader = new HashMap<>();
+    private final Map<String, TraderOrders> byTrader = new HashMap<>();
+    private final SortedOrders openByNumber = new SortedOrders(order -> !order.isFinal(), Order::number);
     private final Deque<Order> finished = new ArrayDeque<>();
 
     private int open;
+    private int paused;
 
     OrderTable(Collection<Order> orders) {
         for (Order order : orders) {
@@ -57,9 +59,19 @@ public final class OrderTable {
         return byNumber.values().stream().filter(order -> !order.isFinal());
     }
 
+    public NavigableMap<Long, Order> openByNumber() {
+        return openByNumber.read(open());
+    }
+
+    /** Oldest first. */
     public Stream<Order> of(String trader) {
-        return byTrader.getOrDefault(trader, Set.of()).stream()
-                .map(number -> Objects.requireNonNull(byNumber.get(number)));
+        return indexesOf(trader).byNumber().values().stream();
+    }
+
+    /** It is good until the table next changes. */
+    public TraderOrders indexesOf(String trader) {
+        TraderOrders orders = byTrader.get(trader);
+        return orders == null ? new TraderOrders() : orders;
     }
 
     /** In version order. */
@@ -69,6 +81,10 @@ public final class OrderTable {
 
     public int openCount() {
         return open;
+    }
+
+    public int pausedCount() {
+        return paused;
     }
 
     /** All that the constructor needs. */
@@ -91,7 +107,7 @@ public final class OrderTable {
             if (newest(order)) {
                 byNumber.remove(order.number());
                 order.keys().forEach(key -> byKey.remove(key, order.number()));
-                Objects.requireNonNull(byTrader.get(order.key().trader())).remove(order.number());
+                indexesOf(order.key().trader()).remove(order);
             }
         }
     }
@@ -103,10 +119,12 @@ public final class OrderTable {
     private void index(Order order) {
         Order old = byNumber.put(order.number(), order);
         open += (order.isFinal() ? 0 : 1) - (old == null || old.isFinal() ? 0 : 1);
+        paused += (order.status() == Status.PAUSED ? 1 : 0) - (old != null && old.status() == Status.PAUSED ? 1 : 0);
         if (old == null || old.amendments().size() != order.amendments().size()) {
             order.keys().forEach(key -> byKey.putIfAbsent(key, order.number()));
-            byTrader.computeIfAbsent(order.key().trader(), trader -> new LinkedHashSet<>())
-                    .add(order.number());
         }
+        byTrader.computeIfAbsent(order.key().trader(), trader -> new TraderOrders())
+                .put(order);
+        openByNumber.replace(old, order);
     }
 }

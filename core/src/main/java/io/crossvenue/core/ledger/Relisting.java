@@ -25,7 +25,9 @@ public final class Relisting {
 
     /** The working orders that a change ends. A revision of the first release ended none, and must replay so. */
     static List<Order> displaced(OrderTable orders, Desk before, Desk after, Revision newest) {
-        if (newest.parentHash() == 0) {
+        if (newest.parentHash() == 0
+                || after.sharesContractsWith(before)
+                || before.contracts().stream().noneMatch(old -> replaces(before, old, after.contract(old.name())))) {
             return List.of();
         }
         return orders.open()

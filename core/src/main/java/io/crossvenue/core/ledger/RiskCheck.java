@@ -91,23 +91,11 @@ final class RiskCheck {
     /** How far the trader could get in this order's direction. Open orders count whole, unknown children included. */
     private static long worstPosition(Ledger ledger, OrderKey key, Terms terms, Holding stored, long replaced) {
         Side side = terms.yesSide();
+        long through = stored.throughVersion();
+        Order amended = ledger.orders().byNumber(replaced);
         return side.cost(stored.netYes())
                 + terms.size()
-                + ledger.orders()
-                        .of(key.trader())
-                        .filter(order -> order.key().contract().equals(key.contract()) && order.number() != replaced)
-                        .mapToLong(order -> most(order, side, stored))
-                        .sum();
-    }
-
-    private static long most(Order order, Side side, Holding stored) {
-        if (order.isFinal() || order.terms().yesSide() != side) {
-            return side.cost(order.isFinal() ? order.netYesSince(stored.throughVersion()) : order.netYes());
-        }
-        Terms amending = order.amending();
-        // Busted size is never routed again.
-        return Math.max(order.terms().size(), amending == null ? 0 : amending.size())
-                + order.netFilled()
-                - order.filled();
+                + ledger.orders().indexesOf(key.trader()).exposure(key.contract(), side, through)
+                - (amended == null ? 0 : Exposure.most(amended, side, through));
     }
 }

@@ -1,9 +1,7 @@
 package io.crossvenue.core.market;
 
 import io.crossvenue.core.order.Side;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 
 /**
@@ -11,65 +9,50 @@ import java.util.Map;
  * gone. All prices are of YES.
  */
 public final class Claims {
-    private static final long UNTIL_RESOLVED = Long.MAX_VALUE;
-    private static final long ALL = Long.MAX_VALUE / 4;
+    private final Map<String, VenueClaims> byVenue = new HashMap<>();
 
-    private final Map<String, List<Claim>> byVenue = new HashMap<>();
-
-    /** Size that {@code owner} will take or has taken. One of {@link #ALL} covers every better price too. */
-    private record Claim(String owner, Side taker, int price, long size, long untilMicros) {}
-
+    /** Size that {@code owner} will take or has taken. */
     public void claim(String venue, String owner, Side taker, int price, long size) {
-        on(venue).add(new Claim(owner, taker, price, size, UNTIL_RESOLVED));
+        on(venue).add(owner, taker, price, size, VenueClaims.UNTIL_RESOLVED);
     }
 
     /** The owner took nothing, and learned nothing of the book. */
     public void release(String venue, String owner) {
-        on(venue).removeIf(claim -> claim.owner.equals(owner));
+        on(venue).release(owner);
     }
 
     /** The owner has met the book. Its claims last until the feed has caught up with that moment. */
     public void resolve(String venue, String owner, long venueMicros) {
-        on(venue)
-                .replaceAll(claim -> claim.untilMicros == UNTIL_RESOLVED && claim.owner.equals(owner)
-                        ? new Claim(owner, claim.taker, claim.price, claim.size, venueMicros)
-                        : claim);
+        on(venue).resolve(owner, venueMicros);
     }
 
     /** At that moment there was nothing left for a taker at this price or better, whatever the feed still shows. */
     public void markGone(String venue, Side taker, int price, long venueMicros) {
-        on(venue).add(new Claim("", taker, price, ALL, venueMicros));
+        on(venue).add(VenueClaims.NOBODY, taker, price, VenueClaims.ALL, venueMicros);
     }
 
     /** A resting child that has ended stays on the feed for a while, where it must not pass for another firm's. */
     public void markWithdrawn(String venue, Side maker, int price, long size, long venueMicros) {
-        on(venue).add(new Claim("", maker.opposite(), price, size, venueMicros));
+        on(venue).add(VenueClaims.NOBODY, maker.opposite(), price, size, venueMicros);
     }
 
     /** Drops the claims that the feed has caught up with. */
     public void expire(Book book) {
-        long caughtUp = book.feed().caughtUpMicros();
-        on(book.venue()).removeIf(claim -> claim.untilMicros <= caughtUp);
+        on(book.venue()).expire(book.feed().caughtUpMicros());
     }
 
     /** Whether any claim still hides size from a taker on this side. */
     public boolean pending(Book book, Side taker) {
         expire(book);
-        return on(book.venue()).stream().anyMatch(claim -> claim.taker == taker);
+        return on(book.venue()).any(taker);
     }
 
     /** What is left of a displayed level. */
     public long unclaimed(String venue, Side taker, int price, long displayed) {
-        for (Claim claim : on(venue)) {
-            boolean covers = claim.size == ALL ? taker.cost(price) <= taker.cost(claim.price) : price == claim.price;
-            if (claim.taker == taker && covers && (displayed -= claim.size) <= 0) {
-                return 0;
-            }
-        }
-        return displayed;
+        return on(venue).unclaimed(taker, price, displayed);
     }
 
-    private List<Claim> on(String venue) {
-        return byVenue.computeIfAbsent(venue, name -> new ArrayList<>());
+    private VenueClaims on(String venue) {
+        return byVenue.computeIfAbsent(venue, name -> new VenueClaims());
     }
 }

@@ -134,7 +134,8 @@ final class Promises {
         if (ending.status.equals("filled") != (filled == submit.size)) {
             violations.add("final-status", ended + ", with " + filled + " of " + submit.size + " at the venues");
         }
-        if (run.declared() && ending.t > Math.max(run.timedUntil(), submit.expireAt) + END_WITHIN_MICROS) {
+        if (run.declared()
+                && ending.t > Math.max(run.timedUntil(), submit.expireAt) + END_WITHIN_MICROS + run.cancelAllMicros()) {
             violations.add("late-final", ended + ", over 30 s after both its expiry and the end of the traffic");
         }
         long endedAt = byHand ? Long.MAX_VALUE : ending.t + options.clockSlackMicros();

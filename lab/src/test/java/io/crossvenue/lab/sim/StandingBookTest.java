@@ -44,6 +44,22 @@ class StandingBookTest {
     }
 
     @Test
+    void aBookOfMoreThanOneSliceSurvivesFailoversAndAJump() {
+        Report report = run(
+                STANDING,
+                "standing.orders=2500",
+                "standing.lifeSec=60",
+                "durationSec=4",
+                "events=[{atSec: 1, do: kill, target: leader, forSec: 1}, {atSec: 2.5, do: jump, contracts: 2, by: '0.15'},"
+                        + " {atSec: 3, do: pause, target: leader, forSec: 0.5}]");
+
+        assertThat(report.violations()).isEmpty();
+        assertThat(report.counts().get("final"))
+                .isGreaterThan(2_500)
+                .isEqualTo(report.counts().get("acknowledged"));
+    }
+
+    @Test
     void theTimeForEndingGrowsByWhatTheCancelsTakeAtTheVenuesLimits() {
         var scenario = ScenarioFile.parse("{}", "test", List.of(STANDING, "standing.orders=90000"));
 

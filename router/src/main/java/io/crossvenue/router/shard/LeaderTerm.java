@@ -186,6 +186,10 @@ final class LeaderTerm implements Leader.Listener, Time {
     }
 
     private void flush() {
+        if (leader.inheriting()) {
+            flushing = false; // The last turn of inheriting asks again.
+            return;
+        }
         if (leader.decide() || !waiting.isEmpty()) {
             propose();
         } else if (!holding && leader.hasCommands()) {

@@ -1,6 +1,7 @@
 package io.crossvenue.router.shard;
 
 import io.crossvenue.core.ledger.Ledger;
+import io.crossvenue.core.ledger.TraderOrders;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.platform.Host;
 import io.crossvenue.replication.peer.Link;
@@ -11,9 +12,11 @@ import io.crossvenue.router.call.Notice;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -41,12 +44,13 @@ final class OrderLists {
 
     void newest(Caller caller, Call.Newest call) {
         Consumer<List<Order>> answer = stored -> {
-            Stream<Order> held = (call.owner().isEmpty()
-                            ? committed.orders().open()
-                            : committed.orders().of(call.owner()))
-                    .filter(order -> order.number() < call.beforeNumber() && !(call.openOnly() && order.isFinal()));
+            Collection<Order> held = byNumber(call)
+                    .headMap(call.beforeNumber(), false)
+                    .descendingMap()
+                    .values();
             caller.tell(new Notice.Many(
-                    caller.id(), merge(held, stored, NEWEST_FIRST, call.limit()).orders()));
+                    caller.id(),
+                    merge(held.iterator(), stored, NEWEST_FIRST, call.limit()).orders()));
         };
         term.whenCommitted(
                 call.openOnly()
@@ -61,11 +65,11 @@ final class OrderLists {
         term.whenCommitted(() ->
                 lookup.read(caller, orders -> orders.after(call.afterVersion(), call.limit()), (stored, through) -> {
                     Stream<Order> held = committed.orders().finished().stream()
-                            .filter(order -> order.version() > call.afterVersion())
-                            .limit(call.limit());
+                            .filter(order -> order.version() > call.afterVersion());
                     caller.tell(new Notice.Many(
                             caller.id(),
-                            merge(held, stored, BY_VERSION, call.limit()).orders()));
+                            merge(held.iterator(), stored, BY_VERSION, call.limit())
+                                    .orders()));
                 }));
     }
 
@@ -112,9 +116,23 @@ final class OrderLists {
         });
     }
 
+    private NavigableMap<Long, Order> byNumber(Call.Newest call) {
+        if (call.owner().isEmpty()) {
+            return committed.orders().openByNumber();
+        }
+        TraderOrders orders = committed.orders().indexesOf(call.owner());
+        return call.openOnly() ? orders.openByNumber() : orders.byNumber();
+    }
+
     private void catchUp(Caller caller, String trader, long after, List<Order> stored) {
         OrderPage page = merge(
-                committed.orders().of(trader).filter(order -> order.version() > after),
+                committed
+                        .orders()
+                        .indexesOf(trader)
+                        .byVersion()
+                        .tailMap(after, false)
+                        .values()
+                        .iterator(),
                 stored,
                 BY_VERSION,
                 CATCH_UP_PAGE);
@@ -131,10 +149,12 @@ final class OrderLists {
         return !page.full();
     }
 
-    /** Where the sorting takes two orders for one, the held one counts: it may have been corrected since it was stored. */
-    private static OrderPage merge(Stream<Order> held, List<Order> stored, Comparator<Order> sorting, int limit) {
+    /** The held orders come sorted. Where the sorting takes two orders for one, the held one counts: it may have been corrected since it was stored. */
+    private static OrderPage merge(Iterator<Order> held, List<Order> stored, Comparator<Order> sorting, int limit) {
         Set<Order> all = new TreeSet<>(sorting);
-        held.forEach(all::add);
+        while (all.size() < limit && held.hasNext()) {
+            all.add(held.next());
+        }
         all.addAll(stored);
         return OrderPage.of(all, limit);
     }

@@ -61,7 +61,8 @@ public final class Shard implements StateMachine {
     private Desk newestDesk = Desk.EMPTY;
     private @Nullable LeaderService service;
     private long lastEntryMicros;
-    private Loop.Timer awaitingClock = () -> {};
+    /** Gives up a term that has not begun to serve. */
+    private Runnable abandonStart = () -> {};
 
     /** Call it on the loop. */
     @SuppressWarnings("NullAway") // The replica is joined last, and calls back only later.
@@ -189,7 +190,7 @@ public final class Shard implements StateMachine {
     public void startLeading(long number) {
         if (!context.clock().ofShard(ids.shard()).known()) {
             // The replicas that elected this one are in reach, so their clocks are a moment away.
-            awaitingClock = loop.schedule(CLOCK_POLL_NS, () -> startLeading(number));
+            abandonStart = loop.schedule(CLOCK_POLL_NS, () -> startLeading(number))::cancel;
             return;
         }
         LOG.info(
@@ -197,8 +198,21 @@ public final class Shard implements StateMachine {
                 ids.shard(),
                 number,
                 ledger.orders().openCount());
-        LeaderService leading = new LeaderService(
-                context, new LeaderTerm(context, loop, replica, ledger, market, number), ledger, market, archive);
+        LeaderTerm term = new LeaderTerm(context, loop, replica, ledger, market, number);
+        abandonStart = term::end;
+        serveOnceInherited(term);
+    }
+
+    private void serveOnceInherited(LeaderTerm term) {
+        if (term.leader.inheriting()) {
+            term.after(0, () -> {
+                term.leader.inheritMore();
+                serveOnceInherited(term);
+            });
+            return;
+        }
+        abandonStart = () -> {};
+        LeaderService leading = new LeaderService(context, term, ledger, market, archive);
         service = leading;
         leading.history.start(replica.doubts(), lastEntryMicros);
         ArchiveCheck.start(leading.term, archive, replica);
@@ -222,7 +236,8 @@ public final class Shard implements StateMachine {
 
     @Override
     public void stopLeading() {
-        awaitingClock.cancel();
+        abandonStart.run();
+        abandonStart = () -> {};
         if (service != null) {
             LOG.info("Shard {}: no longer leading", ids.shard());
             service.term.end();

@@ -1,0 +1,83 @@
+package io.crossvenue.core.lead;
+
+import io.crossvenue.core.Time;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.function.LongConsumer;
+
+/** Has orders looked at when they expire, with one timer for all, and in slices if many expire together. */
+final class Expiries {
+    /** The wall clock can jump, so a long wait is made of short ones, and an expired order is looked at until it ends. */
+    private static final long STEP_MICROS = 5_000_000;
+
+    private final Time time;
+    private final SlicedJobs jobs;
+    private final LongConsumer attend;
+    private final NavigableSet<Due> queue =
+            new TreeSet<>(Comparator.comparingLong(Due::atMicros).thenComparingLong(Due::order));
+    private final Map<Long, Due> byOrder = new HashMap<>();
+    private Time.Alarm alarm = Time.Alarm.NONE;
+    private long alarmNs = OrderWork.NEVER;
+    private boolean expiring;
+
+    private record Due(long atMicros, long order) {}
+
+    Expiries(Time time, SlicedJobs jobs, LongConsumer attend) {
+        this.time = time;
+        this.jobs = jobs;
+        this.attend = attend;
+    }
+
+    /** A time of 0 never comes. */
+    void add(long order, long expireAtMicros) {
+        if (expireAtMicros != 0) {
+            enqueue(new Due(expireAtMicros, order));
+            wakeBy(expireAtMicros);
+        }
+    }
+
+    void remove(long order) {
+        Due due = byOrder.remove(order);
+        if (due != null) {
+            queue.remove(due);
+        }
+    }
+
+    private void enqueue(Due due) {
+        queue.add(due);
+        byOrder.put(due.order, due);
+    }
+
+    private void wakeBy(long wallMicros) {
+        long delayNs = Math.max(0, Math.min(STEP_MICROS, wallMicros - time.wallMicros())) * 1_000;
+        long dueNs = time.nowNs() + delayNs;
+        if (!expiring && (alarmNs == OrderWork.NEVER || dueNs - alarmNs < 0)) {
+            alarm.cancel();
+            alarmNs = dueNs;
+            alarm = time.after(delayNs, () -> {
+                alarmNs = OrderWork.NEVER;
+                expiring = true;
+                jobs.run(this::expireNext);
+            });
+        }
+    }
+
+    private boolean expireNext() {
+        long now = time.wallMicros();
+        Due first = queue.isEmpty() ? null : queue.first();
+        if (first != null && first.atMicros <= now) {
+            queue.remove(first);
+            enqueue(new Due(now + STEP_MICROS, first.order));
+            attend.accept(first.order);
+            return true;
+        }
+        expiring = false;
+        if (first != null) {
+            wakeBy(first.atMicros);
+        }
+        return false;
+    }
+}

@@ -1,0 +1,224 @@
+package io.crossvenue.core.lead;
+
+import static io.crossvenue.core.lead.ScriptedVenue.fill;
+import static io.crossvenue.core.lead.ScriptedVenue.restated;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.Finality;
+import io.crossvenue.core.desk.Kill;
+import io.crossvenue.core.desk.Limits;
+import io.crossvenue.core.ledger.Command;
+import io.crossvenue.core.ledger.PlainOrderTable;
+import io.crossvenue.core.market.Book;
+import io.crossvenue.core.order.Amendment;
+import io.crossvenue.core.order.Child;
+import io.crossvenue.core.order.ChildState;
+import io.crossvenue.core.order.Execution;
+import io.crossvenue.core.order.Holding;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderKey;
+import io.crossvenue.core.order.Outcome;
+import io.crossvenue.core.order.Restatement;
+import io.crossvenue.core.order.Side;
+import io.crossvenue.core.order.Stop;
+import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.order.TimeInForce;
+import io.crossvenue.core.venue.VenueReport;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+/** Indexes give what a scan would, and a job on many orders is done in slices. */
+class StandingStateTest {
+    private static final int MANY = 4 * SlicedJobs.STEPS_PER_SLICE;
+
+    private TestShard shard = new TestShard(Finality.ORDERED);
+
+    @Test
+    void indexesAgreeWithScansWhateverHappensToOrders() {
+        for (int seed = 0; seed < 60; seed++) {
+            Random random = new Random(seed);
+            shard = new TestShard(Finality.ORDERED);
+            List<Long> orders = new ArrayList<>();
+            // The indexes are built when first read, so that happens at a different time for each seed.
+            for (int step = 0; step < 150; step++) {
+                if (orders.isEmpty() || random.nextInt(4) == 0) {
+                    orders.add(shard.leader
+                            .submit(new OrderKey("T", "C", "o" + step), anyTerms(random), fresh())
+                            .number());
+                } else {
+                    disturb(shard.order(orders.get(random.nextInt(orders.size()))), random, "e" + step);
+                }
+                shard.commit();
+                if (step >= seed) {
+                    long through = random.nextLong(shard.ledger.version() + 1);
+                    PlainOrderTable.check(shard.ledger, "T", "C", through);
+                    shard.market.books("C").forEach(this::checkOwnSizes);
+                }
+            }
+        }
+    }
+
+    @Test
+    void ordersThatExpireTogetherEndInSlices() {
+        restMany(shard.time.wallMicros() + 2_200_000);
+
+        shard.waitMillis(100);
+        assertThat(stopped(Stop.EXPIRY)).isEqualTo(SlicedJobs.STEPS_PER_SLICE);
+        shard.waitMillis(3);
+        assertThat(stopped(Stop.EXPIRY)).isEqualTo(MANY);
+    }
+
+    @Test
+    void anExpiryFollowsAClockThatHasJumped() {
+        shard.submit(new Terms(Side.BUY, Outcome.YES, 1, 4_000, TimeInForce.GTD, shard.time.wallMicros() + 60_000_000));
+
+        shard.time.skewMicros = 60_000_000;
+        shard.waitMillis(5_000);
+
+        assertThat(stopped(Stop.EXPIRY)).isEqualTo(1);
+    }
+
+    @Test
+    void aVenuesKillSwitchReachesEveryChildInSlices() {
+        restMany(0);
+        ScriptedVenue used = shard.a.orders.isEmpty() ? shard.b : shard.a;
+        assertThat(used.orders).hasSize(MANY);
+
+        shard.change(new DeskChange.SetKill(new Kill(Kill.Scope.VENUE, used.name), true));
+        assertThat(used.cancels).hasSize(SlicedJobs.STEPS_PER_SLICE);
+        shard.waitMillis(400);
+        assertThat(used.cancels.stream().distinct()).hasSize(MANY);
+    }
+
+    @Test
+    void theLastOfALongQueueGetsAnOfferThatTheOthersPassOverWhileBooksKeepChanging() {
+        restMany(0);
+        ScriptedVenue used = shard.a.orders.isEmpty() ? shard.b : shard.a;
+        ScriptedVenue other = used.equals(shard.a) ? shard.b : shard.a;
+        Order small = shard.order(shard.submit(new Terms(Side.BUY, Outcome.YES, 1, 4_000, TimeInForce.GTC, 0)));
+        report(small, ChildState.WORKING, 0);
+
+        for (int millis = 0; millis < 400; millis++) {
+            other.asks(3_900, 1 + millis % 2);
+            shard.waitMillis(1);
+        }
+
+        assertThat(used.cancels.stream().map(child -> child.childId()).distinct())
+                .containsExactly(small.children().get(0).id());
+    }
+
+    @Test
+    void aNewLeaderInheritsOverSeveralTurnsAndKnowsEveryChildAtTheEnd() {
+        restMany(0);
+        restMany(0);
+        Leader next = new Leader(shard.ledger, shard.market, 1, 9, shard.time, Tactics.STANDARD, shard);
+        Book book = shard.market.books("C").get(0);
+
+        assertThat(next.inheriting()).isTrue();
+        next.inheritMore();
+
+        assertThat(next.inheriting()).isFalse();
+        assertThat(next.gateway("A").watched()).isEqualTo(2 * MANY);
+        assertThat(next.liquidity.othersSize(book, Side.BUY, 4_000, 200L * MANY + 7))
+                .isEqualTo(7);
+    }
+
+    private void restMany(long expireAtMicros) {
+        shard.change(new DeskChange.SetLimits("", Limits.UNSET));
+        TimeInForce timeInForce = expireAtMicros == 0 ? TimeInForce.GTC : TimeInForce.GTD;
+        for (int i = 0; i < MANY; i++) {
+            long order = shard.submit(new Terms(Side.BUY, Outcome.YES, 100, 4_000, timeInForce, expireAtMicros));
+            report(shard.order(order), ChildState.WORKING, 0);
+            shard.waitMillis(1);
+        }
+        shard.waitMillis(1_100);
+    }
+
+    private Command.Checked fresh() {
+        return new Command.Checked(shard.ledger.version(), Holding.NONE);
+    }
+
+    private long stopped(Stop why) {
+        return shard.ledger.orders().all().stream()
+                .filter(order -> order.stop() == why)
+                .count();
+    }
+
+    private static Terms anyTerms(Random random) {
+        Side side = random.nextBoolean() ? Side.BUY : Side.SELL;
+        int limit = (side == Side.BUY ? 4_000 : 6_000) + 100 * random.nextInt(2);
+        return new Terms(
+                side,
+                random.nextBoolean() ? Outcome.YES : Outcome.NO,
+                10 + random.nextInt(90),
+                limit,
+                TimeInForce.GTC,
+                0);
+    }
+
+    private void disturb(Order order, Random random, String id) {
+        Child child = order.children().isEmpty()
+                ? null
+                : order.children().get(order.children().size() - 1);
+        int choice = random.nextInt(20);
+        if (choice == 0) {
+            shard.archive();
+        } else if (choice == 1) {
+            shard.newLeader();
+        } else if (choice < 4 && !order.isFinal()) {
+            shard.cancel(order.number());
+        } else if (choice < 6 && !order.isFinal() && order.stop() == null) {
+            shard.leader.amend(order, new Amendment(id, order.filled() + 1 + random.nextInt(100), 0), fresh(), "T");
+        } else if (choice < 9 && child != null && child.filled() > 0) {
+            Execution first = execution(child, "first", 1);
+            report(order, child.state(), child.filled(), restated(first, new Restatement(id, true, 5)));
+        } else if (child != null && !child.state().ended()) {
+            long size = child.filled() == 0 ? 1 : 1 + random.nextLong(child.atRisk());
+            ChildState state = size == child.atRisk()
+                    ? ChildState.FILLED
+                    : choice < 14 ? ChildState.CANCELLED : ChildState.WORKING;
+            report(order, state, child.filled() + size, execution(child, child.filled() == 0 ? "first" : id, size));
+        }
+    }
+
+    private static Execution execution(Child child, String id, long size) {
+        return fill(child.id() + id, size).withPrice(child.intent().price());
+    }
+
+    private void report(Order order, ChildState state, long filled, Execution... fills) {
+        Child child = order.children().get(order.children().size() - 1);
+        ScriptedVenue venue = child.venue().equals("A") ? shard.a : shard.b;
+        List<Execution> listed = List.of(fills).stream()
+                .map(fill -> fill.withPrice(order.terms().outcome().price(fill.price(), Outcome.YES)))
+                .toList();
+        venue.says(new VenueReport.Found(
+                child.id(), venue.now(), 0, venue.now(), state, filled, listed, VenueReport.Trouble.NONE, ""));
+    }
+
+    private void checkOwnSizes(Book book) {
+        for (Side side : Side.values()) {
+            for (int price : List.of(3_900, 4_000, 4_100, 5_900, 6_000, 6_100)) {
+                List<Child> ours = shard.ledger.orders().all().stream()
+                        .filter(order -> order.terms().yesSide() == side)
+                        .flatMap(order -> order.children().stream()
+                                .filter(child -> child.venue().equals(book.venue())
+                                        && Liquidity.ownChild(order, child).price() == price))
+                        .toList();
+                List<String> large = new ArrayList<>();
+                shard.leader.liquidity.ownSizes("C").eachOver(book.venue(), side, price, 30, large::add);
+
+                assertThat(shard.leader.liquidity.othersSize(book, side, price, 100_000))
+                        .isEqualTo(
+                                100_000 - ours.stream().mapToLong(Child::atRisk).sum());
+                assertThat(large)
+                        .containsExactlyInAnyOrderElementsOf(ours.stream()
+                                .filter(child -> child.atRisk() > 30)
+                                .map(Child::id)
+                                .toList());
+            }
+        }
+    }
+}
