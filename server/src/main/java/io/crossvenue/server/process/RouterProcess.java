@@ -1,5 +1,7 @@
 package io.crossvenue.server.process;
 
+import io.crossvenue.router.shard.LeaderDryRun;
+
 import io.crossvenue.api.ApiThread;
 import io.crossvenue.api.fix.FixAcceptor;
 import io.crossvenue.api.http.Capacity;
@@ -93,8 +95,23 @@ public final class RouterProcess implements AutoCloseable {
 
         if (config.membership(id).replicas() > 1) {
             stops.push(() -> handOver(router));
+            startDryRun();
         }
         LOG.info("Router {} serves {}, and FIX on {}", id, config.httpUrl(id), fix.address());
+    }
+
+    /** Nothing waits for it, and its failure would cost only speed, so it is not one of the host's threads. */
+    private static void startDryRun() {
+        Thread thread = new Thread(
+                () -> {
+                    long startedNs = System.nanoTime();
+                    LeaderDryRun.run();
+                    LOG.info("The leader's dry run took {} ms", (System.nanoTime() - startedNs) / 1_000_000);
+                },
+                "dry-run");
+        thread.setDaemon(true);
+        thread.setUncaughtExceptionHandler((failed, cause) -> LOG.warn("The leader's dry run failed", cause));
+        thread.start();
     }
 
     private OrderStore openStore(Path folder) {
