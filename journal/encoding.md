@@ -28,7 +28,7 @@ SBE suits the feed: one flat message, 200,000 times a second, read in place. Ord
 records with strings and lists, which must be built anyway, and each would need a schema and a mapping in both
 directions. With `Codec`, the record is the schema, and its constructor checks what was read.
 
-Jackson's real cost was its first use, which the [warm-up](warm-up.md) now pays.
+Jackson's real cost was its first use, which the leader's [dry run](warm-up.md) pays in part.
 
 ## Left
 

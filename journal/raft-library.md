@@ -28,7 +28,7 @@ again. We kept the part that is hard to get right, and replaced the part that is
 |---|---|
 | Who gets a vote, and who has won | When to give up on a leader, and when to stand (`Elections`) |
 | Whether a follower's log matches, and what to cut | What to send, and when (`FollowerReplicator`) |
-| What is committed | When a write counts as synced (`DurableLog`, `Outbox`) |
+| What is committed | When a write counts as synced (`DurableLog`, `RaftSender`) |
 | When a read is confirmed | How snapshots are stored and moved (`Snapshots`) |
 
 The price is that `MicroRaftNode` uses classes in MicroRaft's `impl` package. The version is pinned, no other class does so, and

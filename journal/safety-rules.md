@@ -10,7 +10,7 @@ the simulated venue says only what its author thought of.
 
 Each clause was broken alone, by a small edit to commit `7f9aceb`: 97 edits in all. The edited file was compiled ahead of
 the build's classes, and the quick tests nearest to it were run, which took 2 to 11 s. Those are all of `core`, the order
-session's in `wire`, the archive's and `init`'s in `router`, `lab.history`, or the recovery, restart and leadership tests
+session's in `venue-fix`, the archive's in `router`, `init`'s in `config`, `lab.history`, or the recovery, restart and leadership tests
 in `replication`. The unedited code passed the same runs.
 
 An edit that survived then met seeds 1 to 60 of `scenarios/campaign.yaml`, except 9s, since the simulator does not run
@@ -124,7 +124,7 @@ Where several tests fail, one is named.
 | 9b | An intact disk with no witness rejoins at once | yes | `RecoveryTest.aRebootedReplicaWaitsForAllTheOthersUnlessTheOperatorVouches` |
 | 9c | No witness is written | yes | `RecoveryTest.aReplicaStaysOutWhileItsWitnessIsAheadOfEveryLogUntilTheOperatorAcceptsTheLoss` |
 | 9d | A witness vouches for a damaged log | **no** | `RecoveryTest.aWitnessDoesNotVouchForALogWhoseSnapshotIsDamaged` |
-| 9e | A witness vouches for a disk of another generation | yes | `ReplacementTest.aMachineRevivedWithItsMemoryHaltsInsteadOfVoting` |
+| 9e | A witness vouches for a disk of another generation | yes | `ReplacementTest.aMachineRevivedWithItsMemoryRecoversInsteadOfVoting` |
 | 9f | The log is not synced | yes | `RestartTest.everyEntrySurvivesAPowerCutOfAllMachines` |
 | 9g | Votes and acknowledgements leave before the sync | yes | `DurabilityTest.anEntryWaitsForTheSlowerOfItsTwoDisks` |
 | 9h | A peer answers a recovery before it syncs | yes | `DurabilityTest.aPeerSyncsAClaimBeforeItAnswersARecovery` |
@@ -146,6 +146,6 @@ Where several tests fail, one is named.
 | archive c | An archive announces what it has not synced | yes | `ShardArchiveTest.ordersAreSafeOnlyOnceAMajorityHasSyncedThem` |
 | archive d | The ledger takes a submit checked before an eviction | yes | `LedgerTest.aSubmitCheckedBeforeAnEvictionIsRefused` |
 | archive e | A read of the archive counts although an eviction overtook it | **no** | `FinishedOrdersTest.aReadOfTheArchiveThatAnEvictionOvertakesIsMadeAgain` |
-| archive f | A leader whose archive is behind serves from it | yes | `FinishedOrdersTest.aLeaderWhoseArchiveLagsItsSnapshotRefusesARepeatRatherThanTradeItAgain` |
+| archive f | A leader whose archive is behind serves from it | yes | `FinishedOrdersTest.aLeaderWhoseArchiveLagsItsSnapshotIsNotReadyAndHandsOverRatherThanTradeARepeat` |
 | archive g | An archive behind its snapshot is not filled from a peer | yes | `FinishedOrdersTest.aRouterWithAnEmptyDiskRemembersEverythingWhenItLeads` |
 | archive h | A snapshot's finished orders never reach the archive | **only seed 1** | `FinishedOrdersTest.ordersThatOnlyASnapshotHoldsReachTheArchiveAfterARestart` |

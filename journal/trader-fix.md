@@ -25,7 +25,7 @@ threads take longer to wake. Philadelphia wins on time, CPU and garbage, and los
 session's fields.
 
 What settled it is that the main thing QuickFIX/J offers, a stored session with resends, is of no use here: a trader must be
-able to move to a router that has none of that state. We used Philadelphia's parser through `wire.fix`, and our own session
+able to move to a router that has none of that state. We used Philadelphia's parser through the `fix` module, and our own session
 rules; [the parser is now ours too](fix-sessions.md#the-parser). QuickFIX/J became the tests' independent engine and dictionary.
 
 ## Sequence numbers without a store
