@@ -12,6 +12,7 @@ public interface FeedSession {
      */
     void subscribe(Map<Integer, String> symbolsByKey);
 
+    /** The router ignores whatever this session says afterwards. */
     void close();
 
     /** Whether a venue trades a symbol. */
@@ -38,12 +39,12 @@ public interface FeedSession {
         void halted(boolean halted);
 
         /**
-         * Every change up to this time, on the clock of the venue's order reports, has been delivered. The router closes
-         * a session that has not said this for 400 ms.
+         * Every change up to this time, on the clock of the venue's order reports, has been delivered. Say it every
+         * 100 ms with a later time, even if nothing changed: the router closes a session that has not said it for 400 ms.
          */
         void caughtUp(long venueMicros);
 
-        /** Called once, whichever end closed, and also if it could not connect. */
+        /** The connection has ended, or could not be made in time. The router sets no time limit on connecting. */
         void closed(String why);
     }
 }

@@ -18,7 +18,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Keeps one venue's books up to date on one replica. After a gap or silence it starts again from a new snapshot. */
-public final class FeedReader implements FeedSession.Listener {
+public final class FeedReader {
     private static final long CHECK_NS = 100 * Time.MILLIS;
 
     /** Counted in checks and not in time, so that a pause of our own does not pass for the venue's silence. */
@@ -33,8 +33,7 @@ public final class FeedReader implements FeedSession.Listener {
     private final Loop loop;
     private final Function<FeedSession.Listener, FeedSession> dial;
     private final VenueBooks feed;
-    private FeedSession session;
-    private boolean open;
+    private Connection current;
     private boolean renewing;
 
     /** The keys below this one have been asked for on this connection. */
@@ -48,7 +47,7 @@ public final class FeedReader implements FeedSession.Listener {
         this.loop = loop;
         this.dial = dial;
         feed = market.feed(venue);
-        session = dial.apply(this);
+        current = new Connection();
         loop.schedule(CHECK_NS, this::check);
     }
 
@@ -57,14 +56,14 @@ public final class FeedReader implements FeedSession.Listener {
      * the venue for a moment, so it waits until most subscriptions are unused.
      */
     public void subscribe() {
-        if (!open) {
+        if (!current.open) {
             return;
         }
         List<@Nullable Book> books = feed.books();
         if (feed.dropped() > Math.max(DROPPED_TOLERATED, books.size() / 2)) {
             LOG.info("Reconnecting to the feed of {}, to drop {} replaced symbols", feed.venue(), feed.dropped());
             renewing = true;
-            close();
+            current.close();
             return;
         }
         Map<Integer, String> symbols = new LinkedHashMap<>();
@@ -76,73 +75,98 @@ public final class FeedReader implements FeedSession.Listener {
         }
         if (!symbols.isEmpty()) {
             checksLeft = FIRST_BATCH_CHECKS;
-            session.subscribe(symbols);
+            current.session.subscribe(symbols);
         }
-    }
-
-    @Override
-    public void opened() {
-        open = true;
-        checksLeft = FIRST_BATCH_CHECKS;
-        subscribe();
-    }
-
-    @Override
-    public void reset(int key, FeedSession.SymbolState state) {
-        feed.reset(
-                key,
-                switch (state) {
-                    case OPEN -> Book.State.OPEN;
-                    case CLOSED -> Book.State.CLOSED;
-                    case UNLISTED -> Book.State.UNLISTED;
-                });
-    }
-
-    @Override
-    public void level(int key, boolean bid, int price, long size) {
-        feed.level(key, bid, price, size);
-    }
-
-    @Override
-    public void terms(int key, ListingTerms terms) {
-        feed.publish(key, terms);
-    }
-
-    @Override
-    public void halted(boolean halted) {
-        LOG.warn("{} says that it {}", feed.venue(), halted ? "has halted" : "trades again");
-        feed.halt(halted);
-    }
-
-    @Override
-    public void caughtUp(long venueMicros) {
-        checksLeft = SILENT_CHECKS;
-        feed.caughtUp(venueMicros);
-    }
-
-    @Override
-    public void closed(String why) {
-        if (feed.live() && !renewing) {
-            host.count(RouterEvent.FEED_BROKE);
-            LOG.warn("The feed of {} broke ({}); no orders go there until it has sent new books", feed.venue(), why);
-        }
-        open = false;
-        renewing = false;
-        subscribed = 0;
-        feed.broke();
-        loop.schedule(REDIAL_NS, () -> session = dial.apply(this));
     }
 
     private void check() {
-        if (open && --checksLeft < 0) {
+        if (current.open && --checksLeft < 0) {
             host.count(RouterEvent.FEED_SILENT);
-            close();
+            current.close();
         }
         loop.schedule(CHECK_NS, this::check);
     }
 
-    private void close() {
-        open = false;
-        session.close();
+    /** An adapter's own threads may hand events over after either end has closed. Those must not reach the books. */
+    private final class Connection implements FeedSession.Listener {
+        private final FeedSession session = dial.apply(this);
+        private boolean open;
+        private boolean ended;
+
+        @Override
+        public void opened() {
+            if (!ended) {
+                open = true;
+                checksLeft = FIRST_BATCH_CHECKS;
+                subscribe();
+            }
+        }
+
+        @Override
+        public void reset(int key, FeedSession.SymbolState state) {
+            if (open) {
+                feed.reset(
+                        key,
+                        switch (state) {
+                            case OPEN -> Book.State.OPEN;
+                            case CLOSED -> Book.State.CLOSED;
+                            case UNLISTED -> Book.State.UNLISTED;
+                        });
+            }
+        }
+
+        @Override
+        public void level(int key, boolean bid, int price, long size) {
+            if (open) {
+                feed.level(key, bid, price, size);
+            }
+        }
+
+        @Override
+        public void terms(int key, ListingTerms terms) {
+            if (open) {
+                feed.publish(key, terms);
+            }
+        }
+
+        @Override
+        public void halted(boolean halted) {
+            if (open) {
+                LOG.warn("{} says that it {}", feed.venue(), halted ? "has halted" : "trades again");
+                feed.halt(halted);
+            }
+        }
+
+        @Override
+        public void caughtUp(long venueMicros) {
+            if (open) {
+                checksLeft = SILENT_CHECKS;
+                feed.caughtUp(venueMicros);
+            }
+        }
+
+        @Override
+        public void closed(String why) {
+            if (ended) {
+                return;
+            }
+            ended = true;
+            open = false;
+            if (feed.live() && !renewing) {
+                host.count(RouterEvent.FEED_BROKE);
+                LOG.warn("The feed of {} broke ({}); no orders go there until it has sent new books", feed.venue(), why);
+            }
+            renewing = false;
+            subscribed = 0;
+            feed.broke();
+            loop.schedule(REDIAL_NS, () -> current = new Connection());
+        }
+
+        /** It does not wait for the adapter, whose threads may be the very thing that is stuck. */
+        void close() {
+            open = false;
+            session.close();
+            loop.execute(() -> closed("closed by this end"));
+        }
     }
 }

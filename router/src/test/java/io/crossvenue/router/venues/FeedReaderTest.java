@@ -31,6 +31,8 @@ class FeedReaderTest {
     private final Map<String, Integer> keys = new HashMap<>();
     private Desk desk = Desk.EMPTY;
     private FeedReader reader;
+    private FeedSession.Listener newest;
+    private boolean confirmsClose = true;
     private int dials;
 
     @BeforeEach
@@ -41,9 +43,9 @@ class FeedReaderTest {
         change(new DeskChange.PutVenues(List.of(new VenueTerms("alder", Finality.ORDERED, 100, 100, 0, free))));
         list("other", "OTHER");
         list("C", "S0");
-        reader.opened();
-        reader.reset(keys.get("OTHER"), FeedSession.SymbolState.OPEN);
-        reader.caughtUp(1);
+        newest.opened();
+        newest.reset(keys.get("OTHER"), FeedSession.SymbolState.OPEN);
+        newest.caughtUp(1);
     }
 
     @Test
@@ -51,8 +53,8 @@ class FeedReaderTest {
         Book old = market.books("C").get(0);
 
         list("C", "S1");
-        reader.reset(keys.get("S0"), FeedSession.SymbolState.UNLISTED);
-        reader.reset(keys.get("S1"), FeedSession.SymbolState.CLOSED);
+        newest.reset(keys.get("S0"), FeedSession.SymbolState.UNLISTED);
+        newest.reset(keys.get("S1"), FeedSession.SymbolState.CLOSED);
 
         assertThat(market.books("other").get(0).state()).isEqualTo(Book.State.OPEN);
         assertThat(market.books("C").get(0).state()).isEqualTo(Book.State.CLOSED);
@@ -66,14 +68,40 @@ class FeedReaderTest {
             list("C", "S" + n);
         }
         world.runFor(Duration.ofMillis(60));
-        reader.opened();
-        reader.reset(keys.get("S1001"), FeedSession.SymbolState.OPEN);
+        newest.opened();
+        newest.reset(keys.get("S1001"), FeedSession.SymbolState.OPEN);
 
         assertThat(dials).isEqualTo(2);
         assertThat(keys).containsOnlyKeys("OTHER", "S1001");
         assertThat(market.feed("alder").books()).hasSize(2);
         assertThat(market.books("C").get(0).state()).isEqualTo(Book.State.OPEN);
         assertThat(world.counts()).doesNotContainKey("RouterEvent.FEED_BROKE");
+    }
+
+    @Test
+    void whatAnAdapterSaysAfterItHasClosedIsIgnored() {
+        FeedSession.Listener old = newest;
+        int key = keys.get("OTHER");
+
+        old.closed("the socket dropped");
+        old.reset(key, FeedSession.SymbolState.OPEN);
+        old.caughtUp(2);
+        old.closed("and so did its other thread");
+        world.runFor(Duration.ofMillis(60));
+
+        assertThat(market.feed("alder").live()).isFalse();
+        assertThat(market.books("other").get(0).state()).isEqualTo(Book.State.AWAITED);
+        assertThat(dials).isEqualTo(2);
+    }
+
+    @Test
+    void aSilentFeedIsReplacedEvenIfItNeverConfirmsItsClose() {
+        confirmsClose = false;
+
+        world.runFor(Duration.ofSeconds(1));
+
+        assertThat(market.feed("alder").live()).isFalse();
+        assertThat(dials).isEqualTo(2);
     }
 
     private void list(String contract, String symbol) {
@@ -89,6 +117,7 @@ class FeedReaderTest {
 
     private FeedSession dial(FeedSession.Listener listener) {
         dials++;
+        newest = listener;
         keys.clear();
         return new FeedSession() {
             @Override
@@ -98,7 +127,9 @@ class FeedReaderTest {
 
             @Override
             public void close() {
-                listener.closed("closed");
+                if (confirmsClose) {
+listener.closed("closed");
+}
             }
         };
     }
