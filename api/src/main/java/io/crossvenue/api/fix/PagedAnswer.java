@@ -30,8 +30,8 @@ final class PagedAnswer {
     }
 
     /** Visits orders, newest first, until there are no more or the visitor returns false. */
-    void walk(boolean openOnly, Predicate<Order> client, Runnable then) {
-        page(openOnly, Cursor.START, client, then);
+    void walk(boolean openOnly, Predicate<Order> visitor, Runnable then) {
+        page(openOnly, Cursor.START, visitor, then);
     }
 
     void add(Line line) {
@@ -50,15 +50,15 @@ final class PagedAnswer {
         return lines;
     }
 
-    private void page(boolean openOnly, Cursor from, Predicate<Order> client, Runnable then) {
+    private void page(boolean openOnly, Cursor from, Predicate<Order> visitor, Runnable then) {
         if (sessionContext.sink().crowded()) {
-            sessionContext.calls().tasks().later(CROWDED_WAIT_NS, () -> page(openOnly, from, client, then));
+            sessionContext.calls().tasks().later(CROWDED_WAIT_NS, () -> page(openOnly, from, visitor, then));
             return;
         }
         Consumer<Front.Page> visit = page -> {
             Cursor next = page.next();
-            if (page.orders().stream().allMatch(client) && next != null) {
-                sessionContext.calls().tasks().soon(() -> page(openOnly, next, client, then));
+            if (page.orders().stream().allMatch(visitor) && next != null) {
+                sessionContext.calls().tasks().soon(() -> page(openOnly, next, visitor, then));
             } else {
                 then.run();
             }

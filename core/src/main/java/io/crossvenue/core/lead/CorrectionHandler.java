@@ -106,7 +106,7 @@ final class CorrectionHandler {
         String childId = stray.child().id();
         gateways.apply(stray.child().venue())
                 .strays()
-                .chase(VenueOrder.of(stray.terms(), stray.child()), new StrayPoller.Owner() {
+                .poll(VenueOrder.of(stray.terms(), stray.child()), new StrayPoller.Owner() {
                     @Override
                     public boolean stillWanted() {
                         if (time.wallMicros() - stray.sinceMicros() > STRAY_LIFE_MICROS) {

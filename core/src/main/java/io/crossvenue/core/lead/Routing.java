@@ -42,7 +42,7 @@ final class Routing {
     private final Liquidity liquidity;
     private final OrderScheduler scheduler;
     private final RestingPlacement resting;
-    private final ChildPlanner aim;
+    private final ChildPlanner childPlanner;
     private final SteppingAside aside;
     private final Tactics tactics;
     private final Time time;
@@ -64,8 +64,8 @@ final class Routing {
         this.events = events;
         scheduler = new OrderScheduler(proposals, liquidity, tactics, time, again);
         resting = new RestingPlacement(liquidity, proposals, time);
-        aim = new ChildPlanner(liquidity, tactics);
-        aside = new SteppingAside(proposals, liquidity, aim, time, events, again);
+        childPlanner = new ChildPlanner(liquidity, tactics);
+        aside = new SteppingAside(proposals, liquidity, childPlanner, time, events, again);
         survey = new MarketSurvey(proposals, liquidity, aside, tactics);
         recalls = new ChildRecalls(proposals, liquidity, scheduler, resting, aside, time, events);
         ends = new ChildEnds(proposals, liquidity, scheduler, resting, aside, time);
@@ -161,7 +161,7 @@ final class Routing {
     }
 
     private void take(Order order, OrderWork work, long wanted, SteppingAside.Choice choice) {
-        for (ChildPlanner.Shot shot : aim.round(order, wanted, choice.offers())) {
+        for (ChildPlanner.Shot shot : childPlanner.round(order, wanted, choice.offers())) {
             Book book = shot.leg().book();
             // A child that tries a failing venue makes the others that fail wait their turn.
             if (work.backoff.allows(book.venue(), time.nowNs()) || !OrderWork.patient(order.terms())) {
@@ -211,7 +211,7 @@ final class Routing {
         if (OrderWork.patient(order.terms())) {
             // New size wakes it, but a claim that runs out changes no book.
             scheduler.later(order, work, liquidity.awaitsFeeds(order) ? Math.min(RETRY_NS, leftNs) : leftNs);
-        } else if (leftNs > 0 && aim.worthAnotherLook(order, proposals.atMicros())) {
+        } else if (leftNs > 0 && childPlanner.worthAnotherLook(order, proposals.atMicros())) {
             scheduler.later(order, work, RETRY_NS);
         } else if (hasOpenChild(order)) {
             return;

@@ -52,7 +52,7 @@ final class SteppingAside {
 
     private final Proposals proposals;
     private final Liquidity liquidity;
-    private final ChildPlanner aim;
+    private final ChildPlanner childPlanner;
     private final Time time;
     private final Consumer<RoutingEvent> events;
     private final LongConsumer attend;
@@ -80,13 +80,13 @@ final class SteppingAside {
     SteppingAside(
             Proposals proposals,
             Liquidity liquidity,
-            ChildPlanner aim,
+            ChildPlanner childPlanner,
             Time time,
             Consumer<RoutingEvent> events,
             LongConsumer attend) {
         this.proposals = proposals;
         this.liquidity = liquidity;
-        this.aim = aim;
+        this.childPlanner = childPlanner;
         this.time = time;
         this.events = events;
         this.attend = attend;
@@ -232,7 +232,7 @@ final class SteppingAside {
     private List<Offer> worthIt(List<Offer> offers, Offer all, Terms terms, long wanted) {
         Book book = all.book();
         List<Offer> plain = split(offers, terms, wanted);
-        long delayMicros = passesOwn(book) || !terms.immediate() ? 0 : aim.roundTripMicros(book, wanted);
+        long delayMicros = passesOwn(book) || !terms.immediate() ? 0 : childPlanner.roundTripMicros(book, wanted);
         List<Offer> best = offers;
         long bestWorth = worthMicros(plain, terms);
         long mostGainMicros = worthMicros(split(with(offers, all), terms, wanted), terms) - bestWorth - delayMicros;

@@ -102,13 +102,13 @@ final class CorrectionMerge {
 
     /** The standing trade with the execution's id, or else the operator's only one, if it has the same size. */
     private @Nullable Fill counterpart(Execution execution) {
-        List<Fill> restingOrders = restingOrders();
-        for (Fill trade : restingOrders) {
+        List<Fill> netFills = netFills();
+        for (Fill trade : netFills) {
             if (trade.execId().equals(execution.execId())) {
                 return trade;
             }
         }
-        List<Fill> given = restingOrders.stream().filter(this::byHand).toList();
+        List<Fill> given = netFills.stream().filter(this::byHand).toList();
         return given.size() == 1
                         && given.get(0).size() == execution.size()
                         && draft.fill(child.id(), execution.execId()) == null
@@ -122,13 +122,13 @@ final class CorrectionMerge {
         if (left <= 0) {
             return;
         }
-        List<Fill> restingOrders = restingOrders();
-        restingOrders.removeIf(trade -> !trade.execId().equals(execId) && !child.settledByHand());
-        restingOrders.sort(Comparator.comparing((Fill trade) -> !trade.execId().equals(execId))
+        List<Fill> netFills = netFills();
+        netFills.removeIf(trade -> !trade.execId().equals(execId) && !child.settledByHand());
+        netFills.sort(Comparator.comparing((Fill trade) -> !trade.execId().equals(execId))
                 .thenComparing(trade -> !byHand(trade)));
-        for (int i = 0; i < restingOrders.size() && left > 0; i++) {
+        for (int i = 0; i < netFills.size() && left > 0; i++) {
             Fill taken = part(
-                    restingOrders.get(i), Math.min(left, restingOrders.get(i).size()));
+                    netFills.get(i), Math.min(left, netFills.get(i).size()));
             add(Kind.BUST, id, taken, venueAtMicros);
             left -= taken.size();
         }
@@ -175,10 +175,10 @@ final class CorrectionMerge {
                 && fill.atMicros() == child.endedAtMicros();
     }
 
-    private List<Fill> restingOrders() {
-        List<Fill> restingOrders = new ArrayList<>(Correction.net(draft.fills, draft.corrections));
-        restingOrders.removeIf(trade -> !trade.childId().equals(child.id()));
-        return restingOrders;
+    private List<Fill> netFills() {
+        List<Fill> netFills = new ArrayList<>(Correction.net(draft.fills, draft.corrections));
+        netFills.removeIf(trade -> !trade.childId().equals(child.id()));
+        return netFills;
     }
 
     private List<Fill> corrections(Kind kind) {

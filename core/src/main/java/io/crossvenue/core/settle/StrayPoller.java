@@ -22,7 +22,7 @@ public final class StrayPoller {
 
     private final Time time;
     private final StatusPoller poller;
-    private final Map<String, Chase> polls = new LinkedHashMap<>();
+    private final Map<String, Poll> polls = new LinkedHashMap<>();
 
     /** Whoever wants a child chased. */
     public interface Owner {
@@ -35,7 +35,7 @@ public final class StrayPoller {
         void notFound();
     }
 
-    private static final class Chase {
+    private static final class Poll {
         final VenueOrder venueOrder;
         final Owner owner;
         final FillCursor fills = new FillCursor();
@@ -48,7 +48,7 @@ public final class StrayPoller {
 
         Time.Alarm alarm = Time.Alarm.NONE;
 
-        Chase(VenueOrder venueOrder, Owner owner) {
+        Poll(VenueOrder venueOrder, Owner owner) {
             this.venueOrder = venueOrder;
             this.owner = owner;
         }
@@ -59,8 +59,8 @@ public final class StrayPoller {
         this.poller = poller;
     }
 
-    public void chase(VenueOrder child, Owner owner) {
-        Chase poll = new Chase(child, owner);
+    public void poll(VenueOrder child, Owner owner) {
+        Poll poll = new Poll(child, owner);
         if (polls.putIfAbsent(child.childId(), poll) == null) {
             restart(poll);
         }
@@ -71,7 +71,7 @@ public final class StrayPoller {
     }
 
     void heard(VenueReport report, Finality finality) {
-        Chase poll = polls.get(report.childId());
+        Poll poll = polls.get(report.childId());
         if (poll == null) {
             return;
         }
@@ -92,7 +92,7 @@ public final class StrayPoller {
         }
     }
 
-    private void notFound(Chase poll, VenueReport.NotFound answer, Finality finality) {
+    private void notFound(Poll poll, VenueReport.NotFound answer, Finality finality) {
         if (answer.queryId() < poll.firstQueryId || answer.queryId() > poll.queryId) {
             return;
         }
@@ -104,13 +104,13 @@ public final class StrayPoller {
         }
     }
 
-    private void restart(Chase poll) {
+    private void restart(Poll poll) {
         poll.sinceNs = time.nowNs();
         poll.alarm.cancel();
         round(poll);
     }
 
-    private void round(Chase poll) {
+    private void round(Poll poll) {
         VenueOrder venueOrder = poll.venueOrder;
         if (!poll.owner.stillWanted()) {
             polls.remove(venueOrder.childId());

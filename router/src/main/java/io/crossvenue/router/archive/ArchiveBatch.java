@@ -15,7 +15,7 @@ import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** One atomic write to the store: orders, the rows that point to them, their holdings and the marks. */
+/** One atomic write to the store: orders, the rows that point to them, their holdings and the position. */
 final class ArchiveBatch {
     private final Tables tables;
     private final List<Change> changes = new ArrayList<>();
@@ -46,7 +46,7 @@ final class ArchiveBatch {
         }
     }
 
-    /** The order's own row stays until its file is discarded, and the marks hide it. */
+    /** The order's own row stays until its file is discarded, and the position hide it. */
     void remove(Order order) {
         byte[] version = Rows.version(order.version());
         for (OrderKey key : order.keys()) {
@@ -70,9 +70,9 @@ final class ArchiveBatch {
         }
     }
 
-    void write(ArchivePosition marks) {
+    void write(ArchivePosition position) {
         holdings.forEach((key, holding) -> changes.add(new Change(Table.GENERAL, key, Codec.encode(holding))));
-        changes.add(new Change(Table.GENERAL, Rows.MARKS, Codec.encode(marks)));
+        changes.add(new Change(Table.GENERAL, Rows.MARKS, Codec.encode(position)));
         tables.write(changes);
     }
 

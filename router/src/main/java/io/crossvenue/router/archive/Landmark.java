@@ -13,30 +13,30 @@ final class Landmark {
     private Landmark() {}
 
     /** Checks the last landmark, and then sets the next. */
-    static void checkAndMove(Tables tables, ArchivePosition marks) {
+    static void checkAndMove(Tables tables, ArchivePosition position) {
         byte[] landmark = tables.get(Table.GENERAL, Rows.LANDMARK);
-        if (landmark != null && isKept(landmark, marks) && tables.get(Table.SERIES, landmark) == null) {
+        if (landmark != null && isKept(landmark, position) && tables.get(Table.SERIES, landmark) == null) {
             throw new Tables.Damaged("the finished order with version " + Rows.longAt(landmark) + " is missing", null);
         }
-        move(tables, marks);
+        move(tables, position);
     }
 
     /** Sets another if there is none, or if its order has been removed for its age. */
-    static void renew(Tables tables, ArchivePosition marks) {
+    static void renew(Tables tables, ArchivePosition position) {
         byte[] landmark = tables.get(Table.GENERAL, Rows.LANDMARK);
-        if (landmark == null || !isKept(landmark, marks)) {
-            move(tables, marks);
+        if (landmark == null || !isKept(landmark, position)) {
+            move(tables, position);
         }
     }
 
-    private static void move(Tables tables, ArchivePosition marks) {
-        byte[] newest = Rows.version(marks.through());
-        if (isKept(newest, marks) && tables.get(Table.SERIES, newest) != null) {
+    private static void move(Tables tables, ArchivePosition position) {
+        byte[] newest = Rows.version(position.through());
+        if (isKept(newest, position) && tables.get(Table.SERIES, newest) != null) {
             tables.write(List.of(new Change(Table.GENERAL, Rows.LANDMARK, newest)));
         }
     }
 
-    private static boolean isKept(byte[] version, ArchivePosition marks) {
-        return Rows.longAt(version) > marks.removedThrough();
+    private static boolean isKept(byte[] version, ArchivePosition position) {
+        return Rows.longAt(version) > position.removedThrough();
     }
 }

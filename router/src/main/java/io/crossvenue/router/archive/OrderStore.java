@@ -29,7 +29,7 @@ public final class OrderStore implements FinishedOrders, AutoCloseable {
     private static final byte[] END = Rows.version(Long.MAX_VALUE);
 
     private final Tables tables;
-    private volatile ArchivePosition marks;
+    private volatile ArchivePosition position;
 
     /** Opens the store in a folder, or a new one if it is empty. */
     public interface Factory {
@@ -41,8 +41,8 @@ public final class OrderStore implements FinishedOrders, AutoCloseable {
         try {
             checkFormat(tables);
             byte[] saved = tables.get(Table.GENERAL, Rows.MARKS);
-            marks = saved == null ? ArchivePosition.NEW : Codec.decode(saved, ArchivePosition.class);
-            Landmark.checkAndMove(tables, marks);
+            position = saved == null ? ArchivePosition.NEW : Codec.decode(saved, ArchivePosition.class);
+            Landmark.checkAndMove(tables, position);
             tables.sync(); // A process that was killed leaves writes that can be read, and could still be lost.
         } catch (RuntimeException e) {
             tables.close();
@@ -52,13 +52,13 @@ public final class OrderStore implements FinishedOrders, AutoCloseable {
 
     /** Every order through this version has been written. */
     public long through() {
-        return marks.through();
+        return position.through();
     }
 
     /** Writes the shard's next finished orders, in version order. Those that it already has are passed over. */
     public void append(List<Order> finished) {
         ArchiveBatch batch = new ArchiveBatch(tables);
-        ArchivePosition next = marks;
+        ArchivePosition next = position;
         for (Order order : finished) {
             if (order.version() > next.through()) {
                 batch.add(order, OrderRow.row(next.clockMillis(), Codec.encode(order)));
@@ -101,7 +101,7 @@ public final class OrderStore implements FinishedOrders, AutoCloseable {
 
     @Override
     public List<Order> after(long afterVersion, int limit) {
-        byte[] from = Rows.above(Rows.version(Math.max(afterVersion, marks.removedThrough())));
+        byte[] from = Rows.above(Rows.version(Math.max(afterVersion, position.removedThrough())));
         return list(Table.SERIES, from, END, limit, OrderRow::order);
     }
 
@@ -115,13 +115,13 @@ public final class OrderStore implements FinishedOrders, AutoCloseable {
         tables.close();
     }
 
-    ArchivePosition marks() {
-        return marks;
+    ArchivePosition position() {
+        return position;
     }
 
     /** Moves the store's clock on, and removes one page of the orders that are then too old. Returns how many. */
     int age(long elapsedMillis, long retentionMillis) {
-        ArchivePosition now = marks.later(elapsedMillis);
+        ArchivePosition now = position.later(elapsedMillis);
         List<Order> old = new ArrayList<>();
         tables.scan(Table.SERIES, Rows.above(Rows.version(now.removedThrough())), END, (version, row) -> {
             boolean expired = now.clockMillis() - OrderRow.stampMillis(row) > retentionMillis;
@@ -133,17 +133,17 @@ public final class OrderStore implements FinishedOrders, AutoCloseable {
                 batch,
                 old.isEmpty() ? now : now.withoutThrough(old.get(old.size() - 1).version()));
         if (!old.isEmpty()) {
-            tables.sync(); // Else a power cut could bring back marks that promise the discarded rows.
-            tables.discardBelow(Rows.version(marks.removedThrough()));
+            tables.sync(); // Else a power cut could bring back a position that promises the discarded rows.
+            tables.discardBelow(Rows.version(position.removedThrough()));
         }
-        Landmark.renew(tables, marks);
+        Landmark.renew(tables, position);
         return old.size();
     }
 
     /** The next orders for a peer that has those through {@code after}. */
     ArchiveMessage.Orders ordersPage(long after) {
         while (true) {
-            ArchivePosition before = marks;
+            ArchivePosition before = position;
             long from = Math.max(after, before.wholeAfter());
             List<ArchiveMessage.Aged> orders = new ArrayList<>();
             long[] through = {Math.max(from, before.through())};
@@ -157,7 +157,7 @@ public final class OrderStore implements FinishedOrders, AutoCloseable {
                 }
                 return bytes[0] < PAGE_BYTES;
             });
-            if (marks.removedThrough() <= from) { // Otherwise rows may have been discarded just before the scan.
+            if (position.removedThrough() <= from) { // Otherwise rows may have been discarded just before the scan.
                 return new ArchiveMessage.Orders(from, through[0], orders);
             }
         }
@@ -168,20 +168,20 @@ public final class OrderStore implements FinishedOrders, AutoCloseable {
         ArchiveBatch batch = new ArchiveBatch(tables);
         for (ArchiveMessage.Aged aged : page.orders()) {
             Order order = Codec.decode(aged.order(), Order.class);
-            if (order.version() > marks.through()) {
-                batch.add(order, OrderRow.row(marks.clockMillis() - aged.millis(), aged.order()));
+            if (order.version() > position.through()) {
+                batch.add(order, OrderRow.row(position.clockMillis() - aged.millis(), aged.order()));
             }
         }
-        write(batch, marks.skippedThrough(page.after()).storedThrough(page.through()));
+        write(batch, position.skippedThrough(page.after()).storedThrough(page.through()));
     }
 
     /** Goes on without the orders from this store's end through the version, and without their part of the holdings. */
     void acceptLoss(long through) {
-        write(new ArchiveBatch(tables), marks.withLossThrough(through));
+        write(new ArchiveBatch(tables), position.withLossThrough(through));
     }
 
     ArchiveMessage.Holdings holdingsPage(byte[] from) {
-        long through = marks.through();
+        long through = position.through();
         List<ArchiveMessage.Held> page = new ArrayList<>();
         tables.scan(Table.GENERAL, from, Rows.HOLDINGS_END, (key, holding) -> {
             page.add(new ArchiveMessage.Held(key, Codec.decode(holding, Holding.class)));
@@ -196,12 +196,12 @@ public final class OrderStore implements FinishedOrders, AutoCloseable {
     void accept(ArchiveMessage.Holdings page) {
         ArchiveBatch batch = new ArchiveBatch(tables);
         page.holdings().forEach(held -> batch.merge(held.key(), old -> held.holding()));
-        write(batch, marks);
+        write(batch, position);
     }
 
     private void write(ArchiveBatch batch, ArchivePosition next) {
         batch.write(next);
-        marks = next;
+        position = next;
     }
 
     private List<Order> list(Table table, byte[] from, byte[] to, int limit, Function<byte[], @Nullable Order> read) {
@@ -221,7 +221,7 @@ public final class OrderStore implements FinishedOrders, AutoCloseable {
     /** Null also for an order that was removed after the row that points to it was read. */
     private @Nullable Order at(byte @Nullable [] version) {
         byte[] row = version == null ? null : tables.get(Table.SERIES, version);
-        if (version != null && row == null && Rows.longAt(version) > marks.removedThrough()) {
+        if (version != null && row == null && Rows.longAt(version) > position.removedThrough()) {
             throw new Tables.Damaged("the finished order with version " + Rows.longAt(version) + " is missing", null);
         }
         return row == null ? null : OrderRow.order(row);

@@ -151,7 +151,7 @@ public final class ShardArchive implements Archive {
 
     @Override
     public boolean hasRemovedOrders() {
-        return store.marks().wholeAfter() > 0;
+        return store.position().wholeAfter() > 0;
     }
 
     @Override
@@ -253,8 +253,8 @@ public final class ShardArchive implements Archive {
     }
 
     private ArchiveMessage.Standing standing() {
-        ArchivePosition marks = store.marks();
-        return new ArchiveMessage.Standing(synced, marks.wholeAfter(), marks.lostThrough());
+        ArchivePosition position = store.position();
+        return new ArchiveMessage.Standing(synced, position.wholeAfter(), position.lostThrough());
     }
 
     private final class FromFellows implements ArchivePeers.Listener {
