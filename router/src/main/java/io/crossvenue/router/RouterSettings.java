@@ -4,6 +4,7 @@ import io.crossvenue.adapter.VenueAdapter;
 import io.crossvenue.adapter.VenueAddress;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.VenueTerms;
+import io.crossvenue.core.venue.Guarantees;
 import io.crossvenue.platform.Tls;
 import io.crossvenue.replication.Membership;
 import io.crossvenue.replication.Options;
@@ -40,5 +41,9 @@ public record RouterSettings(
             VenueTerms terms,
             VenueAdapter adapter,
             VenueAddress address,
-            @Nullable Tls tls) {}
+            @Nullable Tls tls) {
+        public Guarantees guarantees() {
+            return adapter.guarantees();
+        }
+    }
 }

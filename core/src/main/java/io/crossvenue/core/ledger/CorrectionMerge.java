@@ -127,8 +127,7 @@ final class CorrectionMerge {
         netFills.sort(Comparator.comparing((Fill trade) -> !trade.execId().equals(execId))
                 .thenComparing(trade -> !byHand(trade)));
         for (int i = 0; i < netFills.size() && left > 0; i++) {
-            Fill taken = part(
-                    netFills.get(i), Math.min(left, netFills.get(i).size()));
+            Fill taken = part(netFills.get(i), Math.min(left, netFills.get(i).size()));
             add(Kind.BUST, id, taken, venueAtMicros);
             left -= taken.size();
         }

@@ -154,7 +154,8 @@ public final class FeedReader {
             open = false;
             if (feed.live() && !renewing) {
                 host.count(RouterEvent.FEED_BROKE);
-                LOG.warn("The feed of {} broke ({}); no orders go there until it has sent new books", feed.venue(), why);
+                LOG.warn(
+                        "The feed of {} broke ({}); no orders go there until it has sent new books", feed.venue(), why);
             }
             renewing = false;
             subscribed = 0;

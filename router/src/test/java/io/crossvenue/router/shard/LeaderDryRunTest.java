@@ -15,10 +15,13 @@ class LeaderDryRunTest {
 
         Collection<Order> finished = LeaderDryRun.run().orders().finished();
 
-        assertThat(finished.stream().filter(order -> order.status() == Status.FILLED && order.children().size() > 2))
+        assertThat(finished.stream()
+                        .filter(order -> order.status() == Status.FILLED
+                                && order.children().size() > 2))
                 .hasSizeGreaterThan(orders / 2);
         assertThat(finished.stream().filter(order -> !order.terms().immediate()))
                 .hasSizeGreaterThan(orders / 5)
-                .allMatch(order -> order.status() == Status.CANCELLED && !order.children().isEmpty());
+                .allMatch(order ->
+                        order.status() == Status.CANCELLED && !order.children().isEmpty());
     }
 }

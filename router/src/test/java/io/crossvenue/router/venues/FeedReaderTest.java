@@ -128,8 +128,8 @@ class FeedReaderTest {
             @Override
             public void close() {
                 if (confirmsClose) {
-listener.closed("closed");
-}
+                    listener.closed("closed");
+                }
             }
         };
     }

@@ -97,7 +97,7 @@ final class OwnRouter implements LocalRouter, LocalRouter.FaultHooks {
     public @Nullable Guarantees guarantees(String venue) {
         return venues.stream()
                 .filter(each -> each.terms().name().equals(venue))
-                .map(each -> each.adapter().guarantees())
+                .map(RouterSettings.VenueEndpoint::guarantees)
                 .findFirst()
                 .orElse(null);
     }

@@ -1,7 +1,5 @@
 package io.crossvenue.server.process;
 
-import io.crossvenue.router.shard.LeaderDryRun;
-
 import io.crossvenue.api.ApiThread;
 import io.crossvenue.api.fix.FixAcceptor;
 import io.crossvenue.api.http.Capacity;
@@ -16,6 +14,7 @@ import io.crossvenue.platform.real.RealHost;
 import io.crossvenue.router.RouterSettings;
 import io.crossvenue.router.archive.OrderStore;
 import io.crossvenue.router.node.Router;
+import io.crossvenue.router.shard.LeaderDryRun;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
