@@ -33,8 +33,11 @@ We do the first two. The check protects the operator, and the ledger protects th
 or removing and adding would get round the rule.
 
 The check also asks every shard whether a symbol that a contract gains has another contract's live child. When the symbol was given
-up in an earlier edit this has no race, since no new child can go there. When one edit moves it, an order that slips past the check
-can have a child on it for the time of one cancel, while the new contract already trades there.
+up in an earlier edit this has no race, since no new child can go there. When one edit moved it, an order that slipped past the
+check could have a child on it for the time of one cancel, while the new contract already traded there. So an upload now goes in two stages,
+giving and then taking, with the check made again between them. A contract that does both, as in a swap, has a stand-in symbol meanwhile.
+That costs a swap its single revision. We preferred it to freezing the givers, because sending the file again mends an upload that was cut
+short, while it could not tell its own kill switch from an operator's.
 
 ## A repeated `issue-key`
 

@@ -82,8 +82,9 @@ final class ListingCalls {
         Desk basis = editor.desk();
         return new Upload<Contract>(editor, call, DeskChange.PutContracts::new)
                 .save(
-                        csv -> SymbolOrder.giversFirst(basis, DeskCsv.contracts(csv, venueNames(basis), basis)),
+                        csv -> DeskCsv.contracts(csv, venueNames(basis), basis),
                         (desk, row) -> row.equals(desk.contract(row.name())),
+                        rows -> SymbolMoves.stages(basis, rows),
                         rows -> editor.checkListings(basis, rows));
     }
 

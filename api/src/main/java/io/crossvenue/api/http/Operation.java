@@ -35,7 +35,9 @@ record Operation(String id, Access access, Capacity.@Nullable Pool pool, int bod
          * An operator; or, while no leader has told this router of any keys, whoever can read its data folder.
          * Otherwise nobody could help a cluster that cannot elect a leader without help.
          */
-        RESCUER
+        RESCUER,
+        /** An operator; or whoever can read this router's data folder, since every operator's key may be lost. */
+        KEY_ISSUER
     }
 
     /** Runs on the loop. It may throw a {@link Refusal} or a {@link Problem}, or fail with one. */

@@ -29,6 +29,8 @@ import org.slf4j.LoggerFactory;
 final class RequestGate implements Handler<RoutingContext> {
     private static final Logger LOG = LoggerFactory.getLogger(RequestGate.class);
 
+    private static final String USE_RESCUE_KEY =
+            "use the key that this router has just written to " + LocalRouter.RESCUE_KEY_FILE + " in its data folder";
     private static final int MIB = 1 << 20;
     private static final String WRONG_KEY = "the key is unknown, or has been revoked";
     private static final String KEY_NOT_HEARD_OF =
@@ -81,7 +83,8 @@ final class RequestGate implements Handler<RoutingContext> {
                 if (operation.access() != Operation.Access.RESCUER
                         && front.ready()
                         && front.desk().revision() > 0
-                        && front.desk().traderWithKeyHash(keyHash) == null) {
+                        && front.desk().traderWithKeyHash(keyHash) == null
+                        && !issuesWithRescueKey()) {
                     refuseUnknownKey();
                     return;
                 }
@@ -104,7 +107,7 @@ final class RequestGate implements Handler<RoutingContext> {
                     .confirmDesk()
                     .whenComplete((desk, failure) -> fail(
                             failure == null && desk.traderWithKeyHash(keyHash) == null
-                                    ? new Problem(401, WRONG_KEY)
+                                    ? wrongKey()
                                     : new Problem(503, KEY_NOT_HEARD_OF)));
         }
 
@@ -116,6 +119,9 @@ final class RequestGate implements Handler<RoutingContext> {
             } catch (Refusal full) {
                 if (operation.pool() != null && !trader.operator()) {
                     context.response().putHeader(HttpHeaders.CONNECTION, HttpHeaders.CLOSE);
+                    // The header alone closes nothing. Closing before the body has been read could lose the answer.
+                    context.request()
+                            .endHandler(unused -> context.request().connection().close());
                     throw full;
                 }
             }
@@ -138,20 +144,28 @@ final class RequestGate implements Handler<RoutingContext> {
                         "this router has not reached a leader yet, so it cannot check keys; GET /v1/status says what it waits for");
             } else if (trader == null && !apiThread.front().ready()) {
                 throw new Problem(503, KEY_NOT_HEARD_OF);
+            } else if (trader == null && issuesWithRescueKey()) {
+                return rescuer();
             } else if (trader == null) {
-                throw new Problem(401, WRONG_KEY);
+                throw wrongKey();
             } else if (operation.access() != Operation.Access.TRADER && !trader.operator()) {
                 throw new Problem(403, "this call needs an operator's key");
             }
             return trader;
         }
 
+        private boolean issuesWithRescueKey() {
+            return operation.access() == Operation.Access.KEY_ISSUER && keyHash.equals(local.rescueKeyHash());
+        }
+
+        private Problem wrongKey() {
+            boolean rescuable = operation.access() == Operation.Access.KEY_ISSUER;
+            return new Problem(401, WRONG_KEY + (rescuable ? "; if no operator has a key, " + USE_RESCUE_KEY : ""));
+        }
+
         private Trader rescuer() {
             if (!keyHash.equals(local.rescueKeyHash())) {
-                throw new Problem(
-                        401,
-                        "with no leader, operators' keys cannot be checked: use the key that this router has just written to "
-                                + LocalRouter.RESCUE_KEY_FILE + " in its data folder");
+                throw new Problem(401, "with no leader, operators' keys cannot be checked: " + USE_RESCUE_KEY);
             }
             return new Trader(LocalRouter.RESCUE_KEY_FILE, true, List.of(keyHash), Limits.UNSET);
         }

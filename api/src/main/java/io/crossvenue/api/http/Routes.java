@@ -120,7 +120,10 @@ final class Routes {
         operator(GET, "/traders", "listTraders", traders::list);
         upload("/v1/admin/traders", "uploadTraders", traders::upload);
         operator(PUT, "/traders/:trader", "putTrader", traders::put);
-        operator(POST, "/traders/:trader/keys", "issueKey", traders::issueKey);
+        add(
+                POST,
+                "/v1/admin/traders/:trader/keys",
+                new Operation("issueKey", Access.KEY_ISSUER, null, BODY_BYTES_MAX, traders::issueKey));
         operator(DELETE, "/traders/:trader/keys", "revokeAllKeys", traders::revokeAllKeys);
         operator(DELETE, "/traders/:trader/keys/:keyId", "revokeKey", traders::revokeKey);
     }

@@ -53,12 +53,19 @@ final class TraderCalls {
     CompletableFuture<HttpAnswer> upload(HttpCall call) {
         Desk desk = editor.desk();
         return new Upload<Trader>(editor, call, DeskChange.PutTraders::new)
-                .save(csv -> DeskCsv.traders(csv, desk), TraderCalls::unchanged, CompletableFuture::completedFuture);
+                .save(
+                        csv -> DeskCsv.traders(csv, desk),
+                        TraderCalls::unchanged,
+                        List::of,
+                        CompletableFuture::completedFuture);
     }
 
     /** A caller that makes the key itself, and sends its hash, can repeat the call without making a second key. */
     CompletableFuture<HttpAnswer> issueKey(HttpCall call) {
         String trader = call.path("trader");
+        if (!call.keyValidIn(editor.desk())) {
+            requireOperator(trader);
+        }
         JsonFields body = call.bytes().length == 0 ? null : call.body("keyHash");
         String given = (body != null && body.has("keyHash")) ? Keys.checkedHash(body.text("keyHash")) : null;
         String key = given == null ? Keys.newKey() : "";
@@ -79,6 +86,20 @@ final class TraderCalls {
                     }
                     throw Problem.of(failure);
                 });
+    }
+
+    /** The rescue key only lets an operator back in. All else is then done in that operator's name. */
+    private void requireOperator(String name) {
+        List<String> operators = editor.desk().traders().stream()
+                .filter(Trader::operator)
+                .map(Trader::name)
+                .toList();
+        if (!operators.contains(name)) {
+            throw new Problem(
+                    403,
+                    LocalRouter.RESCUE_KEY_FILE + " can issue a key only to an operator: "
+                            + String.join(", ", operators));
+        }
     }
 
     CompletableFuture<HttpAnswer> revokeAllKeys(HttpCall call) {

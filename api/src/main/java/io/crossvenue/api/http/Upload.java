@@ -22,7 +22,9 @@ final class Upload<T> {
     private final Function<List<T>, DeskChange> put;
     private final Desk before;
 
-    private record Plan<T>(int rows, List<T> changed, List<DeskChange> steps) {}
+    private record Plan<T>(int rows, List<T> changed, List<Stage<T>> stages) {}
+
+    private record Stage<T>(List<T> rows, List<DeskChange> steps) {}
 
     Upload(DeskEditor editor, HttpCall call, Function<List<T>, DeskChange> put) {
         this.editor = editor;
@@ -31,27 +33,40 @@ final class Upload<T> {
         this.before = editor.desk();
     }
 
-    /** {@code check} may refuse the changed rows before any is saved. */
+    /**
+     * @param split divides the changed rows into stages, which are saved in turn
+     * @param check may refuse the changed rows before any is saved, and those of each later stage before that is
+     */
     CompletableFuture<HttpAnswer> save(
             Function<byte[], List<T>> reader,
             BiPredicate<Desk, T> alreadyHas,
+            Function<List<T>, List<List<T>>> split,
             Function<List<T>, CompletableFuture<?>> check) {
         return call.offLoop(() -> {
                     List<T> rows = reader.apply(call.bytes());
                     List<T> changed = rows.stream()
                             .filter(row -> !alreadyHas.test(before, row))
                             .toList();
-                    return new Plan<>(rows.size(), changed, steps(changed));
+                    after(before, put.apply(changed));
+                    return new Plan<>(rows.size(), changed, stages(split.apply(changed)));
                 })
-                .thenCompose(plan -> check.apply(plan.changed()).thenCompose(checked -> carryOut(plan)));
+                .thenCompose(plan -> check.apply(plan.changed()).thenCompose(checked -> carryOut(plan, check)));
     }
 
-    /** A step grows until it holds all of the rows that are valid only together, such as contracts that swap symbols. */
-    private List<DeskChange> steps(List<T> changed) {
-        DeskChange whole = put.apply(changed);
-        after(before, whole);
-        List<DeskChange> steps = new ArrayList<>();
+    private List<Stage<T>> stages(List<List<T>> split) {
+        List<Stage<T>> stages = new ArrayList<>();
         Desk desk = before;
+        for (List<T> rows : split) {
+            stages.add(new Stage<>(rows, steps(desk, rows)));
+            desk = after(desk, put.apply(rows));
+        }
+        return stages;
+    }
+
+    /** A step grows until it holds all of the rows that are valid only together, such as traders who swap roles. */
+    private List<DeskChange> steps(Desk start, List<T> changed) {
+        List<DeskChange> steps = new ArrayList<>();
+        Desk desk = start;
         int rows = DeskChanges.SLICE_ROWS;
         for (int from = 0; from < changed.size(); ) {
             int to = Math.min(from + rows, changed.size());
@@ -63,7 +78,7 @@ final class Upload<T> {
                 rows = DeskChanges.SLICE_ROWS;
             } catch (Refusal e) {
                 if (to == changed.size()) {
-                    return List.of(whole);
+                    return List.of(put.apply(changed));
                 }
                 rows *= 2;
             }
@@ -71,21 +86,31 @@ final class Upload<T> {
         return steps;
     }
 
-    private CompletableFuture<HttpAnswer> carryOut(Plan<T> plan) {
+    private CompletableFuture<HttpAnswer> carryOut(Plan<T> plan, Function<List<T>, CompletableFuture<?>> check) {
         CompletableFuture<Desk> saved = CompletableFuture.completedFuture(before);
-        for (DeskChange step : plan.steps()) {
-            saved = saved.thenCompose(desk -> editor.amend(call, desk, step).exceptionally(failure -> {
-                Problem problem = Problem.of(failure);
-                throw desk.revision() == before.revision()
-                        ? problem
-                        : new Problem(504, "part of the file is saved, so send it again: " + problem.getMessage());
-            }));
+        for (int index = 0; index < plan.stages().size(); index++) {
+            Stage<T> stage = plan.stages().get(index);
+            if (index > 0) {
+                saved = then(saved, desk -> check.apply(stage.rows()).thenApply(checked -> desk));
+            }
+            for (DeskChange step : stage.steps()) {
+                saved = then(saved, desk -> editor.amend(call, desk, step));
+            }
         }
         return saved.thenApply(last -> HttpAnswer.ok(
                 last,
                 (out, desk) -> out.number("rows", plan.rows())
                         .number("changed", plan.changed().size())
                         .number("revision", desk.revision())));
+    }
+
+    private CompletableFuture<Desk> then(CompletableFuture<Desk> saved, Function<Desk, CompletableFuture<Desk>> next) {
+        return saved.thenCompose(desk -> next.apply(desk).exceptionally(failure -> {
+            Problem problem = Problem.of(failure);
+            throw desk.revision() == before.revision()
+                    ? problem
+                    : new Problem(504, "part of the file is saved, so send it again: " + problem.getMessage());
+        }));
     }
 
     private static Desk after(Desk desk, DeskChange change) {

@@ -104,6 +104,31 @@ class AccessTest {
     }
 
     @Test
+    void theRescueKeyGivesAnOperatorANewKeyAndDoesNothingElse() throws IOException {
+        HttpResponse<String> lost = server.call("POST", "/v1/admin/traders/operator/keys", "a-wrong-key", "");
+        assertThat(lost.statusCode()).isEqualTo(401);
+        assertThat(lost.body()).contains("rescue.key");
+        assertThat(server.call("POST", "/v1/admin/traders/operator/keys", ALICE, "")
+                        .statusCode())
+                .isEqualTo(403);
+        assertThat(server.call("POST", "/v1/admin/traders/alice/keys", TestServer.RESCUE_KEY, "")
+                        .body())
+                .contains("only to an operator: operator");
+        assertThat(server.get("/v1/admin/traders", TestServer.RESCUE_KEY).statusCode())
+                .isEqualTo(401);
+        assertThat(server.front.desk.revision()).isOne();
+
+        String key = json(server.call("POST", "/v1/admin/traders/operator/keys", TestServer.RESCUE_KEY, ""))
+                .path("key")
+                .asText();
+
+        assertThat(json(server.get("/v1/admin/history?limit=1", key))
+                        .at("/changes/0/by")
+                        .asText())
+                .isEqualTo("rescue.key");
+    }
+
+    @Test
     void faultHooksDoNotExistUnlessConfigured() {
         assertThat(server.call("PUT", "/v1/admin/faults/isolate", OPERATOR, "{\"on\":true}")
                         .statusCode())

@@ -6,6 +6,10 @@ import static io.crossvenue.api.http.ScriptedFront.OPERATOR;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crossvenue.config.Keys;
+import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.Limits;
+import io.crossvenue.core.desk.Trader;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.SocketException;
@@ -46,6 +50,29 @@ class ConnectionRoomTest {
         assertThat(killSwitch()).isEqualTo(200);
         assertThat(oldest.getInputStream().read()).isEqualTo(-1);
         assertThat(status(trader, "GET /v1/me", ALICE)).isEqualTo(200);
+    }
+
+    @Test
+    void aConnectionPastTheLimitIsToldSoAndClosed() throws IOException {
+        start(ENDLESS);
+        for (int i = 0; i < 16; i++) {
+            assertThat(status(open(""), "GET /v1/me", i < 8 ? ALICE : BOB)).isEqualTo(200);
+        }
+        String carol = Keys.newKey();
+        server.front
+                .change(
+                        "ops",
+                        new DeskChange.PutTraders(
+                                List.of(new Trader("carol", false, List.of(Keys.hash(carol)), Limits.UNSET))))
+                .join();
+
+        Socket pastTheRouters = open("");
+        assertThat(status(pastTheRouters, "GET /v1/me", carol)).isEqualTo(503);
+        assertThat(pastTheRouters.getInputStream().read()).isEqualTo(-1);
+        Socket pastHerOwn = open("");
+        assertThat(status(pastHerOwn, "GET /v1/me", ALICE)).isEqualTo(429);
+        assertThat(pastHerOwn.getInputStream().read()).isEqualTo(-1);
+        assertThat(status(sockets.get(0), "GET /v1/me", ALICE)).isEqualTo(200);
     }
 
     @Test

@@ -27,6 +27,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DeskEditorTest {
     @AutoClose
@@ -130,18 +132,45 @@ class DeskEditorTest {
     }
 
     @Test
-    void aChainOfSymbolsIsSavedInSmallStepsAndARingInOne() throws IOException {
+    void chainsAndRingsOfSymbolsAreGivenUpAndThenTakenInSmallSteps() throws IOException {
+        addAlder();
+
+        assertThat(uploadSymbols(n -> n)).isEqualTo(3);
+        assertThat(uploadSymbols(n -> n + 1)).isEqualTo(6);
+        assertThat(uploadSymbols(n -> (n + 1) % 1_200 + 1)).isEqualTo(6);
+        assertThat(IntStream.range(0, 1_200)).allMatch(n -> symbolOf("X" + n).equals("S" + ((n + 1) % 1_200 + 1)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"NEW", "SB"})
+    void aSymbolIsNotTakenWhileAChildThatSlippedPastTheFirstCheckIsLive(String inItsPlace) {
+        addAlder();
+        server.call("POST", "/v1/admin/contracts", OPERATOR, "name,alder\nA,SA\nB,SB\n");
+        String move = "name,alder\nB,SA\nA," + inItsPlace + "\n";
+        int firstStage = server.front.desk.revision() + 1;
+        server.front.onDeskChange(() -> server.front.listingsInUse = server.front.desk.revision() == firstStage);
+
+        assertThat(server.call("POST", "/v1/admin/contracts", OPERATOR, move).body())
+                .contains("send it again");
+        assertThat(List.of(symbolOf("A"), symbolOf("B"))).doesNotContain("SA");
+
+        server.front.listingsInUse = false;
+        assertThat(server.call("POST", "/v1/admin/contracts", OPERATOR, move).statusCode())
+                .isEqualTo(200);
+        assertThat(List.of(symbolOf("A"), symbolOf("B"))).containsExactly(inItsPlace, "SA");
+    }
+
+    private String symbolOf(String contract) {
+        return server.front.desk.contract(contract).on("alder").symbol();
+    }
+
+    private void addAlder() {
         FeeSchedule free = new FeeSchedule(FeeRates.FREE, FeeRates.FREE, 1, Rounding.UP);
         server.front
                 .change(
                         "init",
                         new DeskChange.PutVenues(List.of(new VenueTerms("alder", Finality.ORDERED, 100, 100, 0, free))))
                 .join();
-
-        assertThat(uploadSymbols(n -> n)).isEqualTo(3);
-        assertThat(uploadSymbols(n -> n + 1)).isEqualTo(3);
-        assertThat(uploadSymbols(n -> (n + 1) % 1_200 + 1)).isEqualTo(1);
-        assertThat(server.front.desk.contract("X1199").on("alder").symbol()).isEqualTo("S1");
     }
 
     /** Returns the number of steps. */
