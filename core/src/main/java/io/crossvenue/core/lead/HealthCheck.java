@@ -1,18 +1,21 @@
 package io.crossvenue.core.lead;
 
 import io.crossvenue.core.Time;
+import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.market.Market;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Note;
 import io.crossvenue.core.order.Order;
-import io.crossvenue.core.order.Status;
+import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.core.settle.Gateway;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Sums up a shard for an operator. */
 public final class HealthCheck {
@@ -23,26 +26,13 @@ public final class HealthCheck {
 
     public static ShardHealth of(Ledger committed, Leader leader, Market market, int router, long wallMicros) {
         List<ShardHealth.UnknownChild> unknown = new ArrayList<>();
-        int paused = 0;
-        for (Order order : committed.orders().open().toList()) {
-            paused += order.status() == Status.PAUSED ? 1 : 0;
-            for (Child child : order.children()) {
-                Gateway gateway = leader.gateway(child.venue());
-                long waitedNs = child.settled() ? -1 : gateway.waitedNs(child.id());
-                if (waitedNs >= UNKNOWN_AFTER_NS) {
-                    // A child never heard of has been unknown since before this leader, too.
-                    long sinceMillis =
-                            child.state() == ChildState.PENDING ? (wallMicros - child.createdAtMicros()) / 1_000 : 0;
-                    unknown.add(new ShardHealth.UnknownChild(
-                            child.id(),
-                            order.key().trader(),
-                            order.key().contract(),
-                            child.venue(),
-                            child.atRisk(),
-                            Math.max(sinceMillis, waitedNs / Time.MILLIS),
-                            gateway.asked(child.id())));
-                }
-            }
+        for (VenueTerms venue : committed.desk().venues()) {
+            Gateway gateway = leader.gateway(venue.name());
+            gateway.waitingChildIds()
+                    .filter(id -> gateway.waitedNs(id) >= UNKNOWN_AFTER_NS)
+                    .map(id -> unknown(committed, gateway, id, wallMicros))
+                    .filter(Objects::nonNull)
+                    .forEach(unknown::add);
         }
         unknown.sort(
                 Comparator.comparingLong(ShardHealth.UnknownChild::ageMillis).reversed());
@@ -52,7 +42,7 @@ public final class HealthCheck {
                 committed.ids().shard(),
                 router,
                 committed.orders().openCount(),
-                paused,
+                committed.orders().pausedCount(),
                 committed.desk().venues().stream()
                         .map(venue -> venue(committed, leader, market, venue.name()))
                         .toList(),
@@ -62,6 +52,26 @@ public final class HealthCheck {
                 committed.history().loss(),
                 committed.history().restart().unchecked(),
                 leader.unknownSymbols().limit(LISTED_MAX).toList());
+    }
+
+    /** Null unless the committed ledger has it as an unsettled child of an open order. */
+    private static ShardHealth.@Nullable UnknownChild unknown(
+            Ledger committed, Gateway gateway, String childId, long wallMicros) {
+        Order order = committed.orders().byNumber(committed.ids().number(OrderIds.parentOf(childId)));
+        Child child = order == null || order.isFinal() ? null : order.child(childId);
+        if (order == null || child == null || child.settled()) {
+            return null;
+        }
+        // A child never heard of has been unknown since before this leader, too.
+        long sinceMillis = child.state() == ChildState.PENDING ? (wallMicros - child.createdAtMicros()) / 1_000 : 0;
+        return new ShardHealth.UnknownChild(
+                childId,
+                order.key().trader(),
+                order.key().contract(),
+                child.venue(),
+                child.atRisk(),
+                Math.max(sinceMillis, gateway.waitedNs(childId) / Time.MILLIS),
+                gateway.asked(childId));
     }
 
     private static ShardHealth.Venue venue(Ledger committed, Leader leader, Market market, String name) {

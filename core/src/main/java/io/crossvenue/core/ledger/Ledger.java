@@ -474,9 +474,15 @@ public final class Ledger {
                         .forEach(repair -> alert(new Note(atMicros, revision.by(), repair.note())));
             }
         }
-        for (Order order :
-                orders.open().filter(order -> desk.killOf(order.key()) != null).toList()) {
-            stop(draft(order.number(), atMicros), Stop.KILL_SWITCH, by);
+        // No order is entered under a switch that is on, and none loses its stop, so only a new switch has work to do.
+        if (next.kills().stream()
+                .anyMatch(kill ->
+                        kill.scope() != Kill.Scope.VENUE && !before.kills().contains(kill))) {
+            for (Order order : orders.open()
+                    .filter(order -> desk.killOf(order.key()) != null)
+                    .toList()) {
+                stop(draft(order.number(), atMicros), Stop.KILL_SWITCH, by);
+            }
         }
         for (Order order : Relisting.displaced(orders, before, next, news.get(news.size() - 1))) {
             stop(draft(order.number(), atMicros), Stop.RELISTED, by);

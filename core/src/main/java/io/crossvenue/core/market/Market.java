@@ -47,9 +47,10 @@ public final class Market {
 
     /** Adds a book for each new listing, and drops those of listings that are gone. */
     public void follow(Desk desk) {
-        for (Contract contract : desk.contracts()) {
-            boolean same = contract.equals(followed.contract(contract.name()))
-                    && desk.venues().size() == followed.venues().size();
+        boolean sameVenues = desk.venues().size() == followed.venues().size();
+        for (Contract contract :
+                sameVenues && desk.sharesContractsWith(followed) ? List.<Contract>of() : desk.contracts()) {
+            boolean same = sameVenues && contract.equals(followed.contract(contract.name()));
             if (!same && OrderIds.shardOfContract(contract.name(), shards) == shard) {
                 List<Book> before = books(contract.name());
                 List<Book> now = booksOf(desk, contract);

@@ -18,6 +18,7 @@ import io.crossvenue.core.venue.VenueReport.About;
 import io.crossvenue.core.venue.VenueReport.Trouble;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -114,6 +115,11 @@ public final class Gateway {
 
     public boolean loggedOn() {
         return poller.session() != null;
+    }
+
+    /** The children for which {@link #waitedNs} is not negative. */
+    public Stream<String> waitingChildIds() {
+        return poller.waitingChildIds();
     }
 
     public int watched() {

@@ -9,11 +9,15 @@ import io.crossvenue.core.order.Child;
 import io.crossvenue.core.venue.Guarantees;
 import io.crossvenue.core.venue.VenueConnection;
 import io.crossvenue.core.venue.VenueOrder;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class StatusPoller {
     private static final long SWEEP_EVERY_NS = 200 * Time.MILLIS;
     private static final long SWEEP_AGE_NS = 2_000 * Time.MILLIS;
+    private static final int SWEPT_PER_TURN = 500;
     private static final long DOUBT_AGE_NS = 500 * Time.MILLIS;
 
     final VenueTiming timing = new VenueTiming();
@@ -36,6 +41,9 @@ final class StatusPoller {
 
     /** Least recently heard of first. */
     private final Map<String, ChildWatch> watches = new LinkedHashMap<>();
+
+    /** Those of the watches that need an answer. */
+    private final Set<ChildWatch> waiting = new LinkedHashSet<>();
 
     private @Nullable VenueConnection session;
     private long nextQueryId;
@@ -73,6 +81,10 @@ final class StatusPoller {
     @Nullable
     ChildWatch watch(String childId) {
         return watches.get(childId);
+    }
+
+    Stream<String> waitingChildIds() {
+        return waiting.stream().map(watch -> watch.venueOrder.childId());
     }
 
     int watched() {
@@ -145,6 +157,7 @@ final class StatusPoller {
     void forget(String childId) {
         ChildWatch watch = watches.remove(childId);
         if (watch != null) {
+            waiting.remove(watch);
             watch.alarm.cancel();
             scheduler.forget(watch);
         }
@@ -161,11 +174,24 @@ final class StatusPoller {
                 watches.values().stream().filter(watch -> watch.boundTo == null).toList();
         written.stream().filter(watch -> watch.cancelCommitted && !watch.ended).forEach(scheduler::cancel);
         written.stream().filter(watch -> !watch.quiet()).forEach(this::askNow);
-        for (ChildWatch watch : written) {
-            if (watch.quiet()) {
+        sweepFrom(written.stream().filter(ChildWatch::quiet).toList().iterator(), connection);
+    }
+
+    /** In slices, because a standing book can have a great many. */
+    private void sweepFrom(Iterator<ChildWatch> quiet, VenueConnection connection) {
+        for (int swept = 0; swept < SWEPT_PER_TURN && quiet.hasNext(); swept++) {
+            ChildWatch watch = quiet.next();
+            if (watch.quiet() && watch.equals(watches.get(watch.venueOrder.childId()))) {
                 stopWaiting(watch);
                 scheduler.sweep(watch);
             }
+        }
+        if (quiet.hasNext()) {
+            time.after(0, () -> {
+                if (connection.equals(session)) {
+                    sweepFrom(quiet, connection);
+                }
+            });
         }
     }
 
@@ -252,6 +278,7 @@ final class StatusPoller {
         long now = time.nowNs();
         if (watch.waitingSinceNs == ChildWatch.NEVER) {
             watch.waitingSinceNs = now;
+            waiting.add(watch);
         }
         watch.alarm.cancel();
         watch.alarm = time.after(delayNs, () -> askNow(watch));

@@ -56,6 +56,7 @@ class StandingStateTest {
                     long through = random.nextLong(shard.ledger.version() + 1);
                     PlainOrderTable.check(shard.ledger, "T", "C", through);
                     shard.market.books("C").forEach(this::checkOwnSizes);
+                    checkHealth();
                 }
             }
         }
@@ -126,6 +127,18 @@ class StandingStateTest {
                 .isEqualTo(7);
     }
 
+    @Test
+    void everyRestingChildIsAskedAboutAfterAReconnection() {
+        restMany(0);
+        shard.a.drop();
+        shard.a.logOn();
+
+        shard.waitMillis(0);
+
+        assertThat(shard.leader.gateway("A").waitingChildIds().count()).isEqualTo(MANY);
+        assertThat(shard.a.queries.size()).isGreaterThanOrEqualTo(MANY);
+    }
+
     private void restMany(long expireAtMicros) {
         shard.change(new DeskChange.SetLimits("", Limits.UNSET));
         TimeInForce timeInForce = expireAtMicros == 0 ? TimeInForce.GTC : TimeInForce.GTD;
@@ -168,11 +181,13 @@ class StandingStateTest {
             shard.archive();
         } else if (choice == 1) {
             shard.newLeader();
-        } else if (choice < 4 && !order.isFinal()) {
+        } else if (choice == 2) {
+            shard.waitMillis(random.nextInt(2_500));
+        } else if (choice < 5 && !order.isFinal()) {
             shard.cancel(order.number());
-        } else if (choice < 6 && !order.isFinal() && order.stop() == null) {
+        } else if (choice < 7 && !order.isFinal() && order.stop() == null) {
             shard.leader.amend(order, new Amendment(id, order.filled() + 1 + random.nextInt(100), 0), fresh(), "T");
-        } else if (choice < 9 && child != null && child.filled() > 0) {
+        } else if (choice < 10 && child != null && child.filled() > 0) {
             Execution first = execution(child, "first", 1);
             report(order, child.state(), child.filled(), restated(first, new Restatement(id, true, 5)));
         } else if (child != null && !child.state().ended()) {
@@ -196,6 +211,21 @@ class StandingStateTest {
                 .toList();
         venue.says(new VenueReport.Found(
                 child.id(), venue.now(), 0, venue.now(), state, filled, listed, VenueReport.Trouble.NONE, ""));
+    }
+
+    private void checkHealth() {
+        ShardHealth health = HealthCheck.of(shard.ledger, shard.leader, shard.market, 0, shard.time.wallMicros());
+
+        assertThat(health.oldestUnknown())
+                .map(ShardHealth.UnknownChild::childId)
+                .containsExactlyInAnyOrderElementsOf(shard.ledger
+                        .orders()
+                        .open()
+                        .flatMap(order -> order.children().stream())
+                        .filter(child -> !child.settled()
+                                && shard.leader.gateway(child.venue()).waitedNs(child.id()) >= 100_000_000)
+                        .map(Child::id)
+                        .toList());
     }
 
     private void checkOwnSizes(Book book) {
