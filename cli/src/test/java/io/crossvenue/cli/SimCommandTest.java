@@ -1,5 +1,6 @@
 package io.crossvenue.cli;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.server.Crossvenue;
@@ -36,8 +37,15 @@ class SimCommandTest {
         assertThat(run("sim", SCENARIO, "--seeds", "3..4", "--policy", "retry", "--out", folder.toString()))
                 .isOne();
 
-        assertThat(output.toString()).contains("./crossvenue sim " + SCENARIO + " --seeds 4..4 --policy retry");
-        assertThat(folder.resolve("4/client.jsonl")).isNotEmptyFile();
+        // Which seeds catch the bad policy changes with any change to the router's timing.
+        assertThat(List.of(3, 4))
+                .filteredOn(seed -> output.toString().contains("Seed " + seed + " FAILED"))
+                .isNotEmpty()
+                .allSatisfy(seed -> {
+                    assertThat(output.toString())
+                            .contains("./crossvenue sim %s --seeds %d..%d --policy retry".formatted(SCENARIO, seed, seed));
+                    assertThat(folder.resolve(seed + "/client.jsonl")).isNotEmptyFile();
+                });
     }
 
     @Test
