@@ -19,6 +19,7 @@ const TONES = /** @type {const} */ ({
 /** Each is true as soon as the order stops routing, which may be long before it ends. @type {Record<string, string>} */
 const REASONS = {
   trader: "A cancel was asked for.",
+  operator: "An operator cancelled it.",
   "no-liquidity": "No venue showed more free size within the limit.",
   "no-venue": "No venue could be reached.",
   "child-cap": "It reached its cap on children.",

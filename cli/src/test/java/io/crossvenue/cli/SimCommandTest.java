@@ -1,6 +1,5 @@
 package io.crossvenue.cli;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.server.Crossvenue;
@@ -8,6 +7,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -43,7 +43,8 @@ class SimCommandTest {
                 .isNotEmpty()
                 .allSatisfy(seed -> {
                     assertThat(output.toString())
-                            .contains("./crossvenue sim %s --seeds %d..%d --policy retry".formatted(SCENARIO, seed, seed));
+                            .contains("./crossvenue sim %s --seeds %d..%d --policy retry"
+                                    .formatted(SCENARIO, seed, seed));
                     assertThat(folder.resolve(seed + "/client.jsonl")).isNotEmptyFile();
                 });
     }

@@ -37,7 +37,8 @@ final class MarketCalls {
         JsonFields body = call.body(OrderJson.ORDER_FIELDS);
         String contract = body.text("contract");
         Terms terms = OrderJson.terms(body, body.choice("timeInForce", TimeInForce.IOC));
-        return front.quote(contract, terms).thenApply(quote -> HttpAnswer.ok(quote, MarketJson.quote(contract, terms)));
+        return front.quote(call.trader().name(), contract, terms)
+                .thenApply(quote -> HttpAnswer.ok(quote, MarketJson.quote(contract, terms)));
     }
 
     CompletableFuture<HttpAnswer> contract(HttpCall call) {

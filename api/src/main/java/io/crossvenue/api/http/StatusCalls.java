@@ -92,6 +92,9 @@ final class StatusCalls {
                         + replica.status().waitingFor();
             }
         }
+        if (apiThread.front().reopening()) {
+            return "the cluster has just started, and is checking with the venues that it has lost no orders";
+        }
         return apiThread.front().desk().revision() == 0 ? "no leader has answered yet" : "";
     }
 }

@@ -127,6 +127,7 @@ public final class Explanation {
     private static String describe(Stop stop) {
         return switch (stop) {
             case TRADER -> "a cancel was asked for";
+            case OPERATOR -> "an operator cancelled it";
             case NO_LIQUIDITY -> "no venue showed more free size within the limit";
             case NO_VENUE -> "no venue could be reached";
             case CHILD_CAP -> "it reached its cap on children";

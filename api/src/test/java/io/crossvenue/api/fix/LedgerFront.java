@@ -344,6 +344,11 @@ final class LedgerFront implements Front {
     }
 
     @Override
+    public boolean reopening() {
+        return false;
+    }
+
+    @Override
     public boolean anyLeaderInReach() {
         return !cutOff;
     }
@@ -369,7 +374,7 @@ final class LedgerFront implements Front {
     }
 
     @Override
-    public CompletableFuture<Quote> quote(String contract, Terms terms) {
+    public CompletableFuture<Quote> quote(String trader, String contract, Terms terms) {
         throw new UnsupportedOperationException();
     }
 

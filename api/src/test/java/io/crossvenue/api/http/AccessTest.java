@@ -129,6 +129,16 @@ class AccessTest {
     }
 
     @Test
+    void aRouterIsNotReadyWhileNewOrdersWouldWaitForTheVenuesLists() throws IOException {
+        server.front.reopening = true;
+        assertThat(server.get("/v1/ready", "").body()).contains("checking with the venues");
+        assertThat(json(server.get("/v1/status", "")).path("ready").asBoolean()).isFalse();
+
+        server.front.reopening = false;
+        assertThat(server.get("/v1/ready", "").statusCode()).isEqualTo(200);
+    }
+
+    @Test
     void faultHooksDoNotExistUnlessConfigured() {
         assertThat(server.call("PUT", "/v1/admin/faults/isolate", OPERATOR, "{\"on\":true}")
                         .statusCode())

@@ -55,6 +55,7 @@ final class ScriptedFront implements Front {
     volatile Function<Cursor, CompletableFuture<Page>> onOpenPage = from -> page(null);
     volatile Function<Cursor, CompletableFuture<Page>> onPage = from -> page(null);
     volatile boolean ready = true;
+    volatile boolean reopening;
     volatile boolean listingsInUse;
     volatile Desk desk = Desk.EMPTY.after(new Revision(
             1,
@@ -227,6 +228,11 @@ final class ScriptedFront implements Front {
     }
 
     @Override
+    public boolean reopening() {
+        return reopening;
+    }
+
+    @Override
     public boolean anyLeaderInReach() {
         return ready;
     }
@@ -247,7 +253,7 @@ final class ScriptedFront implements Front {
     }
 
     @Override
-    public CompletableFuture<Quote> quote(String contract, Terms terms) {
+    public CompletableFuture<Quote> quote(String trader, String contract, Terms terms) {
         return refuse(Refusal.Kind.UNAVAILABLE);
     }
 

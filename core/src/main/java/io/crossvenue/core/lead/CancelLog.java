@@ -50,12 +50,7 @@ final class CancelLog {
             return;
         }
         if (!history.cancelMayBeUnlogged(order, child.venue())) {
-            proposals.propose(
-                    new Command.HistoryLost(
-                            0,
-                            0,
-                            child.venue() + " cancelled " + child.id()
-                                    + " at the desk's request, and the log has no such cancel (a restored backup, or admin pull)"));
+            proposals.propose(new Command.UnloggedCancel(child.venue(), child.id()));
         } else if (history.awaits(order, child.venue()) && order.amending() == null) {
             // This may have been a move, or a trader's cancel made after a backup. Ending the order is safe in both
             // cases.

@@ -6,11 +6,13 @@ import io.crossvenue.core.Time;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.ledger.CommandBatch;
 import io.crossvenue.core.ledger.Ledger;
+import io.crossvenue.core.ledger.RiskCheck;
 import io.crossvenue.core.ledger.Stray;
 import io.crossvenue.core.market.Market;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.Execution;
+import io.crossvenue.core.order.Holding;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.core.order.OrderKey;
@@ -249,6 +251,12 @@ public final class Leader {
     public void reconsider() {
         ahead().desk().venues().forEach(venue -> gateway(venue.name()).revise(venue));
         reconsidering.start();
+    }
+
+    /** Throws the refusal that a kill switch or one of the trader's limits would give this order. Nothing is used up. */
+    public void requireAllowed(OrderKey key, Terms terms, Holding stored) {
+        RiskCheck.order(ahead(), key, terms, stored, 0);
+        admission.distance(key, terms);
     }
 
     public Quote quote(String contract, Terms terms) {

@@ -139,6 +139,9 @@ public sealed interface Command {
      */
     record HistoryLost(long serial, long order, String evidence) implements Command, OfHistory {}
 
+    /** As {@link HistoryLost}, for a cancel that the log lacks. It is taken back if a pull turns out to have made it. */
+    record UnloggedCancel(String venue, String childId) implements Command, OfHistory {}
+
     /** No archive has some finished orders through this version. The first time, that counts as {@link HistoryLost}. */
     record ArchiveLost(long through) implements Command, OfHistory {}
 

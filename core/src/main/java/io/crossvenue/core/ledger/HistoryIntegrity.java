@@ -21,6 +21,12 @@ import org.jspecify.annotations.Nullable;
  * venue knows and the log does not were forgotten. A loss stops trading until the desk's kill switch is turned off.
  */
 public final class HistoryIntegrity {
+    /** With an operator's name, the author of the revision that follows their pull. No trader's name has a space. */
+    public static final String PULL_BY = "pull by ";
+
+    /** A shard may find a pull's cancel after the pull's revision was made, and before it has copied that. */
+    private static final long COPY_LAG_MICROS = 10_000_000;
+
     /** A cancel that an earlier release sent may still be on its way during the first list. */
     private static final int LISTS_TO_TRUST_CANCELS = 2;
 
@@ -38,6 +44,7 @@ public final class HistoryIntegrity {
     private long lastLossMicros;
     private long archiveLostThrough;
     private @Nullable Note loss;
+    private boolean mayBePull;
 
     HistoryIntegrity(Ledger ledger, HistoryState state) {
         this.ledger = ledger;
@@ -49,6 +56,7 @@ public final class HistoryIntegrity {
         lostThrough = state.lostThrough();
         archiveLostThrough = state.archiveLostThrough();
         loss = state.loss();
+        mayBePull = state.mayBePull();
         lastLossMicros = state.lastLossMicros();
         state.cancels().forEach(this::remember);
     }
@@ -64,7 +72,8 @@ public final class HistoryIntegrity {
                 loss,
                 cancels.values().stream().flatMap(List::stream).toList(),
                 archiveLostThrough,
-                lastLossMicros);
+                lastLossMicros,
+                mayBePull);
     }
 
     public long beganMicros() {
@@ -85,7 +94,7 @@ public final class HistoryIntegrity {
 
     /** When a loss was last declared, or 0. */
     public long lastLossMicros() {
-        return lastLossMicros;
+        return loss != null && mayBePull ? loss.atMicros() : lastLossMicros;
     }
 
     /** What was lost, what may be missing and how to go on. Empty unless that has stopped trading. */
@@ -130,6 +139,8 @@ public final class HistoryIntegrity {
             return archiveLost(archive.through(), atMicros);
         } else if (command instanceof Command.Listed listed) {
             return listed(listed);
+        } else if (command instanceof Command.UnloggedCancel cancel) {
+            return unlogged(cancel, atMicros);
         }
         return lost((Command.HistoryLost) command, atMicros);
     }
@@ -145,12 +156,29 @@ public final class HistoryIntegrity {
 
     /** A shard that was restored alone copies old revisions, and those are no answer to this loss. */
     void revised(Desk before, Revision revision) {
-        if (loss != null
-                && revision.atMicros() >= loss.atMicros()
+        if (loss == null) {
+            return;
+        }
+        if (mayBePull
+                && revision.by().startsWith(PULL_BY)
+                && revision.atMicros() >= loss.atMicros() - COPY_LAG_MICROS) {
+            ledger.alert(new Note(
+                    Math.max(loss.atMicros(), revision.atMicros()),
+                    loss.by(),
+                    "the cancels that the log lacked came from a " + revision.by() + ", so they show no loss"));
+            goOn();
+        } else if (revision.atMicros() >= loss.atMicros()
                 && before.kills().contains(Kill.DESK)
                 && revision.change().equals(new DeskChange.SetKill(Kill.DESK, false))) {
-            loss = null;
+            lastLossMicros = lastLossMicros();
+            lostThrough = ledger.lastNumber();
+            goOn();
         }
+    }
+
+    private void goOn() {
+        loss = null;
+        mayBePull = false;
     }
 
     private boolean cancel(Command.CancelChild cancel) {
@@ -212,13 +240,35 @@ public final class HistoryIntegrity {
         ledger.skipTo(lost.order());
         lostThrough = ledger.lastNumber();
         lastLossMicros = atMicros;
-        if (loss == null) {
-            loss = new Note(atMicros, "shard " + ledger.ids().shard(), describe(lost.evidence()));
-            ledger.alert(loss);
-            ledger.stopAll(loss.by(), atMicros);
-            ledger.rulesChanged();
+        if (loss == null || mayBePull) {
+            mayBePull = false;
+            stopTrading(
+                    "history was lost, so trading has stopped and open orders are cancelled: " + lost.evidence() + ". ",
+                    atMicros);
         }
         return true;
+    }
+
+    /** It leaves {@code lostThrough} as it is, so that a forgotten child is still declared as a loss. */
+    private boolean unlogged(Command.UnloggedCancel cancel, long atMicros) {
+        if (loss != null) {
+            return false;
+        }
+        mayBePull = true;
+        stopTrading(
+                "trading has stopped and open orders are cancelled: " + cancel.venue() + " cancelled "
+                        + cancel.childId()
+                        + " at the desk's request, and the log has no such cancel. After an admin pull that is expected,"
+                        + " and this clears once that router is back. Otherwise a backup was restored. ",
+                atMicros);
+        return true;
+    }
+
+    private void stopTrading(String why, long atMicros) {
+        loss = new Note(atMicros, "shard " + ledger.ids().shard(), why + whatMayBeMissing());
+        ledger.alert(loss);
+        ledger.stopAll(loss.by(), atMicros);
+        ledger.rulesChanged();
     }
 
     private boolean archiveLost(long through, long atMicros) {
@@ -231,13 +281,12 @@ public final class HistoryIntegrity {
         return lost(new Command.HistoryLost(0, 0, evidence), atMicros);
     }
 
-    private String describe(String evidence) {
+    private String whatMayBeMissing() {
         String since = restart.unchecked().isEmpty() || restart.lastEntryMicros() == 0
                 ? ""
                 : " from the " + (Math.max(0, restart.atMicros() - restart.lastEntryMicros()) / 1_000_000 + 1)
                         + " s before this start";
-        return "history was lost, so trading has stopped and open orders are cancelled: " + evidence
-                + ". Orders, cancels and fills" + since
+        return "Orders, cancels and fills" + since
                 + " may be missing, and so may revoked keys, kill switches and other changes to the desk."
                 + " Check those, then go on with: crossvenue admin unkill desk";
     }

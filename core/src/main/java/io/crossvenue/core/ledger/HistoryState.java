@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param cancels children whose cancel has been logged, and whose orders go on
  * @param archiveLostThrough the version at which the last declared loss of finished orders ends
  * @param lastLossMicros when a loss was last declared, or 0
+ * @param mayBePull the only sign of {@code loss} is a cancel that the log lacks
  */
 public record HistoryState(
         long beganMicros,
@@ -28,9 +29,10 @@ public record HistoryState(
         @Nullable Note loss,
         List<String> cancels,
         long archiveLostThrough,
-        long lastLossMicros) {
+        long lastLossMicros,
+        boolean mayBePull) {
     public static final HistoryState NONE =
-            new HistoryState(0, 0, List.of(), new Restart(0, 0, 0, 0, List.of()), 0, 0, null, List.of(), 0, 0);
+            new HistoryState(0, 0, List.of(), new Restart(0, 0, 0, 0, List.of()), 0, 0, null, List.of(), 0, 0, false);
 
     /** The log accounts for every child that reached the venue by this time on its clock, after so many lists. */
     public record Checkpoint(String venue, long throughMicros, long lists) {}

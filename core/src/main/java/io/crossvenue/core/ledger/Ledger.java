@@ -326,6 +326,11 @@ public final class Ledger {
         }
         requireFresh(submit.checked());
         requireInTime(terms);
+        long enterBy = terms.options().deadlineMicros();
+        if (enterBy != 0 && enterBy < atMicros) {
+            // Not yet a final refusal, since a later leader's stamps may be earlier than this one.
+            throw new Refusal(Kind.UNAVAILABLE, "enterBy has passed; repeat the submit for a final answer");
+        }
         fences.requireUnfenced(key, terms);
         RiskCheck.order(this, key, terms, submit.checked().holding(), 0);
         Refusal.require(!terms.expiredAt(atMicros), "expireAt is in the past");

@@ -20,11 +20,11 @@ import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Terms;
 
 /** The checks that every replica makes on a new order, an amendment and an intent. Each throws a {@link Refusal}. */
-final class RiskCheck {
+public final class RiskCheck {
     private RiskCheck() {}
 
     /** {@code replaced} is the number of the order being amended, or 0. */
-    static void order(Ledger ledger, OrderKey key, Terms terms, Holding stored, long replaced) {
+    public static void order(Ledger ledger, OrderKey key, Terms terms, Holding stored, long replaced) {
         Desk desk = ledger.desk();
         if (desk.contract(key.contract()) == null) {
             throw new Refusal(Kind.INVALID, "unknown contract '" + key.contract() + "'");

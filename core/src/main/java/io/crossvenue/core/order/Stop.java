@@ -19,7 +19,9 @@ public enum Stop {
     /** One of its contract's symbols was replaced or removed. */
     RELISTED(Status.CANCELLED),
     EXPIRY(Status.EXPIRED),
-    CONTRACT_CLOSED(Status.EXPIRED);
+    CONTRACT_CLOSED(Status.EXPIRED),
+    /** An operator cancelled another trader's order. */
+    OPERATOR(Status.CANCELLED);
 
     private final Status unlessFilled;
 

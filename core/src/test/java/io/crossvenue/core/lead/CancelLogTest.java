@@ -107,6 +107,28 @@ class CancelLogTest {
         assertThat(shard.ledger.history().loss()).contains("vouched away");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aPullExplainsCancelsAndNothingElse(boolean forgottenChild) {
+        shard.restOnA();
+        confirmCancel();
+        if (forgottenChild) {
+            shard.leader.propose(new Command.HistoryLost(0, 9, "A has a child"));
+        }
+
+        shard.leader.propose(new Command.Revise(new Revision(
+                shard.leader.ahead().desk().revision() + 1,
+                0,
+                "pull by ops",
+                shard.ledger.alerts().get(0).atMicros(),
+                new DeskChange.SetKill(Kill.DESK, true))));
+        shard.commit();
+
+        assertThat(shard.ledger.history().loss().startsWith("history was lost")).isEqualTo(forgottenChild);
+        assertThat(shard.ledger.history().loss().isEmpty()).isNotEqualTo(forgottenChild);
+        assertThat(shard.ledger.history().lastLossMicros() != 0).isEqualTo(forgottenChild);
+    }
+
     @Test
     void aVenuesOwnCancelIsRoutedAgain() {
         long order = shard.restOnA();

@@ -20,6 +20,7 @@ import io.crossvenue.core.order.Listing;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.core.order.OrderKey;
+import io.crossvenue.core.order.OrderOptions;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Stop;
@@ -78,6 +79,22 @@ class LedgerTest {
         assertThatThrownBy(() -> ledger.apply(route(5_000, 41), 0)).hasMessageContaining("overfill");
         assertThatThrownBy(() -> ledger.apply(route(5_100, 40), 0)).hasMessageContaining("limit");
         assertThat(ledger.orders().byNumber(1).children()).extracting(Child::id).containsExactly("X001-1");
+    }
+
+    @Test
+    void noOrderBearsATimeAfterItsEnterBy() {
+        Ledger ledger = withOneOrder();
+        OrderKey key = new OrderKey("T", "C", "2");
+        Command submit = new Command.Submit(
+                key,
+                BUY.with(OrderOptions.NONE.withEnterByMicros(1_000)),
+                new Command.Checked(0, Holding.NONE),
+                Arrival.UNSEEN);
+
+        assertThatThrownBy(() -> ledger.apply(submit, 1_001)).hasMessageContaining("enterBy has passed");
+        assertThat(ledger.orders().byKey(key)).isNull();
+        ledger.apply(submit, 1_000);
+        assertThat(ledger.orders().byKey(key).createdAtMicros()).isEqualTo(1_000);
     }
 
     @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.desk.Kill;
+import io.crossvenue.core.lead.ShardHealth;
 import io.crossvenue.router.RouterEvent;
 import io.crossvenue.router.venues.PullReport;
 import io.crossvenue.venue.config.VenueEvent;
@@ -57,6 +58,29 @@ class PullTest {
         routers.runFor(5_000);
 
         assertThat(routers.trade("after", 100).filled()).isEqualTo(100);
+    }
+
+    @Test
+    void aLeaderThatHearsOfThePullsCancelsFirstStopsTradingButNeverCallsItLostHistory() {
+        routers.rest("resting");
+        Routers.Node survivor = loseTheMajority();
+        pull(survivor);
+        survivor.host.kill();
+        routers.others(survivor).forEach(Routers.Node::start);
+        routers.await(() -> kills().contains(Kill.DESK));
+        assertThat(routers.ask(front -> front.health(0)).lostHistory()).contains("admin pull");
+
+        survivor.start();
+        routers.awaitReady();
+        routers.runFor(15_000);
+
+        ShardHealth health = routers.ask(front -> front.health(0));
+        assertThat(health.lostHistory()).isEmpty();
+        assertThat(health.alerts())
+                .noneMatch(alert -> alert.text().contains("history was lost"))
+                .anyMatch(alert -> alert.text().contains("came from a pull by ops"));
+        assertThat(kills()).containsExactly(Kill.DESK);
+        assertThat(routers.childrenAtVenue()).isEqualTo(1);
     }
 
     @Test

@@ -56,7 +56,9 @@ class RestoredBackupTest {
         assertThat(routers.order("cancelled").status()).isEqualTo(Status.CANCELLED);
         assertThat(health().alerts())
                 .extracting(Note::text)
-                .hasSize(2)
+                .hasSize(3)
+                .anyMatch(text -> text.contains("the log has no such cancel"))
+                .anyMatch(text -> text.startsWith("history was lost") && text.contains(forgotten))
                 .anyMatch(text -> text.contains(forgotten + " (buy C0, live, 0 filled)"));
         assertStoppedUntilTheDeskIsSwitchedOn();
     }
@@ -118,6 +120,22 @@ class RestoredBackupTest {
                 .isEqualTo(Refusal.Kind.UNAVAILABLE);
         routers.await(() -> !health().lostHistory().isEmpty());
         assertThat(routers.childrenAtVenue()).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void aClusterThatSaysItIsReadyTakesAnOrderAtOnceHoweverSlowlyItsVenueLists(int shards) {
+        routers = Routers.sharded(3, shards);
+        routers.play(new VenueEvent.SetSettings(new SettingsChange(null, null, 1_500.0, null, null), null));
+        powerCut(false);
+        routers.await(
+                () -> routers.ask(front -> CompletableFuture.completedFuture(front.ready() && !front.reopening())));
+
+        CompletableFuture<?> answer =
+                routers.nodes.get(0).send(front -> front.submit(Routers.key("first"), Routers.buy(7)));
+        routers.runFor(30);
+
+        assertThat(answer).isCompleted();
     }
 
     @Test

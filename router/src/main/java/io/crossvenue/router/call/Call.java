@@ -82,7 +82,7 @@ public sealed interface Call {
     record ShowBook(String contract, Outcome outcome) implements Call {}
 
     /** Answered with {@link Notice.QuoteIs}. */
-    record ShowQuote(String contract, Terms terms) implements Call {}
+    record ShowQuote(String trader, String contract, Terms terms) implements Call {}
 
     /** Answered with {@link Notice.HealthIs}. */
     record ShowHealth() implements Call {}

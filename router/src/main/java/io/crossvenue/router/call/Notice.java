@@ -20,8 +20,16 @@ public sealed interface Notice {
      *
      * @param leadingTerm 0 unless it takes calls
      * @param version every change through this one has been sent to those who follow
+     * @param reopening it leads, but keeps new orders back until the venues have shown that no history was lost
      */
-    record Role(long id, long leadingTerm, long version, ReplicaStatus status, VenueContact contact, DeskVersion desk)
+    record Role(
+            long id,
+            long leadingTerm,
+            long version,
+            ReplicaStatus status,
+            VenueContact contact,
+            DeskVersion desk,
+            boolean reopening)
             implements Notice {}
 
     /** The call was not looked at. */

@@ -194,9 +194,9 @@ public final class ClusterFront implements Front {
     }
 
     @Override
-    public CompletableFuture<Quote> quote(String contract, Terms terms) {
+    public CompletableFuture<Quote> quote(String trader, String contract, Terms terms) {
         return map(
-                call(shardOf(contract), "", new Call.ShowQuote(contract, terms), Notice.QuoteIs.class),
+                call(shardOf(contract), "", new Call.ShowQuote(trader, contract, terms), Notice.QuoteIs.class),
                 Notice.QuoteIs::quote);
     }
 
@@ -231,6 +231,11 @@ public final class ClusterFront implements Front {
     @Override
     public boolean ready() {
         return desk.revision() > 0 && shards.stream().allMatch(ShardClient::hasCaughtUp);
+    }
+
+    @Override
+    public boolean reopening() {
+        return shards.stream().anyMatch(ShardClient::reopening);
     }
 
     @Override

@@ -90,7 +90,8 @@ public interface Front {
 
     CompletableFuture<MergedBook> book(String contract, Outcome outcome);
 
-    CompletableFuture<Quote> quote(String contract, Terms terms);
+    /** Fails as this trader's order would, if a kill switch or a limit forbids it. */
+    CompletableFuture<Quote> quote(String trader, String contract, Terms terms);
 
     /** Completes once every shard has committed the change. One that goes in slices may take more than five seconds. */
     CompletableFuture<Desk> change(String by, DeskChange change);
@@ -113,6 +114,9 @@ public interface Front {
     boolean ready();
 
     boolean anyLeaderInReach();
+
+    /** Whether a leader keeps new orders back while it checks, after a start, that no history was lost. */
+    boolean reopening();
 
     /**
      * An order after a request.

@@ -111,6 +111,11 @@ final class ShardClient {
         return leader != null && caughtUp;
     }
 
+    boolean reopening() {
+        Notice.Role role = roles.get(leader);
+        return role != null && role.reopening();
+    }
+
     void deskHeard(Desk newer) {
         desk = newer;
         release();

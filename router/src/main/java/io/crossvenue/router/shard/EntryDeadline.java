@@ -4,8 +4,10 @@ import io.crossvenue.core.Refusal;
 import io.crossvenue.core.Refusal.Kind;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.ledger.Ledger;
+import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.router.archive.Archive;
+import java.util.function.Supplier;
 
 /**
  * Refuses a submit whose {@code enterBy} has passed. The refusal is final because the log's clock passes that time
@@ -24,6 +26,17 @@ final class EntryDeadline {
         this.term = term;
         this.archive = archive;
         retentionMicros = retentionMillis * 1_000;
+    }
+
+    /** The ledger judges by the order's own stamp, which is read a moment later, so its refusal is checked again. */
+    Order enter(Terms terms, Supplier<Order> submit) {
+        check(terms);
+        try {
+            return submit.get();
+        } catch (Refusal refusal) {
+            check(terms);
+            throw refusal;
+        }
     }
 
     /** For a submit that is in neither the ledger nor the archive. The refusal must wait for the next commit. */

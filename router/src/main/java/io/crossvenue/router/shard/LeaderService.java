@@ -123,7 +123,7 @@ final class LeaderService {
         } else if (call instanceof Call.ShowBook show) {
             tell(caller, new Notice.BookIs(id, term.leader.book(show.contract(), show.outcome())));
         } else if (call instanceof Call.ShowQuote show) {
-            tell(caller, new Notice.QuoteIs(id, term.leader.quote(show.contract(), show.terms())));
+            orders.quote(caller, show);
         } else if (call instanceof Call.ShowHealth) {
             int router = context.settings().membership().self();
             tell(

@@ -51,8 +51,10 @@ final class OrderHandler {
                 host.count(RouterEvent.OVERLOADED);
                 caller.refuse(new Refusal(Kind.UNAVAILABLE, "the shard's log is behind; try again shortly"));
             } else if (earlier == null) {
-                deadline.check(call.terms());
-                answer(caller, term.leader.submit(key, call.terms(), checked), true);
+                answer(
+                        caller,
+                        deadline.enter(call.terms(), () -> term.leader.submit(key, call.terms(), checked)),
+                        true);
             } else if (earlier.key().equals(key) && earlier.submitted().sameAs(call.terms())) {
                 boolean inMemory = ahead().orders().byKey(key) != null;
                 host.count(inMemory ? RouterEvent.REPEAT_FOUND_IN_MEMORY : RouterEvent.REPEAT_FOUND_IN_ARCHIVE);
@@ -77,6 +79,22 @@ final class OrderHandler {
         });
     }
 
+    void quote(Caller caller, Call.ShowQuote call) {
+        Consumer<Holding> answer = stored -> {
+            term.leader.requireAllowed(new OrderKey(call.trader(), call.contract(), ""), call.terms(), stored);
+            Notice quote = new Notice.QuoteIs(caller.id(), term.leader.quote(call.contract(), call.terms()));
+            term.whenCommitted(() -> caller.tell(quote));
+        };
+        if (ahead().desk().limitsOf(call.trader()).position() == 0) {
+            answer.accept(Holding.NONE);
+        } else {
+            lookup.read(
+                    caller,
+                    orders -> orders.holding(call.trader(), call.contract()),
+                    (stored, through) -> answer.accept(stored));
+        }
+    }
+
     void get(Caller caller, Call.Get call) {
         find(caller, call.owner(), call.order(), order -> answer(caller, order, false));
     }
@@ -84,7 +102,10 @@ final class OrderHandler {
     void cancel(Caller caller, Call.Cancel call) {
         find(caller, call.owner(), call.order(), order -> {
             if (!order.isFinal()) {
-                term.leader.propose(new Command.StopOrder(order.number(), Stop.TRADER, caller.by()));
+                boolean own =
+                        caller.by().isEmpty() || caller.by().equals(order.key().trader());
+                term.leader.propose(
+                        new Command.StopOrder(order.number(), own ? Stop.TRADER : Stop.OPERATOR, caller.by()));
             }
             answer(caller, order, !order.isFinal());
         });

@@ -36,6 +36,7 @@ final class Reopening {
     private final Map<Integer, Boolean> others = new TreeMap<>();
 
     private final Set<Integer> asked = new HashSet<>();
+    private Runnable changed = () -> {};
     private boolean closed;
     private boolean newCluster;
     private long restartedNs;
@@ -61,7 +62,13 @@ final class Reopening {
         if (!closed) {
             closed = true;
             look();
+            changed.run();
         }
+    }
+
+    /** Fronts must hear, so that no router reports ready while new orders would wait. */
+    void onChange(Runnable listener) {
+        changed = listener;
     }
 
     boolean closed() {
@@ -86,6 +93,7 @@ final class Reopening {
                 || (unchecked.isEmpty() && others.isEmpty())
                 || past(listing && !newCluster ? LISTING_MICROS : WAIT_MICROS)) {
             closed = false;
+            changed.run();
             waiting.forEach(each -> each.task.run());
             waiting.clear();
             return;

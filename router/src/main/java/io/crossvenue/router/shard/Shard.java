@@ -214,6 +214,7 @@ public final class Shard implements StateMachine {
         abandonStart = () -> {};
         LeaderService leading = new LeaderService(context, term, ledger, market, archive);
         service = leading;
+        leading.history.reopening().onChange(fronts::announce);
         leading.history.start(replica.doubts(), lastEntryMicros);
         ArchiveCheck.start(leading.term, archive, replica);
         leading.term.logOn(ledger.desk());
@@ -285,7 +286,8 @@ public final class Shard implements StateMachine {
                 ledger.version(),
                 replica.status(),
                 reach.own(),
-                ledger.desk().version());
+                ledger.desk().version(),
+                service != null && service.history.reopening().closed());
     }
 
     private final class Reach implements VenueReach.Listener {

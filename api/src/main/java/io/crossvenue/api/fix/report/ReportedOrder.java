@@ -203,7 +203,7 @@ public final class ReportedOrder {
             reports.add(event(
                     ExecType.PENDING_REPLACE, "replacing:" + requested, clOrdId(requested), clOrdId(replaced), null));
         }
-        cancelling |= order.stop() == Stop.TRADER;
+        cancelling |= order.stop() == Stop.TRADER || order.stop() == Stop.OPERATOR;
         String why = order.status() == Status.PAUSED ? cause() : null;
         if (!Objects.equals(paused, why)) {
             paused = why;
@@ -241,6 +241,7 @@ public final class ReportedOrder {
         }
         return switch (order.stop()) {
             case TRADER -> "cancelled on request";
+            case OPERATOR -> "cancelled by an operator";
             case NO_LIQUIDITY -> "no more size within the limit";
             case NO_VENUE -> "no venue could be reached";
             case CHILD_CAP -> "reached the cap on child orders";
