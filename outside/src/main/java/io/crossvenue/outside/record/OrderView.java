@@ -35,8 +35,9 @@ public record OrderView(
         return Set.of("filled", "cancelled", "expired").contains(status);
     }
 
-    /** Whether the order may still send children. */
+    /** Whether the order may still send children. One whose cancel waits for a silent venue is paused, with the reason. */
     public boolean routing() {
-        return !ended() && !status.equals("cancelling");
+        boolean stopped = "trader".equals(reason) || "kill-switch".equals(reason);
+        return !ended() && !status.equals("cancelling") && !(status.equals("paused") && stopped);
     }
 }
