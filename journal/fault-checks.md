@@ -2,6 +2,7 @@
 
 The simulator and the audit were written with the router, and share its blind spots. So the promises were listed again
 from the docs alone, and checked by a separate Python client that shares no code with it. That client is not in this repository.
+Its successor is: see [the `outside` module](#the-outside-module).
 
 ## Method
 
@@ -148,6 +149,48 @@ stopped a router of `up` or `run` from restarting. Ports now stay below 16,384, 
 |---|--:|--:|--:|--:|
 | 1 to 10,000 | 10,000 | 222 s | 2,476,465 | 4,320,220 |
 | 20,001 to 30,000 | 10,000 | 237 s | 2,477,638 | 4,305,203 |
+
+## The `outside` module
+
+A check that cannot be repeated goes stale, so it was written again in Java, without reading the router's source:
+[36 promises](../docs/outside-check.md), each with a spoiled record that breaks it.
+
+On separate machines, routers had 4 cores each, and the venues and the clients 8 each, with TLS everywhere. `load` sent the
+desk's peak beside the client, and its orders went through `audit`. Venues busted 0.3% of fills, except in the upgrade. The checks allowed 100 ms
+between clocks. Traffic went through tunnels and processors varied, so the times are rough. Each run was made once.
+
+| Faults | What was played |
+|---|---|
+| Local | On `up` with 2 shards and no load: a kill, a pause, an isolation, a fast clock, an empty disk, two killed, and all three rebooted. |
+| Three | 3 routers and 3 shards: partitions both ways, unheard and deaf; two routers cut from the venues; a disk at 20 operations a second; a clock 10 minutes fast, then one slow; power cuts with a kept, an old and an empty disk; no quorum for 9 s; a power cut of all for 4 s. |
+| Five | 5 routers and 1 shard: one dead for good; the others lost power in turn, one with an old disk and one with an empty one; one more cut off; no quorum for 9 s. |
+| Upgrade | 3 routers and 2 shards of ba989ec, upgraded one at a time on their folders, and then two venues. One client traded throughout, and a second, with FIX, afterwards. |
+
+| Faults | Commit | The client's orders | The load's | Promises that broke | `audit` of the load |
+|---|---|--:|--:|---|---|
+| Local | 42a8b60 | 5,242 | | `ENTER_BY` (8), `FIX_ANSWERS` (9) | |
+| Three | 42a8b60 | 8,703 | None: it was given too little time to connect | `FIX_ANSWERS` (9), `NO_FALSE_REFUSAL` (10) | |
+| Five | ef6314f | 5,189 | 100,411 | `ENTER_BY` (8) | Clean |
+| Three | 9ea6941 | 8,491 | 171,223 | None | **Failed** (11) |
+| Upgrade | 9ea6941 | 2,549 and 806 | 50,545 | `NEVER_CROSSED`, before the upgrade only | `desk-crossed`, likewise |
+| Local | 122c13e | 5,108 | | None | |
+| Three | 122c13e | 8,407 | 171,151 | None | **Failed** (11) |
+
+No run overfilled an order, sent a child twice, broke a limit or lost an acknowledged order. None needed an operator.
+
+| # | What happened | Since |
+|--:|---|---|
+| 8 | An order's `createdAt` was up to 3.4 ms after its `enterBy`. No 410 was contradicted. | Not seen in the last four runs, but it is rare, and no fix was confirmed. |
+| 9 | FIX orders that a cut-off router had left Pending New got no answer when they were replayed to healthy routers, until they were rejected as stale up to 127 s later. | At 122c13e, after a513e80, the slowest answer took 41 s, across the power cut of all three. |
+| 10 | A cut-off router answered 401 to a key that the majority had just issued. | Not seen at 122c13e, after 4f79ab4. |
+| 11 | After the power cut of all three, a few of the load's quiet HTTP traders heard nothing more on their streams, so 44 and 31 orders never ended for them. In the first run the routers were asked, and had no open order. | The likely cause is that the load keeps a half-open WebSocket. The outside client, which asks for heartbeats, missed nothing. |
+
+A minority's failure stopped all acknowledgements for 0.75 s at most. The power cut of all three stopped them for 13 to 14 s, and one
+shard's for up to 17 s. The upgrade stopped them for 6 s, and `ioc` orders then took up to 24 s for half a minute.
+
+The checker had three faults of its own. It did not know that an `amendId` becomes the order's ClOrdID. In the first two runs it
+stopped listening before a Pending New order was stale. And in the upgrade it took `paused` with the reason `trader`, a cancel that
+waits for its venue, for an order that was still working. That record was judged again with the corrected check.
 
 ## Not fixed
 
