@@ -49,7 +49,10 @@ final class ChildPlanner {
         Terms terms = order.terms();
         boolean roomy = terms.immediate() && liquidity.shifting();
         boolean again = roomy && !order.children().isEmpty();
-        List<Offer> legs = tactics.split(offers, terms, free, offer -> again ? delayMicros(offer.book(), free) : 0);
+        List<Offer> legs = tactics.split(offers, terms, free, offer -> {
+            long trouble = terms.immediate() ? troubleMicros(offer.book(), free) : 0;
+            return trouble + (again ? delayMicros(offer.book(), free) : 0);
+        });
         for (Offer leg : legs) {
             if (leg.size() < leg.rules().minTakingSize()) {
                 return round(
@@ -89,14 +92,22 @@ final class ChildPlanner {
         return liquidity.shifting() ? delayMicros(book, size) * size : 0;
     }
 
+    /** What the present slowness and rejects of the book's venue cost each contract of an immediate order. */
+    long troubleMicros(Book book, long size) {
+        return waitMicros(liquidity.gateway(book).troubleNs(), size);
+    }
+
     /** How long a wait this much money pays for. */
     static long worthWaitingNs(long micros) {
         return micros / MILLISECOND_MICROS * Time.MILLIS;
     }
 
     private long delayMicros(Book book, long size) {
-        long roundTripNs = liquidity.gateway(book).timing().roundTripNs(0.9);
-        return Math.min(MILLISECOND_EACH_MICROS, MILLISECOND_MICROS / size) * roundTripNs / Time.MILLIS;
+        return waitMicros(liquidity.gateway(book).timing().roundTripNs(0.9), size);
+    }
+
+    private static long waitMicros(long waitNs, long size) {
+        return Math.min(MILLISECOND_EACH_MICROS, MILLISECOND_MICROS / size) * waitNs / Time.MILLIS;
     }
 
     /** The shot with that size and the boldest price within that net cost, if it is safe; else as it was. */

@@ -22,6 +22,8 @@ final class OrderWork {
     final List<SteppingAside.Wait> waits = new ArrayList<>(0);
     /** The venues where that took too long. */
     final List<String> waitedInVain = new ArrayList<>(0);
+    /** The sick venues that its notes say it has done without. */
+    final List<String> passedOverAsSick = new ArrayList<>(0);
     /** The children for which it shows as paused. Each stays here until its venue has answered. */
     final List<String> unanswered = new ArrayList<>(0);
 

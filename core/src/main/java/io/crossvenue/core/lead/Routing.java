@@ -43,6 +43,7 @@ final class Routing {
     private final OrderScheduler scheduler;
     private final RestingPlacement resting;
     private final ChildPlanner childPlanner;
+    private final SickVenues sickVenues;
     private final SteppingAside aside;
     private final Tactics tactics;
     private final Time time;
@@ -65,6 +66,7 @@ final class Routing {
         scheduler = new OrderScheduler(proposals, liquidity, tactics, time, again);
         resting = new RestingPlacement(liquidity, proposals, time);
         childPlanner = new ChildPlanner(liquidity, tactics);
+        sickVenues = new SickVenues(proposals, liquidity, childPlanner);
         aside = new SteppingAside(proposals, liquidity, childPlanner, time, events, again);
         survey = new MarketSurvey(proposals, liquidity, aside, tactics);
         recalls = new ChildRecalls(proposals, liquidity, scheduler, resting, aside, time, events);
@@ -144,13 +146,15 @@ final class Routing {
             }
             return;
         }
-        SteppingAside.Choice choice = aside.choose(order, work, wanted, book -> scheduler.usable(order, work, book));
+        Predicate<Book> usable = book -> scheduler.usable(order, work, book);
+        List<Book> avoided = sickVenues.avoided(order, work, wanted, usable);
+        SteppingAside.Choice choice = aside.choose(order, work, wanted, usable.and(book -> !avoided.contains(book)));
         if (!choice.offers().isEmpty()) {
             take(order, work, wanted, choice);
         } else if (!work.waits.isEmpty()) {
             return;
         } else if (terms.immediate()) {
-            giveUpOrWait(order, work);
+            giveUpOrWait(order, work, avoided);
         } else if (order.children().stream().anyMatch(this::youngTaker)) {
             scheduler.later(order, work, TAKER_AGE_MICROS * 1_000);
         } else if (resting.standsAside(order, work)) {
@@ -206,7 +210,7 @@ final class Routing {
         }
     }
 
-    private void giveUpOrWait(Order order, OrderWork work) {
+    private void giveUpOrWait(Order order, OrderWork work, List<Book> avoided) {
         long leftNs = work.timeLeftNs(order.terms(), time.nowNs());
         if (OrderWork.patient(order.terms())) {
             // New size wakes it, but a claim that runs out changes no book.
@@ -215,7 +219,7 @@ final class Routing {
             scheduler.later(order, work, RETRY_NS);
         } else if (hasOpenChild(order)) {
             return;
-        } else if (leftNs > 0 && venueComesSoon(order) && waitedNs(work) < PATIENCE_NS) {
+        } else if (leftNs > 0 && venueComesSoon(order, avoided) && waitedNs(work) < PATIENCE_NS) {
             events.accept(RoutingEvent.ORDER_WAITED_FOR_VENUE);
             scheduler.later(order, work, RETRY_NS * (1 + waiting / WAITING_PER_RETRY));
         } else {
@@ -223,9 +227,9 @@ final class Routing {
         }
     }
 
-    private boolean venueComesSoon(Order order) {
+    private boolean venueComesSoon(Order order, List<Book> avoided) {
         List<Book> books = liquidity.books(order);
-        Predicate<Book> soon = book -> liquidity.availability(book) == Availability.SOON;
+        Predicate<Book> soon = book -> liquidity.availability(book) == Availability.SOON && !avoided.contains(book);
         // A feed that has broken is not waited for while another works: its venue is simply out of the plan.
         return books.stream().noneMatch(book -> book.state() == Book.State.OPEN)
                 ? books.stream().anyMatch(soon)

@@ -322,7 +322,8 @@ final class SteppingAside {
         return legs.stream().mapToLong(Offer::size).sum();
     }
 
-    private static long worthMicros(List<Offer> legs, Terms terms) {
+    /** What the legs save against the limit, plus a little for each contract that they fill. */
+    static long worthMicros(List<Offer> legs, Terms terms) {
         return surplusMicros(legs, terms) + FILL_EACH_MICROS * size(legs);
     }
 

@@ -33,6 +33,7 @@ final class ChildWatch {
 
     long proposedNs;
     long writtenNs = NEVER;
+    long firstHeardNs = NEVER;
     long cancelSentNs = NEVER;
     long waitingSinceNs = NEVER;
     long heardNs;

@@ -29,6 +29,9 @@ public final class Gateway {
     /** An order shows as paused once a child has waited this long for an answer. */
     public static final long STUCK_NS = 1_000 * Time.MILLIS;
 
+    /** A sick venue's answers are still to come, so its measured round trips understate the wait. */
+    private static final long SICK_DELAY_NS = 250 * Time.MILLIS;
+
     private final Time time;
     private final QueryTiming queryTiming;
     private final Listener listener;
@@ -111,6 +114,16 @@ public final class Gateway {
     /** Whether only the venue's message limit keeps a child from going. */
     public boolean outOfMessages() {
         return poller.health.availability() == Availability.READY && !poller.scheduler.roomForChild();
+    }
+
+    /** Whether the venue is much slower than it normally is, or allows too few messages to be relied on. */
+    public boolean sick() {
+        return poller.outcomes.slow() || poller.scheduler.throttled();
+    }
+
+    /** What the venue's present trouble is taken to add to a child's time. For a venue that is well it is 0. */
+    public long troubleNs() {
+        return (sick() ? Math.max(SICK_DELAY_NS, timing.usualRoundTripNs()) : 0) + poller.outcomes.rejectDelayNs();
     }
 
     public boolean loggedOn() {
@@ -353,6 +366,7 @@ public final class Gateway {
 
     private void answered(@Nullable ChildWatch watch, long queryId, long atMicros, long asOfMicros) {
         timing.answered(atMicros, asOfMicros);
+        poller.health.answered(queryId);
         if (watch != null && queryId == watch.lastQueryId) {
             timing.roundTrip(time.nowNs() - watch.lastQueryNs);
         }
@@ -361,7 +375,7 @@ public final class Gateway {
     private void trouble(Trouble trouble, boolean query) {
         if (trouble == Trouble.RATE_LIMIT) {
             listener.count(RoutingEvent.RATE_LIMITED);
-            poller.scheduler.overLimit(query);
+            poller.scheduler.overLimit(query, timing.usualRoundTripNs());
         } else if (trouble == Trouble.HALTED) {
             poller.health.halted();
         }

@@ -20,16 +20,19 @@ final class MessageScheduler {
     /** The venue's bucket and ours see a message at different times, so we stay a little inside it. */
     private static final double RATE_SHARE = 0.97;
 
-    private static final double BURST_SEC = 0.85;
+    /** A venue that has stopped reading counts all that has piled up against its limit when it starts again. */
+    private static final double TRICKLE_PER_SEC = 20;
 
-    /** The last leader may just have spent the rest. */
-    private static final double START_SHARE = 0.5;
+    /** So it may have no more queries unread than its limit allows in this time. */
+    private static final double UNREAD_SEC = 0.4;
 
     private static final double KEPT_FROM_CHILDREN = 0.2;
     private static final double KEPT_FROM_SWEEPS = 0.3;
     private static final long RETRY_NS = 5 * Time.MILLIS;
 
     private final Time time;
+    private final VenueHealth health;
+    private final TokenBucket trickle;
     private final Consumer<ChildWatch> sendCancel;
     private final Consumer<ChildWatch> sendQuery;
     private final Set<ChildWatch> cancels = new LinkedHashSet<>();
@@ -45,13 +48,20 @@ final class MessageScheduler {
     private boolean asidesTurn = true;
     private @Nullable Runnable page;
     private double keptFromPage;
-    private TokenBucket messages;
-    private TokenBucket queries;
+    private LearnedLimit messages;
+    private LearnedLimit queries;
     private boolean retrying;
 
     MessageScheduler(
-            Time time, VenueTerms venue, int shards, Consumer<ChildWatch> sendCancel, Consumer<ChildWatch> sendQuery) {
+            Time time,
+            VenueTerms venue,
+            int shards,
+            VenueHealth health,
+            Consumer<ChildWatch> sendCancel,
+            Consumer<ChildWatch> sendQuery) {
         this.time = time;
+        this.health = health;
+        trickle = new TokenBucket(TRICKLE_PER_SEC, 1, 1, time.nowNs());
         this.sendCancel = sendCancel;
         this.sendQuery = sendQuery;
         messages = bucket(venue.messagesPerSec(), shards);
@@ -71,6 +81,11 @@ final class MessageScheduler {
     /** Whether queries are so plentiful that some may be spent on a hunch. */
     boolean roomToSpare() {
         return messages.has(0.6, time.nowNs()) && queries.has(0.6, time.nowNs());
+    }
+
+    /** Whether the venue takes fewer messages than it was configured to, and we are short of them. */
+    boolean throttled() {
+        return (messages.lowered() || queries.lowered()) && !roomToSpare();
     }
 
     void childProposed() {
@@ -132,8 +147,8 @@ final class MessageScheduler {
         forgetPage();
     }
 
-    void overLimit(boolean query) {
-        (query ? queries : messages).drain();
+    void overLimit(boolean query, long roundTripNs) {
+        (query ? queries : messages).refused(roundTripNs, time.nowNs());
     }
 
     private void pump() {
@@ -185,16 +200,20 @@ final class MessageScheduler {
     }
 
     private boolean takeQuery(double kept, long now) {
-        boolean room = messages.has(kept, now) && queries.has(kept, now);
+        boolean behind = health.silent() || health.queriesUnread() > UNREAD_SEC * queries.perSec();
+        boolean room = messages.has(kept, now) && queries.has(kept, now) && (!behind || trickle.has(0, now));
         if (room) {
+            if (behind) {
+                trickle.take();
+            }
             messages.take();
             queries.take();
         }
         return room;
     }
 
-    private TokenBucket bucket(int perSec, int shards) {
-        return new TokenBucket(RATE_SHARE * perSec / shards, BURST_SEC, START_SHARE, time.nowNs());
+    private LearnedLimit bucket(int perSec, int shards) {
+        return new LearnedLimit(RATE_SHARE * perSec / shards, time.nowNs());
     }
 
     private static int queriesPerSec(VenueTerms venue) {

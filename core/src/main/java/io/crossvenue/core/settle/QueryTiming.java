@@ -10,13 +10,13 @@ public interface QueryTiming {
     /** From sending a child, or its cancel, until the first query: as late as still brings the answer in time. */
     default long firstAskNs(VenueTiming venue, long spareNs) {
         long soonest = venue.statusLagNs() + venue.roundTripNs(0.5) * 3 / 10;
-        long usual = venue.roundTripNs(0.9);
+        long usual = venue.usualRoundTripNs();
         return Math.max(Math.max(2 * Time.MILLIS, soonest), Math.min(2 * usual, spareNs - usual));
     }
 
     /** From one query until the next, whether or not it has been answered. */
     default long askAgainNs(VenueTiming venue, int asked) {
-        long usual = venue.roundTripNs(0.9);
+        long usual = venue.usualRoundTripNs();
         long step = Math.max(2 * Time.MILLIS, asked <= 2 ? usual / 2 : usual);
         return Math.min(step << Math.min(Math.max(asked - 2, 0), 10), Math.max(step, 500 * Time.MILLIS));
     }

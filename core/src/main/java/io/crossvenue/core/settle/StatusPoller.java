@@ -6,6 +6,7 @@ import io.crossvenue.core.Time;
 import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.order.Child;
+import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.venue.Guarantees;
 import io.crossvenue.core.venue.VenueConnection;
 import io.crossvenue.core.venue.VenueOrder;
@@ -32,6 +33,7 @@ final class StatusPoller {
 
     final VenueTiming timing = new VenueTiming();
     final VenueHealth health;
+    final ChildOutcomes outcomes;
     final MessageScheduler scheduler;
 
     private final Time time;
@@ -62,7 +64,8 @@ final class StatusPoller {
         this.pace = pace;
         this.listener = listener;
         health = new VenueHealth(time, timing);
-        scheduler = new MessageScheduler(time, venue, shards, this::sendCancel, this::sendQuery);
+        outcomes = new ChildOutcomes(time, timing);
+        scheduler = new MessageScheduler(time, venue, shards, health, this::sendCancel, this::sendQuery);
         // An answer to an earlier leader's query can then never pass for an answer to ours.
         nextQueryId = (term << 36) + 1;
     }
@@ -100,6 +103,7 @@ final class StatusPoller {
     void written(ChildWatch watch) {
         watch.writtenNs = time.nowNs();
         health.sent();
+        outcomes.written(watch);
         pace.childSent();
         boolean hurried = watch.parentAgeNs >= 0 && scheduler.roomToSpare();
         await(watch, queryTiming.firstAskNs(timing, hurried ? pace.spareNs(watch.parentAgeNs) : QueryTiming.NO_HURRY));
@@ -114,6 +118,9 @@ final class StatusPoller {
     /** The venue has told of the child, which the ledger now holds like this. */
     void heard(ChildWatch watch, Child child, boolean answer, Finality finality) {
         boolean justArrived = !watch.acknowledged;
+        if (justArrived) {
+            outcomes.answered(watch, child.state() == ChildState.REJECTED);
+        }
         watch.follow(child);
         watch.heardNs = time.nowNs();
         watch.doubted = child.itemised() < child.filled();
@@ -217,6 +224,7 @@ final class StatusPoller {
     }
 
     long newQueryId() {
+        health.asked(nextQueryId);
         return nextQueryId++;
     }
 

@@ -2,8 +2,8 @@ package io.crossvenue.core.settle;
 
 /** A rate with a burst. */
 public final class TokenBucket {
-    private final double perNs;
-    private final double capacity;
+    private double perNs;
+    private double capacity;
     private double tokens;
     private long filledNs;
 
@@ -17,20 +17,27 @@ public final class TokenBucket {
 
     /** Whether a token can be taken while leaving that share of the rest for others. */
     public boolean has(double keptShare, long nowNs) {
-        tokens = Math.min(capacity, tokens + (nowNs - filledNs) * perNs);
-        filledNs = nowNs;
+        fill(nowNs);
         return tokens >= 1 + keptShare * (capacity - 1);
     }
 
-    double perSec() {
-        return perNs * 1e9;
+    void setRate(double perSec, double burstSec, long nowNs) {
+        fill(nowNs);
+        perNs = perSec / 1e9;
+        capacity = Math.max(1, perSec * burstSec);
     }
 
     public void take() {
         tokens--;
     }
 
-    void drain() {
+    void drain(long nowNs) {
+        fill(nowNs);
         tokens = Math.min(tokens, 0);
+    }
+
+    private void fill(long nowNs) {
+        tokens = Math.min(capacity, tokens + (nowNs - filledNs) * perNs);
+        filledNs = nowNs;
     }
 }

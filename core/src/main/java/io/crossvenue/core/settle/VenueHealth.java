@@ -19,6 +19,8 @@ final class VenueHealth {
     private long haltedUntilNs;
     private long unansweredSinceNs;
     private int unanswered;
+    private long askedId;
+    private long answeredId;
 
     VenueHealth(Time time, VenueTiming timing) {
         this.time = time;
@@ -32,13 +34,17 @@ final class VenueHealth {
         if (!connected) {
             return now - expectedUntilNs < 0 ? Availability.SOON : Availability.AWAY;
         }
-        boolean silent =
-                unanswered >= SILENCE_MESSAGES && now - unansweredSinceNs > SILENCE_NS + 2 * timing.roundTripNs(0.5);
-        return silent || now - haltedUntilNs < 0 ? Availability.AWAY : Availability.READY;
+        return silent() || now - haltedUntilNs < 0 ? Availability.AWAY : Availability.READY;
+    }
+
+    boolean silent() {
+        return unanswered >= SILENCE_MESSAGES
+                && time.nowNs() - unansweredSinceNs > SILENCE_NS + 2 * timing.roundTripNs(0.5);
     }
 
     void connected() {
         connected = true;
+        answeredId = askedId;
         heard();
     }
 
@@ -51,6 +57,24 @@ final class VenueHealth {
         if (unanswered++ == 0) {
             unansweredSinceNs = time.nowNs();
         }
+    }
+
+    void asked(long queryId) {
+        if (askedId == 0) {
+            answeredId = queryId - 1;
+        }
+        askedId = queryId;
+    }
+
+    void answered(long queryId) {
+        if (queryId <= askedId) {
+            answeredId = Math.max(answeredId, queryId);
+        }
+    }
+
+    /** How many queries have left since the newest one that was answered. The venue may not have read any of them. */
+    long queriesUnread() {
+        return askedId - answeredId;
     }
 
     void heard() {

@@ -5,6 +5,7 @@ import io.crossvenue.core.Time;
 /** What a gateway has learned of its venue's clock and delays. It steers when we ask, and never what an answer proves. */
 public final class VenueTiming {
     private static final long ROUND_TRIP_GUESS_NS = 50 * Time.MILLIS;
+    private static final long JITTER_NS = 10 * Time.MILLIS;
     private static final long CLOCK_WINDOW_NS = 5_000 * Time.MILLIS;
 
     /** Only an answer corrects the lag, so no lag may put the next query off for long. */
@@ -18,6 +19,11 @@ public final class VenueTiming {
 
     public long roundTripNs(double quantile) {
         return roundTrips.at(quantile);
+    }
+
+    /** The 90th percentile, unless that is so far above the median that it measures held-up replies, not the trip. */
+    public long usualRoundTripNs() {
+        return Math.min(roundTrips.at(0.9), 3 * roundTrips.at(0.5) + JITTER_NS);
     }
 
     /** The median, for people to read: 0 until there are enough samples, and never the guess. */

@@ -1,0 +1,171 @@
+package io.crossvenue.core.lead;
+
+import static io.crossvenue.core.lead.ScriptedVenue.fill;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossvenue.core.desk.Finality;
+import io.crossvenue.core.order.Child;
+import io.crossvenue.core.order.ChildState;
+import io.crossvenue.core.order.Note;
+import io.crossvenue.core.order.Outcome;
+import io.crossvenue.core.order.Side;
+import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.order.TimeInForce;
+import io.crossvenue.core.venue.VenueReport;
+import io.crossvenue.core.venue.VenueReport.About;
+import io.crossvenue.core.venue.VenueReport.Trouble;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A is a cent cheaper than B, and has been answering in 2 ms. */
+class SickVenueTest {
+    private final TestShard shard = new TestShard(Finality.ORDERED);
+
+    @BeforeEach
+    void tradeForAWhile() {
+        shard.a.asks(5_000, 1_000_000);
+        shard.b.asks(5_100, 1_000_000);
+        for (int i = 0; i < 64; i++) {
+            fillOnA(TimeInForce.IOC, 2);
+        }
+    }
+
+    @Test
+    void anImmediateOrderPassesOverAVenueThatHasTurnedSlowAndSaysSo() {
+        leaveUnanswered(4);
+
+        long order = shard.buy(TimeInForce.IOC);
+
+        assertThat(venuesOf(order)).containsExactly("B");
+        assertThat(shard.order(order).notes())
+                .extracting(Note::text)
+                .containsExactly("passed over A, which was slow or refusing messages; its size was worth 1.00 more");
+    }
+
+    @Test
+    void aFewLateChildrenChangeNothing() {
+        leaveUnanswered(3);
+
+        assertThat(venuesOf(shard.buy(TimeInForce.IOC))).containsExactly("A");
+    }
+
+    @Test
+    void aSlowVenueIsUsedWhenItSavesMuchOrIsTheOnlyWayToFill() {
+        leaveUnanswered(4);
+
+        long large = shard.submit(new Terms(Side.BUY, Outcome.YES, 50_000, 5_200, TimeInForce.IOC, 0));
+        long tight = shard.submit(new Terms(Side.BUY, Outcome.YES, 100, 5_000, TimeInForce.IOC, 0));
+
+        assertThat(venuesOf(large)).containsExactly("A");
+        assertThat(venuesOf(tight)).containsExactly("A");
+    }
+
+    @Test
+    void ordersThatCanWaitShowThatTheVenueIsWellAgain() {
+        leaveUnanswered(4);
+        assertThat(venuesOf(shard.buy(TimeInForce.IOC))).containsExactly("B");
+
+        for (int i = 0; i < 50; i++) {
+            fillOnA(TimeInForce.GTC, 2);
+        }
+
+        assertThat(venuesOf(shard.buy(TimeInForce.IOC))).containsExactly("A");
+    }
+
+    @Test
+    void aSlowVenueThatNobodyUsesIsTriedAgainAfterASecond() {
+        leaveUnanswered(4);
+        assertThat(venuesOf(shard.buy(TimeInForce.IOC))).containsExactly("B");
+
+        shard.a.reports(ChildState.FILLED, 100, fill("late", 100));
+        for (int i = 0; i < 10; i++) {
+            shard.waitMillis(100);
+            shard.a.doesNotFind("none", 1, 0);
+        }
+
+        assertThat(venuesOf(shard.buy(TimeInForce.IOC))).containsExactly("A");
+    }
+
+    @Test
+    void aVenueThatRejectsMostChildrenLosesANarrowLeadUntilItStops() {
+        shard.b.asks(5_100, 0);
+        for (int i = 0; i < 20; i++) {
+            shard.buy(TimeInForce.IOC);
+            for (int tries = 0; tries < 3; tries++) {
+                shard.waitMillis(2);
+                shard.a.reports(ChildState.REJECTED, 0);
+            }
+        }
+        shard.b.asks(5_000, 1_000_000);
+        assertThat(venuesOf(shard.buy(TimeInForce.IOC))).containsExactly("B");
+
+        shard.waitMillis(1_000);
+        assertThat(venuesOf(shard.buy(TimeInForce.IOC))).containsExactly("A");
+    }
+
+    @Test
+    void eachRoundOfRefusalsCutsTheMessageRateWhichThenGrowsBack() {
+        shard.b.drop();
+        for (int round = 0; round < 2; round++) {
+            for (int refusal = 0; refusal < 3; refusal++) {
+                shard.a.says(new VenueReport.Unclear("none", shard.a.now(), About.CANCEL, Trouble.RATE_LIMIT));
+            }
+            shard.waitMillis(3);
+        }
+
+        // The rate fell to 100 and then to 50. That gives 11 messages in this time, of which 8 are kept from children.
+        shard.waitMillis(220);
+        assertThat(childrenSentOf(50)).isEqualTo(2);
+
+        shard.waitMillis(8_000);
+        shard.a.logOn();
+        assertThat(childrenSentOf(500)).isEqualTo(500);
+    }
+
+    @Test
+    void queriesDoNotPileUpAtAVenueThatHasStoppedReading() {
+        childrenSentOf(200);
+        shard.waitMillis(200);
+        int before = shard.a.queries.size();
+
+        shard.waitMillis(3_000);
+
+        assertThat(shard.a.queries.size() - before).isBetween(55, 65);
+    }
+
+    @Test
+    void queriesDoNotPileUpAtAVenueThatAnswersFarBehind() {
+        childrenSentOf(200);
+        for (int answered = 0; answered < 40; answered++) {
+            shard.waitMillis(50);
+            shard.a.doesNotFind("none", shard.a.queries.get(answered), 0);
+        }
+
+        // It may have 1,164 unread, has answered 40, and has had a trickle of about 60 at most.
+        assertThat(shard.a.queries).hasSizeBetween(1_204, 1_265);
+    }
+
+    private void fillOnA(TimeInForce timeInForce, long afterMillis) {
+        assertThat(venuesOf(shard.buy(timeInForce))).containsExactly("A");
+        shard.waitMillis(afterMillis);
+        shard.a.reports(ChildState.FILLED, 100, fill("x" + shard.a.orders.size(), 100));
+    }
+
+    private void leaveUnanswered(int children) {
+        childrenSentOf(children);
+        shard.waitMillis(30);
+    }
+
+    private int childrenSentOf(int orders) {
+        int before = shard.a.orders.size();
+        for (int i = 0; i < orders; i++) {
+            shard.buy(TimeInForce.IOC);
+        }
+        return shard.a.orders.size() - before;
+    }
+
+    private List<String> venuesOf(long order) {
+        return shard.order(order).children().stream().map(Child::venue).toList();
+    }
+}
