@@ -1,11 +1,13 @@
 package io.crossvenue.lab.load;
 
+import io.crossvenue.core.Time;
 import io.crossvenue.lab.client.OrderUpdate;
 import io.crossvenue.lab.client.ReplyListener;
 import io.crossvenue.lab.client.TraderLine;
 import io.crossvenue.lab.traffic.PlannedOrder;
 import io.crossvenue.platform.Loop;
 import io.vertx.core.Future;
+import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.ClientWebSocket;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.WebSocket;
@@ -14,6 +16,8 @@ import io.vertx.core.http.WebSocketConnectOptions;
 
 /** A trader's own HTTP connections to one router, and their WebSocket stream. */
 final class HttpLine implements TraderLine {
+    private static final long PING_NS = 5_000 * Time.MILLIS;
+
     private final Loop loop;
     private final HttpCalls calls;
     private final String key;
@@ -36,6 +40,7 @@ final class HttpLine implements TraderLine {
         options.putHeader(HttpHeaders.AUTHORIZATION, "Bearer " + key);
         connected = stream.connect(options)
                 .onFailure(failure -> whileOpen(() -> fail(String.valueOf(failure.getMessage()))));
+        loop.schedule(PING_NS, this::ping);
     }
 
     @Override
@@ -53,6 +58,16 @@ final class HttpLine implements TraderLine {
         closed = true;
         calls.close();
         connected.onSuccess(WebSocket::close);
+    }
+
+    /** A router that lost power closes nothing. Only a write to it shows that the stream is gone. */
+    private void ping() {
+        if (!closed) {
+            if (connected.succeeded()) {
+                connected.result().writePing(Buffer.buffer());
+            }
+            loop.schedule(PING_NS, this::ping);
+        }
     }
 
     private void received(OrderMessage message) {
