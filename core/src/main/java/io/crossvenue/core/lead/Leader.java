@@ -50,7 +50,7 @@ public final class Leader {
     /** A kill switch or a new term touches every open order, and Raft's heartbeats must get a turn meanwhile. */
     private static final int DECISIONS_MAX = 1_000;
 
-    private static final int INHERITED_PER_TURN = 1_000;
+    private static final int INHERITED_PER_TURN = 5_000;
 
     private final long term;
     private final int shards;
@@ -74,6 +74,7 @@ public final class Leader {
 
     private final List<Long> inheritedImmediate = new ArrayList<>();
     private Iterator<Order> toInherit;
+    private Iterator<Order> toWatch;
     private boolean pressing;
     private boolean resuming;
 
@@ -123,7 +124,9 @@ public final class Leader {
         restingOrders = new RestingOrders(proposals, liquidity, routing, time, jobs, this::attend);
         strayPrices = new StrayPrices(liquidity::own);
         committed.followUps().strays().values().forEach(strayPrices::follow);
-        toInherit = committed.orders().open().toList().iterator();
+        List<Order> open = committed.orders().open().toList();
+        toInherit = open.iterator();
+        toWatch = open.iterator();
         inheritMore();
         committed.followUps().strays().values().forEach(corrections::chase);
     }
@@ -136,8 +139,14 @@ public final class Leader {
         for (int taken = 0; taken < INHERITED_PER_TURN && toInherit.hasNext(); taken++) {
             inherit(toInherit.next());
         }
-        if (!toInherit.hasNext()) {
+        // Last, because from here on a child counts as waiting for an answer, and no venue is logged on yet.
+        for (int taken = 0; taken < INHERITED_PER_TURN && !toInherit.hasNext() && toWatch.hasNext(); taken++) {
+            watchChildren(toWatch.next());
+        }
+        if (!inheriting()) {
             toInherit = Collections.emptyIterator();
+            toWatch = toInherit;
+            restingOrders.start();
             reconsidering.start();
             // An immediate order must not wait for its turn behind a large standing book.
             inheritedImmediate.forEach(this::attend);
@@ -147,7 +156,7 @@ public final class Leader {
     }
 
     public boolean inheriting() {
-        return toInherit.hasNext();
+        return toWatch.hasNext();
     }
 
     /** The ledger as it will be once all that has been proposed commits. Nothing in it may be told to anyone. */
@@ -284,7 +293,7 @@ public final class Leader {
         restingOrders.close();
     }
 
-    private void inherit(Order order) {
+    private void watchChildren(Order order) {
         for (Child child : order.children()) {
             if (!child.settled()) {
                 gateway(child.venue()).inherit(order, child);
@@ -292,6 +301,11 @@ public final class Leader {
                     gateway(child.venue()).cancel(child.id());
                 }
             }
+        }
+    }
+
+    private void inherit(Order order) {
+        for (Child child : order.children()) {
             if (!child.state().ended()) {
                 liquidity.opened(order, child);
             }

@@ -38,6 +38,7 @@ final class RestingOrders {
     private final Map<String, OnContract> contracts = new LinkedHashMap<>();
     private final Map<Long, Place> places = new HashMap<>();
     private final Set<OnContract> changed = new LinkedHashSet<>();
+    private boolean started;
 
     /** An order's place in price and time order: the bolder its limit, the lower its rank. */
     private record Place(long rank, long order) {}
@@ -169,13 +170,21 @@ final class RestingOrders {
         }
     }
 
+    /** Until now no book is watched, so that a new leader's time goes to inheriting orders. */
+    void start() {
+        started = true;
+        contracts.values().forEach(this::round);
+    }
+
     void close() {
         contracts.keySet().forEach(name -> liquidity.books(name).forEach(book -> book.watch(null)));
     }
 
     private OnContract watch(String name) {
         OnContract contract = new OnContract(name);
-        round(contract);
+        if (started) {
+ round(contract);
+ }
         return contract;
     }
 

@@ -114,16 +114,21 @@ class StandingStateTest {
     @Test
     void aNewLeaderInheritsOverSeveralTurnsAndKnowsEveryChildAtTheEnd() {
         restMany(0);
-        restMany(0);
+        for (int i = 0; i < 5 * MANY; i++) {
+            shard.submit(new Terms(Side.BUY, Outcome.YES, 100, 4_000, TimeInForce.GTC, 0));
+        }
+        int onA = shard.a.orders.size();
         Leader next = new Leader(shard.ledger, shard.market, 1, 9, shard.time, Tactics.STANDARD, shard);
         Book book = shard.market.books("C").get(0);
 
         assertThat(next.inheriting()).isTrue();
+        assertThat(next.gateway("A").waitingChildIds()).isEmpty();
         next.inheritMore();
+ next.inheritMore();
 
         assertThat(next.inheriting()).isFalse();
-        assertThat(next.gateway("A").watched()).isEqualTo(2 * MANY);
-        assertThat(next.liquidity.othersSize(book, Side.BUY, 4_000, 200L * MANY + 7))
+        assertThat(next.gateway("A").watched()).isEqualTo(onA);
+        assertThat(next.liquidity.othersSize(book, Side.BUY, 4_000, 100L * onA + 7))
                 .isEqualTo(7);
     }
 

@@ -47,7 +47,7 @@ class StandingBookTest {
     void aBookOfMoreThanOneSliceSurvivesFailoversAndAJump() {
         Report report = run(
                 STANDING,
-                "standing.orders=2500",
+                "standing.orders=6000",
                 "standing.lifeSec=60",
                 "durationSec=4",
                 "events=[{atSec: 1, do: kill, target: leader, forSec: 1}, {atSec: 2.5, do: jump, contracts: 2, by: '0.15'},"
@@ -55,7 +55,7 @@ class StandingBookTest {
 
         assertThat(report.violations()).isEmpty();
         assertThat(report.counts().get("final"))
-                .isGreaterThan(2_500)
+                .isGreaterThan(6_000)
                 .isEqualTo(report.counts().get("acknowledged"));
     }
 
