@@ -183,8 +183,8 @@ final class RestingOrders {
     private OnContract watch(String name) {
         OnContract contract = new OnContract(name);
         if (started) {
- round(contract);
- }
+            round(contract);
+        }
         return contract;
     }
 

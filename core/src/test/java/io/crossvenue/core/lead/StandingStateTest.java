@@ -124,7 +124,7 @@ class StandingStateTest {
         assertThat(next.inheriting()).isTrue();
         assertThat(next.gateway("A").waitingChildIds()).isEmpty();
         next.inheritMore();
- next.inheritMore();
+        next.inheritMore();
 
         assertThat(next.inheriting()).isFalse();
         assertThat(next.gateway("A").watched()).isEqualTo(onA);
