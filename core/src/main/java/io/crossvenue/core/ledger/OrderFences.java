@@ -9,7 +9,6 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Keeps the copies of a rejected FIX order, which other routers may still hold, from becoming an order. A fence is needed
@@ -19,7 +18,7 @@ public final class OrderFences {
     public static final int FENCES_MAX = 10_000;
 
     /** Dropping a fence moves the log's clock, so it is kept until no clock could still call its time the future. */
-    private static final long KEPT_MICROS = TimeUnit.MINUTES.toMicros(1);
+    private static final long KEPT_MICROS = 60_000_000;
 
     /** In the order in which they were first set, which is within minutes of the order in which they lapse. */
     private final Map<OrderKey, Fence> fences = new LinkedHashMap<>();

@@ -19,8 +19,10 @@ public final class VenueSession {
     private static final long REDIAL_FIRST_NS = 5 * Time.MILLIS;
     private static final long REDIAL_MAX_NS = 100 * Time.MILLIS;
 
-    /** A session that ends sooner than this doubles the wait before the next logon, up to the same time. */
-    private static final long STEADY_NS = 1_000 * Time.MILLIS;
+    /** A session that ends sooner than this doubles the wait before the next logon. A longer one could trade. */
+    private static final long BRIEF_NS = 100 * Time.MILLIS;
+
+    private static final long AFTER_BRIEF_MAX_NS = 1_000 * Time.MILLIS;
 
     private static final Logger LOG = LoggerFactory.getLogger(VenueSession.class);
 
@@ -126,8 +128,8 @@ public final class VenueSession {
             String venue = gateway.terms().name();
             long delayNs = redialNs;
             if (gateway.loggedOn()) {
-                delayNs = time.nowNs() - loggedOnNs < STEADY_NS ? afterBriefSessionNs : REDIAL_FIRST_NS;
-                afterBriefSessionNs = Math.min(2 * delayNs, STEADY_NS);
+                delayNs = time.nowNs() - loggedOnNs < BRIEF_NS ? afterBriefSessionNs : REDIAL_FIRST_NS;
+                afterBriefSessionNs = Math.min(2 * delayNs, AFTER_BRIEF_MAX_NS);
                 host.count(RouterEvent.VENUE_SESSION_LOST);
                 LOG.warn("Lost the order session with {} ({}); its children stay reserved", venue, why);
                 gateway.disconnected();
