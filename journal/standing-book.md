@@ -21,7 +21,7 @@ time goes. They do not show what a quiet machine would do.
 | p50 to done, ms (a refused order lasts until the run's end) | 44,215 | 88 |
 | Longest gap in acknowledgements, ms | 2,091 | 190 |
 | Changes of leader before the time was over | 4 | 0 |
-| Changes of leader after it | 4 | 7 |
+| Changes of leader after it, until the routers were stopped | 2 | 6 |
 | Reads that failed, of about 165,000 | 102,613 | 103,378 |
 | Audit | clean | **51,503 `late-final`, 32 `not-final`** |
 
