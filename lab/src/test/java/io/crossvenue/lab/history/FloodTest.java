@@ -17,7 +17,9 @@ import io.crossvenue.core.order.TimeInForce;
 import io.crossvenue.router.front.Front;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -49,16 +51,19 @@ class FloodTest {
         assertThat(taken)
                 .filteredOn(order -> order.version() > cancel.order().version())
                 .hasSizeGreaterThan(taken.size() / 2);
-        int refused = IntStream.range(0, FLOOD)
+        Map<Refusal.Kind, List<Integer>> refused = IntStream.range(0, FLOOD)
                 .filter(i -> flood.get(i).isCompletedExceptionally())
-                .findFirst()
-                .orElseThrow();
-        assertThatThrownBy(flood.get(refused)::join)
-                .cause()
-                .hasFieldOrPropertyWithValue("kind", Refusal.Kind.UNAVAILABLE);
-        assertThatThrownBy(() -> routers.order("flood" + refused))
-                .cause()
-                .hasFieldOrPropertyWithValue("kind", Refusal.Kind.NOT_FOUND);
+                .boxed()
+                .collect(Collectors.groupingBy(i -> flood.get(i)
+                        .handle((none, thrown) -> ((Refusal) thrown).kind())
+                        .join()));
+        // Some that the queue lets in are over the trader's rate, and one that waits for the archive may be an early
+        // one.
+        assertThat(refused).containsOnlyKeys(Refusal.Kind.UNAVAILABLE, Refusal.Kind.TOO_FAST);
+        refused.values()
+                .forEach(some -> assertThatThrownBy(() -> routers.order("flood" + some.get(0)))
+                        .cause()
+                        .hasFieldOrPropertyWithValue("kind", Refusal.Kind.NOT_FOUND));
 
         routers.runFor(3_000);
         assertThat(routers.order("resting").status()).isEqualTo(Status.CANCELLED);
