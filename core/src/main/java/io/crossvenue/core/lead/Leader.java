@@ -219,7 +219,7 @@ public final class Leader {
 
     /**
      * Decides for orders that something has happened to, and leaves any beyond a bound to a later turn. Returns whether the commands so far send a child or end
-     * an order. The others only bring news, and can wait for company.
+     * an order. The others are not urgent, so they may share the next log entry.
      */
     public boolean decide() {
         for (int made = 0; made < DECISIONS_MAX && !undecided.isEmpty(); made++) {

@@ -14,11 +14,11 @@ final class CallEncoder {
     private CallEncoder() {}
 
     /** Throws a {@link Refusal} for a call that no leader could take. */
-    static byte[] encode(CallEnvelope ask) {
-        check(ask.call());
+    static byte[] encode(CallEnvelope envelope) {
+        check(envelope.call());
         byte[] frame;
         try {
-            frame = Codec.encode(ask);
+            frame = Codec.encode(envelope);
         } catch (UncheckedIOException e) {
             throw new Refusal(Refusal.Kind.INVALID, "the request holds text that is not valid Unicode");
         }

@@ -70,7 +70,7 @@ final class ShardClient {
     private record Held(Link link, Notice notice) {}
 
     private static final class Pending {
-        final CallEnvelope ask;
+        final CallEnvelope envelope;
         final byte[] frame;
         final long sinceNs;
         final CompletableFuture<Notice> answer = new CompletableFuture<>();
@@ -78,14 +78,14 @@ final class ShardClient {
         /** Attempts that a leader may have acted on. */
         int unanswered;
 
-        Pending(CallEnvelope ask, long sinceNs) {
-            this.ask = ask;
-            frame = CallEncoder.encode(ask);
+        Pending(CallEnvelope envelope, long sinceNs) {
+            this.envelope = envelope;
+            frame = CallEncoder.encode(envelope);
             this.sinceNs = sinceNs;
         }
 
         boolean isSubmit() {
-            return ask.call() instanceof Call.Submit;
+            return envelope.call() instanceof Call.Submit;
         }
     }
 
@@ -146,7 +146,7 @@ final class ShardClient {
             host.count(RouterEvent.OVERLOADED);
             fail(sent, overloaded());
         } else {
-            pending.put(sent.ask.id(), sent);
+            pending.put(sent.envelope.id(), sent);
             submits += sent.isSubmit() ? 1 : 0;
             send(sent);
             checkSoon();
@@ -215,7 +215,7 @@ final class ShardClient {
      */
     private void heard(Link link, Notice notice) {
         Pending call = pending.get(notice.id());
-        if ((call != null && !call.ask.by().isEmpty()) || (held.isEmpty() && !behind(link))) {
+        if ((call != null && !call.envelope.by().isEmpty()) || (held.isEmpty() && !behind(link))) {
             answered(link, notice);
         } else if (held.size() < HELD_MAX) {
             held.add(new Held(link, notice));
@@ -262,7 +262,7 @@ final class ShardClient {
     }
 
     private void remove(Pending call) {
-        pending.remove(call.ask.id());
+        pending.remove(call.envelope.id());
         submits -= call.isSubmit() ? 1 : 0;
     }
 
@@ -289,7 +289,7 @@ final class ShardClient {
     /** Safety rule 8: once any attempt may have been appended, the only refusals are those that speak for all attempts. */
     private void fail(Pending call, Refusal refusal) {
         boolean forAllAttempts = refusal.kind() == Kind.NEVER_ENTERED || refusal.kind() == Kind.FORGOTTEN;
-        if (call.unanswered > 0 && call.ask.call().writes() && !forAllAttempts) {
+        if (call.unanswered > 0 && call.envelope.call().writes() && !forAllAttempts) {
             host.count(RouterEvent.OUTCOME_UNKNOWN);
             call.answer.completeExceptionally(
                     new Refusal(Kind.OUTCOME_UNKNOWN, "it may have been saved, so repeat it: " + refusal.detail()));

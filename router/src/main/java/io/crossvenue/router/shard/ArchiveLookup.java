@@ -69,7 +69,7 @@ final class ArchiveLookup {
 
     /** The caller always hears first, or its front would take the same call to the next leader. */
     private void failed(Caller caller, RuntimeException failure, boolean halfDone) {
-        LOG.error("A call to {} failed", caller.ask().call().getClass().getSimpleName(), failure);
+        LOG.error("A call to {} failed", caller.envelope().call().getClass().getSimpleName(), failure);
         host.count(RouterEvent.CALL_FAILED);
         caller.refuse(new Refusal(
                 halfDone ? Refusal.Kind.OUTCOME_UNKNOWN : Refusal.Kind.UNAVAILABLE,

@@ -7,13 +7,13 @@ import io.crossvenue.router.call.CallEnvelope;
 import io.crossvenue.router.call.Notice;
 
 /** Where one call's answer goes. */
-record Caller(Link link, CallEnvelope ask) {
+record Caller(Link link, CallEnvelope envelope) {
     long id() {
-        return ask.id();
+        return envelope.id();
     }
 
     String by() {
-        return ask.by();
+        return envelope.by();
     }
 
     void tell(Notice notice) {
@@ -21,12 +21,12 @@ record Caller(Link link, CallEnvelope ask) {
         if (frame.length <= Link.FRAME_BYTES_MAX) {
             link.send(frame);
         } else {
-            Refusal.Kind kind = ask.call().writes() ? Refusal.Kind.OUTCOME_UNKNOWN : Refusal.Kind.UNAVAILABLE;
+            Refusal.Kind kind = envelope.call().writes() ? Refusal.Kind.OUTCOME_UNKNOWN : Refusal.Kind.UNAVAILABLE;
             refuse(new Refusal(kind, "an order has too many fills to be sent to another router"));
         }
     }
 
     void refuse(Refusal refusal) {
-        tell(new Notice.Refused(ask.id(), refusal.kind(), refusal.detail()));
+        tell(new Notice.Refused(envelope.id(), refusal.kind(), refusal.detail()));
     }
 }

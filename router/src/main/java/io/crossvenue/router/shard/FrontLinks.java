@@ -45,9 +45,9 @@ final class FrontLinks {
             }
 
             @Override
-            protected void received(Link link, CallEnvelope ask) {
-                Caller caller = new Caller(link, ask);
-                if (ask.call().writes()) {
+            protected void received(Link link, CallEnvelope envelope) {
+                Caller caller = new Caller(link, envelope);
+                if (envelope.call().writes()) {
                     take(caller); // New orders have a queue of their own, and a cancel waits for nothing.
                 } else {
                     reads.run(() -> take(caller));

@@ -58,14 +58,14 @@ final class LeaderService {
 
     /** Only new orders queue. A repeat of one that is in memory adds no work, and is never shed. */
     void take(Caller caller) {
-        if (caller.ask().call() instanceof Call.Submit submit
+        if (caller.envelope().call() instanceof Call.Submit submit
                 && term.leader.ahead().orders().byKey(submit.key()) == null) {
             if (history.reopening().closed()) {
                 history.reopening().await(caller, () -> take(caller));
             } else {
                 queue.offer(caller);
             }
-        } else if (caller.ask().call() instanceof Call.Fence
+        } else if (caller.envelope().call() instanceof Call.Fence
                 && history.reopening().closed()) {
             history.reopening().await(caller, () -> take(caller));
         } else {
@@ -81,10 +81,10 @@ final class LeaderService {
     private void serve(Caller caller) {
         withDesk(
                 caller,
-                own -> own.revision() > 0 && own.past().supersedes(caller.ask().desk()),
+                own -> own.revision() > 0 && own.past().supersedes(caller.envelope().desk()),
                 () -> lookup.orRefuse(caller, () -> {
                     checkKey(caller);
-                    dispatch(caller, caller.ask().call());
+                    dispatch(caller, caller.envelope().call());
                 }),
                 DESK_POLLS);
     }
@@ -159,7 +159,7 @@ final class LeaderService {
     /** A router that is cut off from shard 0 must not go on honouring a revoked key. */
     private void checkKey(Caller caller) {
         Desk own = committed.desk();
-        DeskVersion seen = caller.ask().desk();
+        DeskVersion seen = caller.envelope().desk();
         boolean routersOwn = seen.revision() == 0 && own.trader(caller.by()) == null;
         if (caller.by().isEmpty() || routersOwn || seen.equals(own.version())) {
             return;
