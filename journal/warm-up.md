@@ -1,48 +1,72 @@
-# Warming a router up
+# Cold routers
 
 ## The problem
 
-On a busy machine, a fresh cluster hit by the peak had a p99 `timeToDone` of 3.6 s in its first five seconds and 6.8 s in
-the next five. A leader that was still loading classes missed heartbeats and was voted out. Its successor was as cold,
-because followers never run the planner, the gateways, FIX or the leader's side of calls.
+A follower never runs the planner, the gateways or the venues' sessions, and a router that has just started has run nothing.
+Release 0.1.0 rehearsed: each router traded with the lab's simulated venues inside its own process for about 7 s. That put the lab on a
+router's class path and slowed every start, so it went. Two things then got worse:
+
+- **A takeover.** The new leader loaded about 500 classes on its one thread, and logged on 185 to 250 ms after its election, against 30 to 90 ms.
+- **A cold cluster at the peak.** On a dedicated 32-core machine, one of three `desk-peak.yaml` runs fell behind for longer than its
+  15 s of untimed traffic: 4,174 orders were refused, and one waited 21 s for its acknowledgement. 0.1.0 did not in any of three.
 
 ## Options
 
 | Option | Outcome |
 |---|---|
-| Drive the planner with made-up objects | Not built. It would miss Jackson, FIX, HTTP and Netty, and compile for the wrong types. |
-| Let followers plan in the shadow of the leader | Not built. It costs CPU all day, and does nothing for a cluster's first leader. |
-| **A rehearsal:** a throwaway cluster of one router, with simulated venues and traders, inside the process | Chosen. It reuses the lab, so every path that real traffic takes is the one warmed. It restarts once, to cover a takeover. |
+| **A dry run:** `LeaderDryRun` routes 900 orders through a `Leader` and a throwaway ledger, with fixed answers | Chosen. It takes 1 to 2 s on a background thread, and leaves about 260 classes for a takeover to load. Alone, it did not stop the falling behind. |
+| **Three compiler threads,** in `jvm/router.options` | Chosen. See the next table. |
+| A whole throwaway router, with sockets and files | Not built. It is the rehearsal again, which once halted a real router and took a real venue's port. |
+| Loading classes ahead, or class-data sharing | Not built. After the dry run, the class log shows most of a takeover passing between loads. |
+| Followers that plan in the leader's shadow | Not built. It costs CPU all day, and does nothing for a cluster's first leader. |
 
-The rehearsal runs beside the real router, which votes and syncs from the start and only reports that it is not ready.
-It takes about 7 s and 5,000 orders with five cores or more, and trades for 2 s on two cores.
+## Compiler threads
 
-A turn of the loop is bounded too. A socket gives 64 KiB a turn, where Netty's default is 1 MiB, and reads and stream
-catch-ups run 16 a turn (`SlicedTasks`). These were not measured apart from the rehearsal.
+A run with each router pinned to three cores recovered within 5 s on a crowded machine, where unpinned ones had taken 15 to 30. That pointed
+at the JVM's choices for 32 cores. These are the first seconds of a cold `desk-peak.yaml`, with the dry run, three variants at a time on one
+32-core machine at a load average of 63 to 76. The first of the default's runs also had a profiler on.
 
-## Numbers
+| Compilers | Orders turned down | Median `ioc` in the first 5 s, ms | p99 from 10 to 15 s, ms |
+|---|--:|--:|--:|
+| The JVM's default | 3,097, 3,034, 2,131 | 2,458, 1,434, 1,270 | 99, 177, 174 |
+| **`CICompilerCount=3`** | 0, 0, 0 | 279, 774, 635 | 96, 183, 176 |
+| Two, and no profiling while the optimiser has a queue | 0 | 330 | 199 |
+| C1 only | 0 | 172 | 746 |
 
-Single runs. The "after" column also has G1 and a touched heap.
+Two threads then did worse than three on `failover.yaml`, side by side: 827 ms without a child against 543. Our explanation, which we did not
+confirm, is that many optimising threads both crowd out the leader and keep its code in the slow, profiling tier.
 
-| | Before | After |
-|---|--:|--:|
-| p99 `timeToDone` in the first 5 s, on a machine with more runnable threads than cores (ms) | 3,621 | 311 |
-| The same in the next 5 s | 6,816 | 62 |
-| Three kills: longest gap in acknowledgements, in children (ms) | | 240, 149 |
-| Three pauses: the same | | 283, 311 |
-| `failover.yaml` at the baseline, on a shared machine: the same | 1,506, 2,750 | |
+## Takeovers
+
+The longest gaps in `failover.yaml`, and its p99 to done, in ms. Runs alternated, and every audit was clean.
+
+| Machine | Version | No acknowledgement | No child | p99 |
+|---|---|--:|--:|--:|
+| Dedicated, seeds 7201 to 7203 | 0.1.0 | 294, 332, 307 | 314, 405, 327 | 186, 474, 208 |
+| | The dry run alone | 402, 388, 429 | 460, 454, 506 | 1,267, 769, 856 |
+| Shared, load 8 to 21 and then 21 to 43 | 0.1.0 | 297, 265 | 311, 280 | 164, 134 |
+| | **The dry run and three compilers** | 324, 348 | 372, 396 | 341, 606 |
+| Shared, load 30 to 66, not alternated | Neither | 475, 887, 631 | 572, 1,352, 866 | 931, orders refused, 2,767 |
+
+`minority.yaml` at the full peak, one run each, on the shared machine:
+
+| Version | Load | No acknowledgement | No child | Refused |
+|---|--:|--:|--:|--:|
+| Neither | 24 to 72 | 576 | 1,613 | 3,386 |
+| The dry run alone | 69 to 97 | 1,288 | 2,107 | 8,597 |
+| The dry run alone | 24 to 45 | 625 | 910 | 0 |
+| **The dry run and three compilers** | 32 to 15 | 168 | 504 | 0 |
+
+At a load near 80, 0.1.0 collapsed too: a gap of 2,270 ms in `failover.yaml`, and 11,437 orders refused.
 
 ## What failed
 
-- The first version halted a real router: the rehearsal's traders were closed while one was sending, and a failed task
-  stops the process. A host made inside a `Sandbox` now reports its failure there, and the router goes on cold.
-- At 1,800 orders a second from the first moment, the cold rehearsal overloaded itself, and had not ended after 13 s. It
-  now starts at 300.
-- After all routers were killed at the peak on a starved machine, the rehearsal ran for 24 s beside the real recovery. It
-  now ends as soon as the router leads a shard with open orders. A follower still rehearses in full, even if the
-  majority needs it.
+The first dry run filled two thirds of every child, so each order took eight children and the run took over 4 s.
 
 ## Left
 
-The optimising compiler is still at work for the first half minute of real traffic. A whole cluster that restarts under
-load is cold, and slow for many seconds.
+- A takeover is still slower than with the rehearsal: gaps are 30 to 120 ms longer, and the p99 over a run is two to five times as high.
+  The dry run does not reach Raft's leader side, the sessions or the handling of calls.
+- A new leader takes the fronts' repeated calls before its logons finish, so those orders are planned twice. Announcing itself after
+  the logons may be quicker, and was not tried.
+- A leader that is starved for long enough still sheds orders, and their repeats add to its load.

@@ -81,7 +81,8 @@ final class LeaderService {
     private void serve(Caller caller) {
         withDesk(
                 caller,
-                own -> own.revision() > 0 && own.past().supersedes(caller.envelope().desk()),
+                own -> own.revision() > 0
+                        && own.past().supersedes(caller.envelope().desk()),
                 () -> lookup.orRefuse(caller, () -> {
                     checkKey(caller);
                     dispatch(caller, caller.envelope().call());
