@@ -180,10 +180,10 @@ No run overfilled an order, sent a child twice, broke a limit or lost an acknowl
 
 | # | What happened | Since |
 |--:|---|---|
-| 8 | An order's `createdAt` was up to 3.4 ms after its `enterBy`. No 410 was contradicted. | Not seen in the last four runs, but it is rare, and no fix was confirmed. |
+| 8 | An order's `createdAt` was up to 3.4 ms after its `enterBy`. No 410 was contradicted. | The ledger refuses such a submit (31d2bfa). Not seen [at 4b2032b](#the-repeat-at-4b2032b). |
 | 9 | FIX orders that a cut-off router had left Pending New got no answer when they were replayed to healthy routers, until they were rejected as stale up to 127 s later. | At 122c13e, after a513e80, the slowest answer took 41 s, across the power cut of all three. |
 | 10 | A cut-off router answered 401 to a key that the majority had just issued. | Not seen at 122c13e, after 4f79ab4. |
-| 11 | After the power cut of all three, a few of the load's quiet HTTP traders heard nothing more on their streams, so 44 and 31 orders never ended for them. In the first run the routers were asked, and had no open order. | The likely cause is that the load keeps a half-open WebSocket. The outside client, which asks for heartbeats, missed nothing. |
+| 11 | After the power cut of all three, a few of the load's quiet HTTP traders heard nothing more on their streams, so 44 and 31 orders never ended for them. In the first run the routers were asked, and had no open order. | The likely cause is that the load keeps a half-open WebSocket. The outside client, which asks for heartbeats, missed nothing. The load now pings (39b5900). Not seen at 4b2032b. |
 
 A minority's failure stopped all acknowledgements for 0.75 s at most. The power cut of all three stopped them for 13 to 14 s, and one
 shard's for up to 17 s. The upgrade stopped them for 6 s, and `ioc` orders then took up to 24 s for half a minute.
@@ -191,6 +191,45 @@ shard's for up to 17 s. The upgrade stopped them for 6 s, and `ioc` orders then 
 The checker had three faults of its own. It did not know that an `amendId` becomes the order's ClOrdID. In the first two runs it
 stopped listening before a Pending New order was stale. And in the upgrade it took `paused` with the reason `trader`, a cancel that
 waits for its venue, for an order that was still working. That record was judged again with the corrected check.
+
+## The repeat at 4b2032b
+
+Three, Five and Upgrade were played again on separate machines, with the same set-up and fresh seeds. Each run was made once.
+
+| Faults | Seed | The client's orders: sent, entered | The load's: sent, acknowledged, refused | The 36 promises | `audit` of the load |
+|---|--:|--:|--:|---|---|
+| Three | 431589 | 8,436, 6,519 | 170,603, 162,466, 5,823 | All held | Clean |
+| Five | 629935 | 5,197, 4,055 | 100,954, 96,219, 4,543 | All held | Clean |
+| Upgrade, throughout | 734720 | 2,572, 2,186 | 50,795, 45,212, 4,638 | 28 held, 7 untested, and `NEVER_CROSSED` **broke** 519 times | **Failed**: 143 `desk-crossed` |
+| Upgrade, afterwards | | 859, 713 | | 35 held, and `BUSTS_BOOKED` untested | |
+
+Every crossing was made by ba989ec, which did not promise otherwise. By the venues' records, the last of the 519 began 5.9 s before
+an upgraded router first led, and all had ended by then. None of the 4,214 children that rested later crossed another.
+
+| Fault | Run | Longest wait for an acknowledgement on one shard |
+|---|---|--:|
+| Any fault of a minority | Three; Five | 0.39 s; 0.51 s |
+| No quorum for 9 s | Three; Five | 9.6 s; 9.9 s |
+| Power cut of all for 4 s | Three | 14.7 s |
+| The second router upgraded, which leaves neither release a majority until it has started | Upgrade | 8.4 s |
+
+The slowest `ioc` order took 44 s to end in Three, 13 s in Five and 38 s in Upgrade. The client's slowest FIX answer took 46 s, in Three.
+
+- **Fault 8 was not seen.** Of 3,479 orders that entered with an `enterBy`, none was created after it. 56 came within 5 ms
+  of it, and the closest within 0.16 ms. None of the 934 orders that got a 410 existed. The fault was rare, so three runs are modest evidence.
+- **Fault 11 was not seen.** All 162,466 acknowledged orders of Three ended for their traders. The same count on the record of 122c13e finds its 31.
+- 2,314, 192 and 945 of the load's submits were neither acknowledged nor refused for certain. The load records no refusal while an
+  earlier attempt is in doubt, and nearly all were sent during or after an outage. The audit found no `orphan`.
+- After Upgrade's traffic had ended, router 1 twice went silent for a moment with no fault staged. The first time it dropped all its
+  feeds and handed its shard over for 10 s. The cause was not found.
+
+These runs do not show:
+
+- That an order is on a majority's disks when it is acknowledged. They show only that none was lost in the power cuts.
+- A standing book. The load's resting orders live 20 s at most.
+- The documented upgrade, which stops all routers first.
+- Settling by hand, corrected prices, the desk's kill switch, a pull, a majority's restored backups, or adding shards and routers.
+- Paused routers, a full disk, or that a resting order steps aside for a taker.
 
 ## Not fixed
 
