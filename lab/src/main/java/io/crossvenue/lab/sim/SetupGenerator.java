@@ -83,7 +83,6 @@ public final class SetupGenerator {
                     + ", orders: 150, withinMs: 20, side: buy}]");
         }
         base.venueNames().forEach(this::drawTerms);
-        perhaps(0.25, "orders.enterWithinMs", pick(5, 50, 500, 10_000));
         return new Setup(
                 ScenarioFile.of(base.source(), sets),
                 policy,

@@ -5,10 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.crossvenue.lab.policy.Policy;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class CampaignTest {
     /** An operator would settle a child that a fault of ours has left stuck, so seeds with one come on top of these. */
@@ -29,25 +33,41 @@ class CampaignTest {
             "RoutingEvent.RATE_LIMITED",
             "VenueBranch.SELF_TRADE");
 
-    @Test
-    void everyPromiseHoldsUnderEverySeedsFaults(@TempDir Path folder) throws InterruptedException {
-        List<String> failures = new ArrayList<>();
-        Campaign campaign = new Campaign(Runs.campaign(), Policy.STANDARD, (seed, verdict) -> {
-            if (!verdict.clean()) {
-                failures.add("./crossvenue sim scenarios/campaign.yaml --seeds " + seed + ".." + seed + ": "
-                        + verdict.report().violations());
-            }
-        });
+    @TempDir
+    private Path folder;
 
+    @Test
+    void everyPromiseHoldsUnderEverySeedsFaults() throws InterruptedException {
         long lastSeed = LongStream.iterate(1, seed -> seed + 1)
                 .filter(seed -> !HastyOperator.attends(seed))
                 .skip(SEEDS_WITHOUT_OPERATOR - 1)
                 .findFirst()
                 .orElseThrow();
-        Coverage coverage =
-                campaign.run(1, lastSeed, Math.min(8, Runtime.getRuntime().availableProcessors()), folder);
+
+        assertThat(passes(1, lastSeed).neverReached()).isSubsetOf(RARER);
+    }
+
+    /** Not one of a seed's draws, because it turns away the orders that would otherwise wait out an outage. */
+    @ParameterizedTest
+    @CsvSource({"5, 1, 30", "50, 31, 60", "500, 61, 90", "10000, 91, 120"})
+    void everyPromiseHoldsWhenOrdersHaveATimeToEnterBy(int withinMs, long firstSeed, long lastSeed)
+            throws InterruptedException {
+        passes(firstSeed, lastSeed, "orders.enterWithinMs=" + withinMs);
+    }
+
+    private Coverage passes(long firstSeed, long lastSeed, String... sets) throws InterruptedException {
+        String options = Arrays.stream(sets).map(set -> " --set " + set).collect(Collectors.joining());
+        List<String> failures = new ArrayList<>();
+        Campaign campaign = new Campaign(Runs.campaign(sets), Policy.STANDARD, (seed, verdict) -> {
+            if (!verdict.clean()) {
+                failures.add("./crossvenue sim scenarios/campaign.yaml --seeds " + seed + ".." + seed + options + ": "
+                        + verdict.report().violations());
+            }
+        });
+        Coverage coverage = campaign.run(
+                firstSeed, lastSeed, Math.min(8, Runtime.getRuntime().availableProcessors()), folder);
 
         assertThat(failures).isEmpty();
-        assertThat(coverage.neverReached()).isSubsetOf(RARER);
+        return coverage;
     }
 }
