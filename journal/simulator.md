@@ -89,6 +89,12 @@ Narrowing the draws was the wrong answer. They are back, and the routers cope: s
 Then 10,000 seeds passed, with four branches unreached and overload in 306 seeds. The new check on holdings can fail: with one
 holding dropped from each copied page, all 6 of the first 300 seeds that copy holdings failed.
 
+## A draw that emptied seeds
+For a while a quarter of all seeds gave every order an `enterBy`. Orders that used to wait out an outage were then refused, and seeds 700094 and
+700180 of `slow-venues.yaml`, and 3000520 of `campaign.yaml`, failed as `vacuous`. In the first two, the outage outlasted every order's time to
+enter by, so the routers were right to refuse them all. The draw was the fault: it took work away from existing seeds. They have their orders
+back, and `CampaignTest` runs 120 more seeds with `enterBy`.
+
 ## Speed
 A campaign seed takes about 0.2 s of one thread. `desk-peak` takes 90 to 125 s on a busy machine, where we had hoped for
 well under a minute. In its profile the world's own event queue is about 4%; the rest is the real code, with three

@@ -50,7 +50,10 @@ change, so that the boldest orders get new size first. That alone would starve t
 ## A wrong guess
 In the first run, new leaders went silent while they inherited the book, so inheriting was cut into slices of 1,000 orders. That
 made it slower: feeds were watched between slices, and inherited children were counted as unanswered before any venue was logged on. Slices are now
-5,000, and both of those start last. **That change came after the second run, and is not measured.**
+5,000, and both of those start last.
+
+A third run, on seed 8801 at a load average of about 50, had that change. It refused nothing and passed the audit, with a p99 to done of 602 ms
+and no gap over 87 ms. Its median read took 35 s, so the target is still missed.
 
 ## What is left
 - The leader's thread was still full in the second run. Reviews took 21% of it: each contract with a resting order prices six books on both sides four times a second.
