@@ -95,6 +95,11 @@ For a while a quarter of all seeds gave every order an `enterBy`. Orders that us
 enter by, so the routers were right to refuse them all. The draw was the fault: it took work away from existing seeds. They have their orders
 back, and `CampaignTest` runs 120 more seeds with `enterBy`.
 
+## A bust before its fill
+Seed 950089 of `slow-venues.yaml` left an order showing 22 traded where the venues had 20. An operator had settled a child with no fills. The
+venue filled it and busted the fill, and the bust arrived first. With nothing to take back it was dropped, and the fill came later without it.
+A correction now books the fill that it has overtaken, as it already did for a child that is still open.
+
 ## Speed
 A campaign seed takes about 0.2 s of one thread. `desk-peak` takes 90 to 125 s on a busy machine, where we had hoped for
 well under a minute. In its profile the world's own event queue is about 4%; the rest is the real code, with three

@@ -40,7 +40,11 @@ final class CorrectionMerge {
         List<Execution> executions = report.executions();
         // What was booked stands for the venue's first fills, so the excess comes from its last.
         for (int i = executions.size() - 1; i >= 0 && excess > 0; i--) {
-            excess -= addLateFill(executions.get(i), excess);
+            excess -= executions.get(i).restatement() == null ? addLateFill(executions.get(i), excess) : 0;
+        }
+        // A correction also tells of its fill, and may never be heard again once that fill has come.
+        for (int i = 0; i < executions.size() && excess > 0; i++) {
+            excess -= addLateFill(executions.get(i), Math.min(excess, overtaken(executions.get(i))));
         }
         if (child.settledByHand() && report.filled() == child.filled()) {
             executions.forEach(this::adoptFigures);
@@ -69,12 +73,25 @@ final class CorrectionMerge {
         Fill fill = draft.fill(child.id(), execution.execId());
         long booked = (fill == null ? 0 : fill.size()) + sizeUnder(execution.execId());
         long size = Math.min(most, execution.size() - booked);
-        if (size <= 0 || execution.restatement() != null) {
+        if (size <= 0) {
             return 0;
         }
         Fill trade = draft.fillOf(child, execution);
         add(Kind.LATE_FILL, execution.execId(), part(trade, size), execution.venueAtMicros());
         return size;
+    }
+
+    /** How much of a corrected fill nothing in the order stands for yet. It is 0 for a plain fill. */
+    private long overtaken(Execution execution) {
+        Restatement word = execution.restatement();
+        if (word == null) {
+            return 0;
+        }
+        long standing = netFills().stream()
+                .filter(trade -> trade.execId().equals(execution.execId()) || byHand(trade))
+                .mapToLong(Fill::size)
+                .sum();
+        return execution.size() - sizeUnder(word.id()) - standing;
     }
 
     /** Where one of the venue's fills is plainly one of the operator's, the venue's price and fee are the true ones. */

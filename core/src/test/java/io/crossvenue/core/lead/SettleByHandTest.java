@@ -27,6 +27,8 @@ import io.crossvenue.core.venue.VenueReport.About;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** By default, no promise rests on an operator's word. */
 class SettleByHandTest {
@@ -288,6 +290,35 @@ class SettleByHandTest {
                 .extracting(Correction::kind)
                 .containsExactly(Correction.Kind.PRICE, Correction.Kind.BUST);
         assertThat(shard.order(order).netFilled()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 10, 40})
+    void aBustThatOvertakesItsFillStillTakesItBack(int given) {
+        long order = cutOff();
+        shard.settle(order, false, given == 0 ? new Execution[0] : new Execution[] {fill("mine", given)});
+        Execution real = new Execution("e1", 4_900, 40, 0);
+
+        shard.a.logOn();
+        shard.a.reports(CANCELLED, 40, ScriptedVenue.restated(real, new Restatement("c1", true, shard.a.now())));
+        shard.a.answers(CANCELLED, 40, real);
+
+        assertThat(shard.order(order).netFilled()).isZero();
+    }
+
+    @Test
+    void aNewPriceThatOvertakesItsFillStillStands() {
+        long order = cutOff();
+        shard.settle(order, false);
+        Execution repriced = new Execution("e1", 4_800, 40, 0);
+
+        shard.a.logOn();
+        shard.a.reports(CANCELLED, 40, ScriptedVenue.restated(repriced, new Restatement("c1", false, shard.a.now())));
+        shard.a.answers(CANCELLED, 40, new Execution("e1", 4_900, 40, 0));
+
+        assertThat(shard.order(order).netFills())
+                .extracting(Fill::price, Fill::size)
+                .containsExactly(tuple(4_800, 40L));
     }
 
     @Test
