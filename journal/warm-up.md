@@ -65,7 +65,7 @@ The first dry run filled two thirds of every child, so each order took eight chi
 
 ## Left
 
-- A takeover is still slower than with the rehearsal: gaps are 30 to 120 ms longer, and the p99 over a run is two to five times as high.
+- A takeover is still slower than with the rehearsal: on a dedicated machine, gaps are 100 to 160 ms longer, and the p99 over a run is about four times as high.
   The dry run does not reach Raft's leader side, the sessions or the handling of calls.
 - A new leader takes the fronts' repeated calls before its logons finish, so those orders are planned twice. Announcing itself after
   the logons may be quicker, and was not tried.

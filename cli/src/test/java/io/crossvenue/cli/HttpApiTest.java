@@ -196,7 +196,9 @@ class HttpApiTest {
         assertThat(api.call(200, other, "listOrders", "").path("orders")).isEmpty();
         assertThat(api.call(200, other, "exportFills", "").asText().lines()).hasSize(1);
         assertThat(api.call(200, "", "getMetrics", "").asText() + api.call(200, "", "getStatus", ""))
-                .doesNotContain(id, "secret", "T1", "\"C2\"");
+                .doesNotContain(id, "secret", "\"C2\"")
+                // The status has the time, in which a T follows the date.
+                .doesNotContainPattern("(?<!\\d{4}-\\d\\d-\\d\\d)T1");
 
         String own = api.call(201, other, "submitOrder", body).path("orderId").asText();
         assertThat(own).as("the same clientOrderId").isNotEqualTo(id);
