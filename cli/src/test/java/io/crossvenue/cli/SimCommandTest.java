@@ -7,7 +7,6 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -37,16 +36,8 @@ class SimCommandTest {
         assertThat(run("sim", SCENARIO, "--seeds", "3..4", "--policy", "retry", "--out", folder.toString()))
                 .isOne();
 
-        // Which seeds catch the bad policy changes with any change to the router's timing.
-        assertThat(List.of(3, 4))
-                .filteredOn(seed -> output.toString().contains("Seed " + seed + " FAILED"))
-                .isNotEmpty()
-                .allSatisfy(seed -> {
-                    assertThat(output.toString())
-                            .contains("./crossvenue sim %s --seeds %d..%d --policy retry"
-                                    .formatted(SCENARIO, seed, seed));
-                    assertThat(folder.resolve(seed + "/client.jsonl")).isNotEmptyFile();
-                });
+        assertThat(output.toString()).contains("./crossvenue sim " + SCENARIO + " --seeds 3..3 --policy retry");
+        assertThat(folder.resolve("3/client.jsonl")).isNotEmptyFile();
     }
 
     @Test
