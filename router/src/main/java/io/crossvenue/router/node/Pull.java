@@ -5,7 +5,7 @@ import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.router.RouterSettings;
 import io.crossvenue.router.front.Front;
-import io.crossvenue.router.shard.RouterContext;
+import io.crossvenue.router.shard.leader.RouterContext;
 import io.crossvenue.router.venues.PullReport;
 import io.crossvenue.router.venues.SessionPull;
 import java.util.List;

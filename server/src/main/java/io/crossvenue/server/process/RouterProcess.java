@@ -14,7 +14,7 @@ import io.crossvenue.platform.real.RealHost;
 import io.crossvenue.router.RouterSettings;
 import io.crossvenue.router.archive.OrderStore;
 import io.crossvenue.router.node.Router;
-import io.crossvenue.router.shard.LeaderDryRun;
+import io.crossvenue.router.shard.leader.LeaderDryRun;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;

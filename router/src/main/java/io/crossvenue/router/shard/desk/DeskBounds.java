@@ -1,0 +1,45 @@
+package io.crossvenue.router.shard.desk;
+
+import io.crossvenue.core.Refusal;
+import io.crossvenue.core.desk.Desk;
+import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.DeskChanges;
+import io.crossvenue.core.desk.Trader;
+
+/** How far a change may grow the desk. Only a leader checks this, so a log replays whatever the bounds have become. */
+final class DeskBounds {
+    static final int ROWS_MAX = 200_000;
+    static final int KEYS_MAX = 100;
+
+    private DeskBounds() {}
+
+    static void check(Desk desk, DeskChange change) {
+        if (DeskChanges.each(change, DeskChange.Repaired.class).findAny().isPresent()) {
+            return;
+        }
+        checkRows(
+                "contracts",
+                desk.contracts().size(),
+                DeskChanges.each(change, DeskChange.PutContracts.class)
+                        .flatMap(put -> put.contracts().stream())
+                        .filter(contract -> desk.contract(contract.name()) == null)
+                        .count());
+        checkRows(
+                "traders",
+                desk.traders().size(),
+                DeskChanges.each(change, DeskChange.PutTraders.class)
+                        .flatMap(put -> put.traders().stream())
+                        .filter(trader -> desk.trader(trader.name()) == null)
+                        .count());
+        DeskChanges.each(change, DeskChange.AddKey.class).forEach(add -> {
+            Trader trader = desk.trader(add.trader());
+            Refusal.require(
+                    trader == null || trader.keyHashes().size() < KEYS_MAX,
+                    "a trader may have at most " + KEYS_MAX + " keys; revoke one first");
+        });
+    }
+
+    private static void checkRows(String what, int held, long added) {
+        Refusal.require(added == 0 || held + added <= ROWS_MAX, "a desk may have at most " + ROWS_MAX + " " + what);
+    }
+}

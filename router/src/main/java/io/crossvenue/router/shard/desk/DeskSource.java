@@ -1,0 +1,102 @@
+package io.crossvenue.router.shard.desk;
+
+import io.crossvenue.core.desk.Desk;
+import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.DeskChanges;
+import io.crossvenue.core.desk.DeskVersion;
+import io.crossvenue.core.desk.Revision;
+import io.crossvenue.replication.peer.Link;
+import io.crossvenue.router.Codec;
+import io.crossvenue.router.call.DeskNews;
+import io.crossvenue.router.call.Inbox;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends every router the committed desk, one revision or slice at a time. Any replica of shard 0 may bring a router up to
+ * date. Only a leader answers one whose desk it does not know, since a follower may just be behind.
+ */
+public final class DeskSource {
+    private final Supplier<Desk> desk;
+    private final BooleanSupplier leads;
+
+    private final Set<Reader> readers = new LinkedHashSet<>();
+
+    public DeskSource(Supplier<Desk> desk, BooleanSupplier leads) {
+        this.desk = desk;
+        this.leads = leads;
+    }
+
+    /** Call it when the desk has changed, and when this replica starts to lead. */
+    public void publish() {
+        List.copyOf(readers).forEach(Reader::offer);
+    }
+
+    public Link.Handler accept() {
+        return new Reader();
+    }
+
+    private final class Reader extends Inbox<DeskNews> {
+        private final Deque<DeskChange> slices = new ArrayDeque<>();
+        private DeskVersion has = DeskVersion.NONE;
+
+        /** Null unless the router waits for news. */
+        private @Nullable Link waiting;
+
+        Reader() {
+            super(DeskNews.class);
+        }
+
+        @Override
+        protected void linked(Link link) {
+            readers.add(this);
+        }
+
+        @Override
+        protected void received(Link link, DeskNews news) {
+            if (news instanceof DeskNews.Has told) {
+                has = told.version();
+                slices.clear();
+                waiting = link;
+                offer();
+            } else if (!slices.isEmpty()) {
+                sendSlice(link);
+            }
+        }
+
+        @Override
+        protected void unlinked(Link link) {
+            readers.remove(this);
+        }
+
+        void offer() {
+            Desk own = desk.get();
+            Link link = waiting;
+            if (link == null
+                    || own.revision() == 0
+                    || own.version().equals(has)
+                    || !(own.past().supersedes(has) || leads.getAsBoolean())) {
+                return;
+            }
+            waiting = null;
+            Revision next = own.past().nextFor(has);
+            if (next != null) {
+                link.send(Codec.encode(new DeskNews.Next(has, next)));
+            } else {
+                slices.addAll(DeskChanges.slices(own.whole()));
+                sendSlice(link);
+            }
+        }
+
+        private void sendSlice(Link link) {
+            DeskChange rows = slices.removeFirst();
+            link.send(Codec.encode(new DeskNews.Slice(has, rows, slices.isEmpty())));
+        }
+    }
+}

@@ -1,0 +1,107 @@
+package io.crossvenue.router.shard.history;
+
+import io.crossvenue.core.Time;
+import io.crossvenue.core.desk.Desk;
+import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.Kill;
+import io.crossvenue.core.ledger.Command;
+import io.crossvenue.core.ledger.Ledger;
+import io.crossvenue.replication.HistoryDoubt;
+import io.crossvenue.router.RouterEvent;
+import io.crossvenue.router.RouterSettings;
+import io.crossvenue.router.shard.leader.ArchiveLookup;
+import io.crossvenue.router.shard.leader.LeaderTerm;
+import io.crossvenue.router.shard.leader.RouterContext;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A leader's search for history that its log has lost. It logs replication's doubts, has each venue's children audited,
+ * and turns a loss on this shard into the kill switch of the whole desk.
+ */
+public final class HistoryCheck {
+    private static final long SPREAD_EVERY_NS = 250 * Time.MILLIS;
+
+    private final RouterContext context;
+    private final LeaderTerm term;
+    private final Ledger committed;
+    private final ArchiveLookup lookup;
+    private final Map<String, VenueAudit> audits = new LinkedHashMap<>();
+    private final Reopening reopening;
+    private boolean spreading;
+
+    public HistoryCheck(RouterContext context, LeaderTerm term, Ledger committed, ArchiveLookup lookup) {
+        this.context = context;
+        this.term = term;
+        this.committed = committed;
+        this.lookup = lookup;
+        reopening = new Reopening(context, term, committed);
+    }
+
+    /** Call it before the term's first entry, and again when the doubts change. */
+    public void start(List<HistoryDoubt> doubts, long lastEntryMicros) {
+        term.leader.propose(new Command.BeginChecks(lastEntryMicros));
+        for (HistoryDoubt doubt : doubts) {
+            if (doubt.kind() == HistoryDoubt.Kind.LOSS) {
+                term.leader.propose(new Command.HistoryLost(doubt.serial(), 0, doubt.text()));
+            } else {
+                List<String> venues = context.settings().venues().stream()
+                        .map(venue -> venue.terms().name())
+                        .toList();
+                term.leader.propose(new Command.Restarted(doubt.serial(), lastEntryMicros, venues));
+            }
+        }
+        audits.values().forEach(VenueAudit::start);
+        rulesChanged();
+        reopening.start();
+    }
+
+    /** The committed ledger may have a new venue, or a loss. */
+    public void rulesChanged() {
+        for (RouterSettings.VenueEndpoint venue : context.settings().venues()) {
+            String name = venue.terms().name();
+            if (committed.desk().venue(name) != null && !audits.containsKey(name)) {
+                VenueAudit audit = new VenueAudit(
+                        term, lookup, name, context.settings().archive().retentionMillis());
+                audits.put(name, audit);
+                audit.start();
+            }
+        }
+        if (!spreading && !committed.history().loss().isEmpty()) {
+            context.host().count(RouterEvent.HISTORY_LOST);
+            audits.values().forEach(VenueAudit::hurry);
+            spread();
+        }
+    }
+
+    /** The venue has reported on a child that is in neither the ledger nor the archive. */
+    public void unknownChild(String venue) {
+        VenueAudit audit = audits.get(venue);
+        if (audit != null) {
+            audit.hurry();
+        }
+    }
+
+    public Reopening reopening() {
+        return reopening;
+    }
+
+    /** The guard keeps a late request from undoing an operator's decision to go on. */
+    private void spread() {
+        spreading = !committed.history().loss().isEmpty();
+        if (!spreading) {
+            return;
+        }
+        Desk desk = committed.desk();
+        if (!desk.kills().contains(Kill.DESK)) {
+            context.reviser()
+                    .accept(
+                            "shard " + committed.ids().shard(),
+                            new DeskChange.Together(List.of(
+                                    new DeskChange.IfStillAt(desk.version()),
+                                    new DeskChange.SetKill(Kill.DESK, true))));
+        }
+        term.after(SPREAD_EVERY_NS, this::spread);
+    }
+}

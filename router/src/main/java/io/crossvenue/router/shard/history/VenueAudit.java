@@ -1,0 +1,244 @@
+package io.crossvenue.router.shard.history;
+
+import io.crossvenue.core.Time;
+import io.crossvenue.core.ledger.Command;
+import io.crossvenue.core.ledger.HistoryIntegrity;
+import io.crossvenue.core.ledger.HistoryState;
+import io.crossvenue.core.ledger.Ledger;
+import io.crossvenue.core.order.Child;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderIds;
+import io.crossvenue.core.settle.Gateway;
+import io.crossvenue.core.settle.MassStatus;
+import io.crossvenue.core.venue.ListedChild;
+import io.crossvenue.router.shard.leader.ArchiveLookup;
+import io.crossvenue.router.shard.leader.LeaderTerm;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Has one venue list the shard's children, at each new term and then all day, and compares them with the ledger and the
+ * archive. One that is in neither was forgotten. A deposed leader would think the same of its successor's children, so
+ * the finding counts, and the child is cancelled, only once it has committed.
+ */
+final class VenueAudit implements MassStatus.Reader {
+    private static final Logger LOG = LoggerFactory.getLogger(VenueAudit.class);
+    private static final long EVERY_NS = 10_000 * Time.MILLIS;
+
+    /** Long lists are read less often, so that their cost stays a small share of the time. */
+    private static final long REST_PER_PAGE_NS = 250 * Time.MILLIS;
+
+    private static final long BETWEEN_PAGES_NS = 10 * Time.MILLIS;
+    private static final long SOON_NS = 1_000 * Time.MILLIS;
+    private static final long RETRY_NS = 20 * Time.MILLIS;
+
+    /** For the gap between the log's clock and the venue's, and for children that ended after their orders. */
+    private static final long MARGIN_MICROS = 60_000_000;
+
+    /** No id of ours is this long, and skipping to it would use up the ids. */
+    private static final long ORDER_NUMBER_MAX = 1L << 56;
+
+    private final LeaderTerm term;
+    private final ArchiveLookup lookup;
+    private final String venue;
+    private final Gateway gateway;
+    private final long keptMicros;
+    private final long lastNumberBeforeTerm;
+    private final UnknownChildren unknown = new UnknownChildren();
+    private Time.Alarm next = Time.Alarm.NONE;
+    private boolean reading;
+    private boolean hurried;
+
+    private int pages;
+
+    VenueAudit(LeaderTerm term, ArchiveLookup lookup, String venue, long retentionMillis) {
+        this.term = term;
+        this.lookup = lookup;
+        this.venue = venue;
+        gateway = term.leader.gateway(venue);
+        keptMicros = retentionMillis * 1_000 - MARGIN_MICROS;
+        lastNumberBeforeTerm = ahead().lastNumber();
+    }
+
+    /** A new leader that has no reason to doubt its log first gets trading going again. */
+    void start() {
+        if (urgent()) {
+            read();
+        } else {
+            startAfter(SOON_NS);
+        }
+    }
+
+    private void read() {
+        next.cancel();
+        reading = true;
+        hurried = false;
+        pages = 0;
+
+        gateway.massStatus().read(this);
+    }
+
+    /** There is a sign that the venue has children that are not known here. */
+    void hurry() {
+        if (!hurried && !reading) {
+            startAfter(SOON_NS);
+        }
+        hurried = true;
+    }
+
+    @Override
+    public long sinceMicros(long venueMicros) {
+        HistoryState.Checkpoint checkpoint = history().checkpoint(venue);
+        long since = checkpoint != null
+                ? checkpoint.throughMicros()
+                : venueMicros - (term.wallMicros() - history().beganMicros()) - MARGIN_MICROS;
+        return Math.max(since, venueMicros - keptMicros);
+    }
+
+    @Override
+    public boolean urgent() {
+        return history().restart().unchecked().contains(venue)
+                || !history().loss().isEmpty()
+                || unknown.anyOpen();
+    }
+
+    @Override
+    public void page(List<ListedChild> children, Runnable nextPage) {
+        pages++;
+        Runnable goOn = () -> term.after(urgent() ? 0 : BETWEEN_PAGES_NS, nextPage);
+        List<ListedChild> absent = new ArrayList<>();
+        List<ListedChild> evicted = new ArrayList<>();
+        for (ListedChild listed : children) {
+            long number = numberOf(listed);
+            Order order = ahead().orders().byNumber(number);
+            Child child = childOf(order, listed);
+            if (order != null && child == null) {
+                absent.add(listed);
+            } else if (order != null && child != null && listed.cancelledOnRequest()) {
+                term.leader.cancelledOnRequest(order, child);
+            } else if (order == null && needsArchive(number, listed)) {
+                evicted.add(listed);
+            }
+        }
+        forgotten(absent);
+        if (evicted.isEmpty()) {
+            goOn.run();
+        } else {
+            searchArchive(evicted, goOn);
+        }
+    }
+
+    /** Waiting would hold open orders for good, so they go on, and the operator is told what was not checked. */
+    @Override
+    public void unavailable(long venueMicros) {
+        String text = venue + " takes no mass status request, so history lost in a restore cannot be noticed there";
+        LOG.warn("Shard {}: {}", ahead().ids().shard(), text);
+        if (history().restart().unchecked().contains(venue)) {
+            term.leader.propose(new Command.Alert(venue, text));
+            term.leader.propose(new Command.Listed(venue, venueMicros));
+        }
+    }
+
+    @Override
+    public boolean enough() {
+        return unknown.full();
+    }
+
+    @Override
+    public void ended(long asOfMicros, boolean current) {
+        reading = false;
+        boolean anyOpen = unknown.anyOpen();
+        String news = unknown.endList();
+        if (!news.isEmpty()) {
+            term.leader.propose(new Command.Alert(venue, venue + " has " + news));
+        }
+        if (!current) {
+            startAfter(RETRY_NS + Math.min(gateway.timing().statusLagNs(), SOON_NS / 4));
+            return;
+        }
+        if (history().restart().unchecked().contains(venue)) {
+            LOG.info(
+                    "Shard {}: {} has listed its children since the start",
+                    ahead().ids().shard(),
+                    venue);
+        }
+        term.leader.propose(new Command.Listed(venue, asOfMicros));
+        startAfter(anyOpen || hurried ? SOON_NS : Math.max(EVERY_NS, pages * REST_PER_PAGE_NS));
+    }
+
+    /** An order that this term numbered was in its ledger, so only the archive's reads are spared by taking it as known. */
+    private boolean needsArchive(long number, ListedChild listed) {
+        boolean ofThisTerm =
+                number > Math.max(lastNumberBeforeTerm, history().lostThrough()) && number <= ahead().lastNumber();
+        return number > 0 && number < ORDER_NUMBER_MAX && keptMicros > 0 && (listed.open() || !ofThisTerm);
+    }
+
+    private void searchArchive(List<ListedChild> children, Runnable goOn) {
+        OrderIds ids = ahead().ids();
+        lookup.read(
+                archive -> children.stream()
+                        .filter(listed ->
+                                childOf(archive.byNumber(ids.number(OrderIds.parentOf(listed.childId()))), listed)
+                                        == null)
+                        .toList(),
+                (absent, through) -> {
+                    forgotten(absent);
+                    goOn.run();
+                },
+                behind -> term.after(RETRY_NS, () -> searchArchive(children, goOn)));
+    }
+
+    private void forgotten(List<ListedChild> children) {
+        if (children.isEmpty()) {
+            return;
+        }
+        long highest = children.stream().mapToLong(this::numberOf).max().orElseThrow();
+        if (highest > history().lostThrough()) {
+            term.leader.propose(new Command.HistoryLost(
+                    0, highest, venue + " has child " + children.get(0).childId() + ", and the log does not"));
+        }
+        children.forEach(unknown::add);
+        term.whenCommitted(() -> children.forEach(this::cancelIfOpen));
+    }
+
+    private void cancelIfOpen(ListedChild child) {
+        if (child.open() || child.filled() > 0) {
+            LOG.warn("{} has {}, which the log does not: {}", venue, child.childId(), UnknownChildren.describe(child));
+        }
+        if (child.open()) {
+            gateway.cancelListed(child);
+        }
+    }
+
+    private void startAfter(long delayNs) {
+        next.cancel();
+        next = term.after(delayNs, () -> {
+            // Another list would only queue the same cancels again.
+            if (gateway.cancelsWaiting() > 0) {
+                startAfter(SOON_NS);
+            } else {
+                read();
+            }
+        });
+    }
+
+    private @Nullable Child childOf(@Nullable Order order, ListedChild listed) {
+        Child child = order == null ? null : order.child(listed.childId());
+        return child != null && child.venue().equals(venue) ? child : null;
+    }
+
+    private long numberOf(ListedChild listed) {
+        return ahead().ids().number(OrderIds.parentOf(listed.childId()));
+    }
+
+    private HistoryIntegrity history() {
+        return ahead().history();
+    }
+
+    private Ledger ahead() {
+        return term.leader.ahead();
+    }
+}

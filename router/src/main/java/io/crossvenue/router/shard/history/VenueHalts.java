@@ -1,0 +1,93 @@
+package io.crossvenue.router.shard.history;
+
+import io.crossvenue.core.Time;
+import io.crossvenue.core.desk.Desk;
+import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.Kill;
+import io.crossvenue.core.desk.VenueTerms;
+import io.crossvenue.core.ledger.Ledger;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.venue.VenueReport;
+import io.crossvenue.router.shard.leader.ArchiveLookup;
+import io.crossvenue.router.shard.leader.LeaderTerm;
+import io.crossvenue.router.shard.leader.RouterContext;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The parts of safety rule 6 that reach past one ledger. A report is also checked against an order that has been
+ * archived, and a venue that this shard has halted is switched off for every shard.
+ */
+public final class VenueHalts {
+    private static final Logger LOG = LoggerFactory.getLogger(VenueHalts.class);
+    private static final long SPREAD_EVERY_NS = 250 * Time.MILLIS;
+
+    private final RouterContext context;
+    private final LeaderTerm term;
+    private final Ledger committed;
+    private final ArchiveLookup lookup;
+    private final Consumer<String> unknownChildAt;
+
+    public VenueHalts(
+            RouterContext context,
+            LeaderTerm term,
+            Ledger committed,
+            ArchiveLookup lookup,
+            Consumer<String> unknownChildAt) {
+        this.unknownChildAt = unknownChildAt;
+        this.context = context;
+        this.term = term;
+        this.committed = committed;
+        this.lookup = lookup;
+    }
+
+    public void start() {
+        term.onUnheld(this::checkArchived);
+        spreadHalts();
+    }
+
+    private void checkArchived(
+            long number, String venue, VenueReport.Found report, BiConsumer<@Nullable Order, Long> then) {
+        lookup.read(
+                orders -> Optional.ofNullable(number > 0 ? orders.byNumber(number) : null),
+                (stored, through) -> {
+                    if (stored.isEmpty()) {
+                        unchecked(venue, report, "no such order is kept");
+                    }
+                    then.accept(stored.orElse(null), through);
+                },
+                refusal -> unchecked(venue, report, refusal.detail()));
+    }
+
+    private void unchecked(String venue, VenueReport.Found report, String why) {
+        unknownChildAt.accept(venue);
+        LOG.warn(
+                "{} reported {} as {} with {} filled, but {}",
+                venue,
+                report.childId(),
+                report.state(),
+                report.filled(),
+                why);
+    }
+
+    /** The guard keeps a shard that has yet to hear of an operator's decision from undoing it. */
+    private void spreadHalts() {
+        Desk desk = committed.desk();
+        desk.venues().stream()
+                .map(VenueTerms::name)
+                .filter(venue -> !committed.halt(venue).isEmpty() && !desk.venueKilled(venue))
+                .findFirst()
+                .ifPresent(venue -> context.reviser()
+                        .accept(
+                                "shard " + committed.ids().shard(),
+                                new DeskChange.Together(List.of(
+                                        new DeskChange.IfStillAt(desk.version()),
+                                        new DeskChange.SetKill(new Kill(Kill.Scope.VENUE, venue), true)))));
+        term.after(SPREAD_EVERY_NS, this::spreadHalts);
+    }
+}

@@ -1,0 +1,73 @@
+package io.crossvenue.router.shard.leader;
+
+import io.crossvenue.core.Refusal;
+import io.crossvenue.core.Refusal.Kind;
+import io.crossvenue.core.ledger.Command;
+import io.crossvenue.core.ledger.Ledger;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.Terms;
+import io.crossvenue.router.archive.Archive;
+import java.util.function.Supplier;
+
+/**
+ * Refuses a submit whose {@code enterBy} has passed. The refusal is final because the log's clock passes that time
+ * first, which binds every later leader whatever its clocks say. The log's clock moves no further than that, so even a
+ * majority of fast clocks refuses nothing once they have been set right.
+ */
+public final class EntryDeadline {
+    /** A submit whose order was lost may have had an {@code enterBy} up to this long after the loss came to light. */
+    private static final long AFTER_LOSS_MICROS = 600_000_000;
+
+    private final LeaderTerm term;
+    private final Archive archive;
+    private final long retentionMicros;
+
+    public EntryDeadline(LeaderTerm term, Archive archive, long retentionMillis) {
+        this.term = term;
+        this.archive = archive;
+        retentionMicros = retentionMillis * 1_000;
+    }
+
+    /** The ledger judges by the order's own stamp, which is read a moment later, so its refusal is checked again. */
+    Order enter(Terms terms, Supplier<Order> submit) {
+        check(terms);
+        try {
+            return submit.get();
+        } catch (Refusal refusal) {
+            check(terms);
+            throw refusal;
+        }
+    }
+
+    /** For a submit that is in neither the ledger nor the archive. The refusal must wait for the next commit. */
+    public void check(Terms terms) {
+        long enterBy = terms.options().deadlineMicros();
+        if (enterBy == 0) {
+            return;
+        }
+        Ledger ahead = term.leader.ahead();
+        long now = Math.max(term.wallMicros(), ahead.clockMicros());
+        if (now <= enterBy) {
+            return;
+        }
+        term.leader.propose(new Command.AdvanceClock(enterBy + 1));
+        // An order can end long before its enterBy, so half of the retention is set aside for that.
+        if (archive.hasRemovedOrders() && now - enterBy > retentionMicros / 2) {
+            throw new Refusal(
+                    Kind.FORGOTTEN,
+                    "enterBy is so long ago that an order made by this submit may no longer be kept; none can be made now");
+        }
+        requireNoLoss(terms);
+        ahead.requireInTime(terms);
+    }
+
+    /** "Never entered" cannot be said of a submit that may have been made before history was lost. */
+    void requireNoLoss(Terms terms) {
+        long lossMicros = term.leader.ahead().history().lastLossMicros();
+        if (lossMicros != 0 && terms.options().deadlineMicros() < lossMicros + AFTER_LOSS_MICROS) {
+            throw new Refusal(
+                    Kind.FORGOTTEN,
+                    "the cluster has lost history, so an order made by this submit may be missing; none can be made now");
+        }
+    }
+}

@@ -1,0 +1,224 @@
+package io.crossvenue.router.shard.leader;
+
+import io.crossvenue.core.RoutingEvent;
+import io.crossvenue.core.Time;
+import io.crossvenue.core.desk.Desk;
+import io.crossvenue.core.lead.Leader;
+import io.crossvenue.core.ledger.CommandBatch;
+import io.crossvenue.core.ledger.Ledger;
+import io.crossvenue.core.market.Market;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.venue.VenueReport;
+import io.crossvenue.platform.Loop;
+import io.crossvenue.replication.Replica;
+import io.crossvenue.router.RouterSettings;
+import io.crossvenue.router.clock.MajorityClock;
+import io.crossvenue.router.venues.VenueSession;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This replica's time as leader. It takes the {@link Leader}'s entries to the log, holds answers back until what they
+ * rest on is committed, and ends the leader's timers and venue sessions with it.
+ */
+public final class LeaderTerm implements Leader.Listener, Time {
+    /** Past this many entries that have not committed, new orders are refused. */
+    private static final int IN_FLIGHT_MAX = 5_000;
+
+    /**
+     * Acknowledgements and part fills wait this long to share an entry with something that a trader or a child is
+     * waiting for. Each entry costs every replica a sync, and holds up the one behind it.
+     */
+    private static final long NEWS_HOLD_NS = 3 * Time.MILLIS;
+
+    public final long number;
+    public final Leader leader;
+
+    private final RouterContext context;
+    private final Loop loop;
+    private final Replica replica;
+    private final int shard;
+    private final MajorityClock clock;
+    private final Map<String, VenueSession> sessions = new LinkedHashMap<>();
+
+    /** For each entry that has not committed, the tasks that wait for it. */
+    private final Deque<List<Runnable>> inFlight = new ArrayDeque<>();
+
+    private List<Runnable> waiting = new ArrayList<>();
+    private Unheld unheld = (order, venue, report, then) -> {};
+    private Alarm hold = Alarm.NONE;
+    private boolean holding;
+    private boolean flushing;
+    private boolean over;
+
+    /** Hears {@link Leader.Listener#findArchived}. */
+    public interface Unheld {
+        void find(long order, String venue, VenueReport.Found report, BiConsumer<@Nullable Order, Long> then);
+    }
+
+    public LeaderTerm(RouterContext context, Loop loop, Replica replica, Ledger committed, Market market, long number) {
+        this.context = context;
+        this.loop = loop;
+        this.replica = replica;
+        this.number = number;
+        shard = committed.ids().shard();
+        clock = context.clock().ofShard(shard);
+        leader = new Leader(
+                committed, market, context.settings().membership().shards(), number, this, context.tactics(), this);
+    }
+
+    /** Logs on afresh to each venue that the desk and the configuration both have. */
+    public void logOn(Desk desk) {
+        for (RouterSettings.VenueEndpoint venue : context.settings().venues()) {
+            String name = venue.terms().name();
+            if (desk.venue(name) != null && !sessions.containsKey(name)) {
+
+                sessions.put(
+                        name,
+                        new VenueSession(
+                                context.host(),
+                                this,
+                                leader.gateway(name),
+                                context.dialer(loop, shard, venue),
+                                task -> replica.confirmLeader(number, whileLeading(task))));
+            }
+        }
+    }
+
+    @Override
+    public void whenCommitted(Runnable task) {
+        waiting.add(task);
+        entryWanted();
+    }
+
+    /** Sends each order's newest child, before any time is spent on telling traders. */
+    public void send(List<Order> accepted) {
+        if (!accepted.isEmpty()) {
+            accepted.forEach(leader::committed);
+            sessions.values().forEach(VenueSession::flush);
+        }
+    }
+
+    /** This term's oldest entry in flight has been applied. */
+    public void applied() {
+        inFlight.removeFirst().forEach(Runnable::run);
+    }
+
+    public VenueReach.Logons logons() {
+        if (sessions.isEmpty()) {
+            return VenueReach.Logons.NOT_TRIED;
+        }
+        boolean any =
+                sessions.keySet().stream().anyMatch(name -> leader.gateway(name).loggedOn());
+        return any ? VenueReach.Logons.SOME : VenueReach.Logons.NONE;
+    }
+
+    /** For a leader whose own state can no longer be trusted. What it has not yet handed to the log is dropped. */
+    public void stepDown() {
+        replica.stepDown(number);
+    }
+
+    boolean overloaded() {
+        return inFlight.size() >= IN_FLIGHT_MAX;
+    }
+
+    Runnable whileLeading(Runnable task) {
+        return () -> {
+            if (!over) {
+                task.run();
+            }
+        };
+    }
+
+    /** From any thread. */
+    public void execute(Runnable task) {
+        loop.execute(whileLeading(task));
+    }
+
+    public void end() {
+        over = true;
+        leader.close();
+        sessions.values().forEach(VenueSession::close);
+    }
+
+    @Override
+    public void entryWanted() {
+        if (!flushing) {
+            flushing = true;
+            loop.execute(whileLeading(this::flush));
+        }
+    }
+
+    @Override
+    public void count(RoutingEvent event) {
+        context.host().count(event);
+    }
+
+    public void onUnheld(Unheld listener) {
+        unheld = listener;
+    }
+
+    @Override
+    public void findArchived(
+            long order, String venue, VenueReport.Found report, BiConsumer<@Nullable Order, Long> then) {
+        unheld.find(order, venue, report, then);
+    }
+
+    @Override
+    public long nowNs() {
+        return loop.nowNs();
+    }
+
+    @Override
+    public long wallMicros() {
+        return clock.micros();
+    }
+
+    @Override
+    public Alarm after(long delayNs, Runnable task) {
+        return loop.schedule(delayNs, whileLeading(task))::cancel;
+    }
+
+    private void flush() {
+        if (leader.inheriting()) {
+            flushing = false; // The last turn of inheriting asks again.
+            return;
+        }
+        if (leader.decide() || !waiting.isEmpty()) {
+            propose();
+        } else if (!holding && leader.hasCommands()) {
+            holding = true;
+            hold = after(NEWS_HOLD_NS, this::propose);
+        }
+        flushing = false;
+    }
+
+    private void propose() {
+        hold.cancel();
+        holding = false;
+        CommandBatch entry = leader.nextEntry();
+        List<Runnable> tasks = waiting;
+        waiting = new ArrayList<>();
+        if (entry != null) {
+            List<byte[]> slices = EntrySlices.encode(entry);
+            for (int i = 0; i < slices.size(); i++) {
+                inFlight.add(i == slices.size() - 1 ? tasks : new ArrayList<>());
+                replica.propose(number, slices.get(i));
+            }
+        } else if (!tasks.isEmpty()) {
+            // Nothing to log, so no commit will show that we still lead.
+            Runnable confirm = () -> replica.confirmLeader(number, whileLeading(() -> tasks.forEach(Runnable::run)));
+            if (inFlight.isEmpty()) {
+                confirm.run();
+            } else {
+                inFlight.getLast().add(confirm);
+            }
+        }
+    }
+}

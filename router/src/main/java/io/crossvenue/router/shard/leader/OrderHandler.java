@@ -1,0 +1,232 @@
+package io.crossvenue.router.shard.leader;
+
+import io.crossvenue.core.Invariant;
+import io.crossvenue.core.Refusal;
+import io.crossvenue.core.Refusal.Kind;
+import io.crossvenue.core.ledger.Command;
+import io.crossvenue.core.ledger.HandSettlement;
+import io.crossvenue.core.ledger.Ledger;
+import io.crossvenue.core.ledger.OrderFences;
+import io.crossvenue.core.order.Amendment;
+import io.crossvenue.core.order.Holding;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderIds;
+import io.crossvenue.core.order.OrderKey;
+import io.crossvenue.core.order.OrderRef;
+import io.crossvenue.core.order.Stop;
+import io.crossvenue.platform.Host;
+import io.crossvenue.router.RouterEvent;
+import io.crossvenue.router.call.Call;
+import io.crossvenue.router.call.Notice;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A leader's answers to calls about one order. Each answer is the order as committed. */
+public final class OrderHandler {
+    private final Host host;
+    private final LeaderTerm term;
+    private final Ledger committed;
+    private final ArchiveLookup lookup;
+    private final EntryDeadline deadline;
+
+    /** What the archive has under an id, and the trader's holding. */
+    private record Stored(@Nullable Order order, Holding holding) {}
+
+    public OrderHandler(Host host, LeaderTerm term, Ledger committed, ArchiveLookup lookup, EntryDeadline deadline) {
+        this.host = host;
+        this.term = term;
+        this.committed = committed;
+        this.lookup = lookup;
+        this.deadline = deadline;
+    }
+
+    /** A repeat is recognised before any check that could refuse it. */
+    public void submit(Caller caller, Call.Submit call) {
+        OrderKey key = call.key();
+        check(caller, key, (earlier, checked) -> {
+            if (earlier == null && term.overloaded()) {
+                host.count(RouterEvent.OVERLOADED);
+                caller.refuse(new Refusal(Kind.UNAVAILABLE, "the shard's log is behind; try again shortly"));
+            } else if (earlier == null) {
+                answer(
+                        caller,
+                        deadline.enter(call.terms(), () -> term.leader.submit(key, call.terms(), checked)),
+                        true);
+            } else if (earlier.key().equals(key) && earlier.submitted().sameAs(call.terms())) {
+                boolean inMemory = ahead().orders().byKey(key) != null;
+                host.count(inMemory ? RouterEvent.REPEAT_FOUND_IN_MEMORY : RouterEvent.REPEAT_FOUND_IN_ARCHIVE);
+                answer(caller, earlier, false);
+            } else {
+                throw new Refusal(
+                        Kind.CONFLICT, "clientOrderId is already used by order " + earlier.id() + ", with other terms");
+            }
+        });
+    }
+
+    public void fence(Caller caller, Call.Fence call) {
+        check(caller, call.key(), (earlier, checked) -> {
+            if (earlier != null) {
+                answer(caller, earlier, false);
+                return;
+            }
+            term.leader.propose(new Command.FenceOrder(new OrderFences.Fence(call.key(), call.staleAtMicros())));
+            deadline.check(call.terms());
+            deadline.requireNoLoss(call.terms());
+            throw OrderFences.fenced();
+        });
+    }
+
+    public void quote(Caller caller, Call.ShowQuote call) {
+        Consumer<Holding> answer = stored -> {
+            term.leader.requireAllowed(new OrderKey(call.trader(), call.contract(), ""), call.terms(), stored);
+            Notice quote = new Notice.QuoteIs(caller.id(), term.leader.quote(call.contract(), call.terms()));
+            term.whenCommitted(() -> caller.tell(quote));
+        };
+        if (ahead().desk().limitsOf(call.trader()).position() == 0) {
+            answer.accept(Holding.NONE);
+        } else {
+            lookup.read(
+                    caller,
+                    orders -> orders.holding(call.trader(), call.contract()),
+                    (stored, through) -> answer.accept(stored));
+        }
+    }
+
+    public void get(Caller caller, Call.Get call) {
+        find(caller, call.owner(), call.order(), order -> answer(caller, order, false));
+    }
+
+    public void cancel(Caller caller, Call.Cancel call) {
+        find(caller, call.owner(), call.order(), order -> {
+            if (!order.isFinal()) {
+                boolean own =
+                        caller.by().isEmpty() || caller.by().equals(order.key().trader());
+                term.leader.propose(
+                        new Command.StopOrder(order.number(), own ? Stop.TRADER : Stop.OPERATOR, caller.by()));
+            }
+            answer(caller, order, !order.isFinal());
+        });
+    }
+
+    public void amend(Caller caller, Call.Amend call) {
+        Amendment amendment = call.amendment();
+        find(
+                caller,
+                call.owner(),
+                call.order(),
+                found -> check(caller, found.keyOf(amendment), (earlier, checked) -> {
+                    if (earlier != null
+                            && earlier.number() == found.number()
+                            && earlier.amendments().contains(amendment)) {
+                        answer(caller, earlier, false);
+                        return;
+                    }
+                    Order order = ahead().orders().byNumber(found.number());
+                    if (earlier != null || order == null) {
+                        throw new Refusal(
+                                Kind.CONFLICT, earlier != null ? "amendId is already in use" : "the order has ended");
+                    }
+                    amendment.applyTo(order.terms()).checked(); // Which limits are valid depends on the side.
+                    answer(caller, order, term.leader.amend(order, amendment, checked, caller.by()));
+                }));
+    }
+
+    /** The call is made again after a change of leader, and must then get the same answer. */
+    public void settle(Caller caller, Call.Settle call) {
+        find(caller, "", new OrderRef.ById(OrderIds.parentOf(call.childId())), order -> {
+            Command.Settle settle =
+                    new Command.Settle(order.number(), call.childId(), call.fills(), caller.by(), call.note());
+            if (HandSettlement.isRepeat(order, settle)) {
+                answer(caller, order, false);
+                return;
+            }
+            requireOpen(order);
+            term.leader.settle(new Command.SettleByHand(settle, call.route()), refusal -> {
+                if (refusal == null) {
+                    answer(caller, Objects.requireNonNull(ahead().orders().byNumber(order.number())), true);
+                } else {
+                    term.whenCommitted(() -> caller.refuse(refusal));
+                }
+            });
+        });
+    }
+
+    public void resume(Caller caller, Call.Resume call) {
+        find(caller, "", new OrderRef.ById(call.orderId()), order -> {
+            requireOpen(order);
+            term.leader.propose(new Command.Resume(order.number(), caller.by()));
+            answer(caller, order, true);
+        });
+    }
+
+    private static void requireOpen(Order order) {
+        if (order.isFinal()) {
+            throw new Refusal(Kind.CONFLICT, "order " + order.id() + " has ended");
+        }
+    }
+
+    /** Gives the order that already has this key, if any, and what the ledger must be told of the search. */
+    private void check(Caller caller, OrderKey key, BiConsumer<@Nullable Order, Command.Checked> then) {
+        Order known = ahead().orders().byKey(key);
+        boolean needsHolding = ahead().desk().limitsOf(key.trader()).position() != 0;
+        Command.Checked quick =
+                known != null ? new Command.Checked(0, Holding.NONE) : needsHolding ? null : lookup.surelyNew(key);
+        if (quick != null) {
+            then.accept(known, quick);
+            return;
+        }
+        lookup.read(
+                caller,
+                orders -> new Stored(orders.byKey(key), orders.holding(key.trader(), key.contract())),
+                (stored, through) -> {
+                    Order meanwhile = ahead().orders().byKey(key);
+                    then.accept(
+                            meanwhile != null ? meanwhile : stored.order, new Command.Checked(through, stored.holding));
+                });
+    }
+
+    /** Another trader's order is as unknown as one that does not exist. */
+    private void find(Caller caller, String owner, OrderRef ref, Consumer<Order> then) {
+        Consumer<@Nullable Order> visible = order -> {
+            if (order == null || !(owner.isEmpty() || owner.equals(order.key().trader()))) {
+                throw new Refusal(Kind.NOT_FOUND, "unknown order");
+            }
+            then.accept(order);
+        };
+        Order known = inMemory(ref);
+        if (known != null) {
+            visible.accept(known);
+            return;
+        }
+        long number = ref instanceof OrderRef.ById byId ? ahead().ids().number(byId.orderId()) : -1;
+        lookup.read(
+                caller,
+                orders -> Optional.ofNullable(
+                        ref instanceof OrderRef.ByKey byKey
+                                ? orders.byKey(byKey.key())
+                                : number > 0 ? orders.byNumber(number) : null),
+                (stored, through) -> visible.accept(
+                        Optional.ofNullable(inMemory(ref)).or(() -> stored).orElse(null)));
+    }
+
+    private @Nullable Order inMemory(OrderRef ref) {
+        return ref instanceof OrderRef.ByKey byKey
+                ? ahead().orders().byKey(byKey.key())
+                : ahead().orders().byNumber(ahead().ids().number(((OrderRef.ById) ref).orderId()));
+    }
+
+    private void answer(Caller caller, Order order, boolean changed) {
+        term.whenCommitted(() -> {
+            Order now = committed.orders().byNumber(order.number());
+            Invariant.check(now != null || order.isFinal(), "an open order is missing from the ledger");
+            caller.tell(new Notice.One(caller.id(), now == null ? order : now, changed));
+        });
+    }
+
+    private Ledger ahead() {
+        return term.leader.ahead();
+    }
+}

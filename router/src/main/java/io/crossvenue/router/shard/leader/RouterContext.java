@@ -1,0 +1,80 @@
+package io.crossvenue.router.shard.leader;
+
+import io.crossvenue.adapter.FeedSession;
+import io.crossvenue.adapter.OrderSession;
+import io.crossvenue.adapter.VenueAccess;
+import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.lead.ShardHealth;
+import io.crossvenue.core.lead.Tactics;
+import io.crossvenue.platform.Host;
+import io.crossvenue.platform.Loop;
+import io.crossvenue.platform.Network;
+import io.crossvenue.router.RouterSettings;
+import io.crossvenue.router.clock.ClusterClock;
+import io.crossvenue.router.venues.SeverableNetwork;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What all shards on one router share.
+ *
+ * @param venuesCut for fault drills: while set, nothing passes between this router and the venues
+ * @param reviser asks shard 0 for a change to the desk in someone's name, from any thread, and does not say how it went
+ */
+public record RouterContext(
+        Host host,
+        RouterSettings settings,
+        Tactics tactics,
+        ClusterClock clock,
+        BiConsumer<String, DeskChange> reviser,
+        Health health,
+        AtomicBoolean venuesCut,
+        Map<String, Network> venueNetworks) {
+    public RouterContext(
+            Host host,
+            RouterSettings settings,
+            Tactics tactics,
+            ClusterClock clock,
+            BiConsumer<String, DeskChange> reviser,
+            Health health) {
+        this(
+                host,
+                settings,
+                tactics,
+                clock,
+                reviser,
+                health,
+                new AtomicBoolean(),
+                settings.venues().stream()
+                        .collect(Collectors.toMap(venue -> venue.terms().name(), venue -> host.network(venue.tls()))));
+    }
+
+    /** Opens connections for a shard's order session at a venue. */
+    public Function<OrderSession.Listener, OrderSession> dialer(
+            Loop loop, int shard, RouterSettings.VenueEndpoint venue) {
+        return listener -> venue.adapter().openOrders(access(loop, venue), shard, listener);
+    }
+
+    public Function<FeedSession.Listener, FeedSession> feedDialer(Loop loop, RouterSettings.VenueEndpoint venue) {
+        return listener -> venue.adapter().openFeed(access(loop, venue), listener);
+    }
+
+    private VenueAccess access(Loop loop, RouterSettings.VenueEndpoint venue) {
+        return new VenueAccess(
+                venue.address(),
+                loop,
+                new SeverableNetwork(
+                        Objects.requireNonNull(venueNetworks.get(venue.terms().name())), venuesCut::get));
+    }
+
+    /** Asks another shard's leader, from any thread. The answer comes on any thread, and is null if there is none. */
+    public interface Health {
+        void ask(int shard, Consumer<@Nullable ShardHealth> answer);
+    }
+}

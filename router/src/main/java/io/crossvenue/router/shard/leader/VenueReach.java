@@ -1,0 +1,162 @@
+package io.crossvenue.router.shard.leader;
+
+import io.crossvenue.core.Time;
+import io.crossvenue.core.market.VenueBooks;
+import io.crossvenue.platform.Loop;
+import io.crossvenue.replication.Membership;
+import io.crossvenue.replication.peer.Link;
+import io.crossvenue.replication.peer.Peers;
+import io.crossvenue.router.call.CallEnvelope;
+import io.crossvenue.router.call.Inbox;
+import io.crossvenue.router.call.Notice;
+import io.crossvenue.router.call.VenueContact;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Which venues each replica of a shard can reach, and whether another would be a better leader than this one. Replicas
+ * judge by their feeds, since a follower's logon would throw the leader off its session. Time is counted in checks, so
+ * that a pause of this process does not pass for a venue's silence.
+ */
+public final class VenueReach {
+    private static final long CHECK_NS = 50 * Time.MILLIS;
+
+    /** A feed sends a heartbeat every 100 ms. */
+    private static final int SILENT_CHECKS = 5;
+
+    /** When a venue itself falls silent or comes back, the replicas notice a moment apart. This outlasts that. */
+    private static final int CHECKS_OUTDONE_UNABLE_TO_TRADE = 5;
+
+    /** A leader that still trades somewhere waits longer, because a handover interrupts that too. */
+    private static final int CHECKS_OUTDONE = 60;
+
+    private static final int CHECKS_WITHOUT_LOGON = 60;
+
+    /** If the venues refuse everyone, each replica tries to lead once in this time. */
+    private static final int CHECKS_FAILED_LOGONS_COUNT = 1_200;
+
+    private final Loop loop;
+    private final Membership membership;
+    private final List<Heard> feeds;
+    private final Listener listener;
+    private final Map<Integer, VenueContact> others = new HashMap<>();
+    private VenueContact own = VenueContact.NONE;
+    private int checksOutdone;
+    private int checksWithoutLogon;
+    private int failedLogonsChecksLeft;
+
+    /** The replica whose reach this is. */
+    public interface Listener {
+        Logons logons();
+
+        void contactChanged();
+
+        /** Called on every check for as long as another replica has clearly better contact. */
+        void outdone();
+    }
+
+    /** How a replica's order sessions stand. Only a leader tries any. */
+    public enum Logons {
+        NOT_TRIED,
+        NONE,
+        SOME
+    }
+
+    public VenueReach(Loop loop, Membership membership, List<VenueBooks> feeds, Listener listener) {
+        this.loop = loop;
+        this.membership = membership;
+        this.feeds = feeds.stream().map(Heard::new).toList();
+        this.listener = listener;
+    }
+
+    /** The other replicas tell of their contact as they do to any front. */
+    public void start(Peers peers, int shard) {
+        membership.replicasOf(shard).stream()
+                .filter(router -> router != membership.self())
+                .forEach(router -> peers.keepLinked(router, CallEnvelope.service(shard), loop, new Roles()));
+        loop.schedule(CHECK_NS, this::check);
+    }
+
+    public VenueContact own() {
+        return own;
+    }
+
+    public int fitnessOf(int router) {
+        return (router == membership.self() ? own : others.getOrDefault(router, VenueContact.NONE)).fitness();
+    }
+
+    private void check() {
+        loop.schedule(CHECK_NS, this::check);
+        List<String> venues = new ArrayList<>();
+        for (Heard feed : feeds) {
+            if (feed.check()) {
+                venues.add(feed.feed.venue());
+            }
+        }
+        VenueContact now = new VenueContact(List.copyOf(venues), checkLogons(!venues.isEmpty()));
+        if (!now.equals(own)) {
+            own = now;
+            listener.contactChanged();
+        }
+        // Followers count too, so that one which wins an election with no contact passes the lead on at once.
+        boolean outdone = others.values().stream().anyMatch(other -> other.fitness() > own.fitness());
+        checksOutdone = outdone ? Math.min(checksOutdone + 1, CHECKS_OUTDONE) : 0;
+        if (checksOutdone >= (own.canTrade() ? CHECKS_OUTDONE : CHECKS_OUTDONE_UNABLE_TO_TRADE)) {
+            listener.outdone();
+        }
+    }
+
+    /** Returns whether logons have failed lately. */
+    private boolean checkLogons(boolean anyFeedHeard) {
+        Logons logons = listener.logons();
+        checksWithoutLogon =
+                logons == Logons.NONE && anyFeedHeard ? Math.min(checksWithoutLogon + 1, CHECKS_WITHOUT_LOGON) : 0;
+        if (checksWithoutLogon == CHECKS_WITHOUT_LOGON) {
+            failedLogonsChecksLeft = CHECKS_FAILED_LOGONS_COUNT;
+        } else {
+            failedLogonsChecksLeft = logons == Logons.SOME ? 0 : Math.max(0, failedLogonsChecksLeft - 1);
+        }
+        return failedLogonsChecksLeft > 0;
+    }
+
+    /** One feed, and for how long it has been silent. */
+    private static final class Heard {
+        final VenueBooks feed;
+        private long caughtUpMicros;
+        private int silentChecks = SILENT_CHECKS;
+
+        Heard(VenueBooks feed) {
+            this.feed = feed;
+        }
+
+        /** Returns whether it has been heard lately. */
+        boolean check() {
+            silentChecks = feed.caughtUpMicros() == caughtUpMicros ? Math.min(silentChecks + 1, SILENT_CHECKS) : 0;
+            caughtUpMicros = feed.caughtUpMicros();
+            return silentChecks < SILENT_CHECKS;
+        }
+    }
+
+    private final class Roles extends Inbox<Notice> {
+        Roles() {
+            super(Notice.class);
+        }
+
+        @Override
+        protected void linked(Link link) {}
+
+        @Override
+        protected void received(Link link, Notice notice) {
+            if (notice instanceof Notice.Role role) {
+                others.put(link.router(), role.contact());
+            }
+        }
+
+        @Override
+        protected void unlinked(Link link) {
+            others.remove(link.router());
+        }
+    }
+}

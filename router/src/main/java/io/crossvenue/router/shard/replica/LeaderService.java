@@ -1,0 +1,193 @@
+package io.crossvenue.router.shard.replica;
+
+import io.crossvenue.core.Refusal;
+import io.crossvenue.core.Refusal.Kind;
+import io.crossvenue.core.Time;
+import io.crossvenue.core.desk.Desk;
+import io.crossvenue.core.desk.DeskChanges;
+import io.crossvenue.core.desk.DeskVersion;
+import io.crossvenue.core.desk.Revision;
+import io.crossvenue.core.lead.HealthCheck;
+import io.crossvenue.core.ledger.Command;
+import io.crossvenue.core.ledger.Ledger;
+import io.crossvenue.core.ledger.Relisting;
+import io.crossvenue.core.market.Market;
+import io.crossvenue.router.RouterEvent;
+import io.crossvenue.router.archive.Archive;
+import io.crossvenue.router.call.Call;
+import io.crossvenue.router.call.Notice;
+import io.crossvenue.router.shard.desk.DeskKeeper;
+import io.crossvenue.router.shard.history.HistoryCheck;
+import io.crossvenue.router.shard.history.VenueHalts;
+import io.crossvenue.router.shard.leader.ArchiveLookup;
+import io.crossvenue.router.shard.leader.Caller;
+import io.crossvenue.router.shard.leader.EntryDeadline;
+import io.crossvenue.router.shard.leader.Housekeeping;
+import io.crossvenue.router.shard.leader.LeaderTerm;
+import io.crossvenue.router.shard.leader.OrderHandler;
+import io.crossvenue.router.shard.leader.OrderQueue;
+import io.crossvenue.router.shard.leader.RouterContext;
+import io.crossvenue.router.shard.reads.OrderLists;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** Takes the fronts' calls for one term, and hands each to the part that answers it. */
+final class LeaderService {
+    private static final long DESK_POLL_NS = 5 * Time.MILLIS;
+    private static final int DESK_POLLS = 1_000;
+
+    final LeaderTerm term;
+    final OrderLists lists;
+    final HistoryCheck history;
+    final DeskKeeper desk;
+
+    private final RouterContext context;
+    private final Ledger committed;
+    private final Market market;
+    private final ArchiveLookup lookup;
+    private final OrderHandler orders;
+    private final OrderQueue<Caller> queue;
+
+    LeaderService(RouterContext context, LeaderTerm term, Ledger committed, Market market, Archive archive) {
+        this.context = context;
+        this.term = term;
+        this.committed = committed;
+        this.market = market;
+        lookup = new ArchiveLookup(context.host(), term, archive);
+        orders = new OrderHandler(
+                context.host(),
+                term,
+                committed,
+                lookup,
+                new EntryDeadline(term, archive, context.settings().archive().retentionMillis()));
+        lists = new OrderLists(context.host(), term, committed, lookup);
+        new Housekeeping(context.settings(), term, committed, archive).start();
+        desk = new DeskKeeper(context, term);
+        history = new HistoryCheck(context, term, committed, lookup);
+        new VenueHalts(context, term, committed, lookup, history::unknownChild).start();
+        queue = new OrderQueue<>(term, this::serve, this::shed);
+    }
+
+    /** Only new orders queue. A repeat of one that is in memory adds no work, and is never shed. */
+    void take(Caller caller) {
+        if (caller.envelope().call() instanceof Call.Submit submit
+                && term.leader.ahead().orders().byKey(submit.key()) == null) {
+            if (history.reopening().closed()) {
+                history.reopening().await(caller, () -> take(caller));
+            } else {
+                queue.offer(caller);
+            }
+        } else if (caller.envelope().call() instanceof Call.Fence
+                && history.reopening().closed()) {
+            history.reopening().await(caller, () -> take(caller));
+        } else {
+            serve(caller);
+        }
+    }
+
+    private void shed(Caller caller) {
+        context.host().count(RouterEvent.OVERLOADED);
+        caller.tell(new Notice.Shed(caller.id()));
+    }
+
+    private void serve(Caller caller) {
+        withDesk(
+                caller,
+                own -> own.revision() > 0
+                        && own.past().supersedes(caller.envelope().desk()),
+                () -> lookup.orRefuse(caller, () -> {
+                    checkKey(caller);
+                    dispatch(caller, caller.envelope().call());
+                }),
+                DESK_POLLS);
+    }
+
+    private void dispatch(Caller caller, Call call) {
+        long id = caller.id();
+        if (call instanceof Call.Submit submit) {
+            orders.submit(caller, submit);
+        } else if (call instanceof Call.Fence fence) {
+            orders.fence(caller, fence);
+        } else if (call instanceof Call.Cancel cancel) {
+            orders.cancel(caller, cancel);
+        } else if (call instanceof Call.Get get) {
+            orders.get(caller, get);
+        } else if (call instanceof Call.Amend amend) {
+            orders.amend(caller, amend);
+        } else if (call instanceof Call.Settle settle) {
+            orders.settle(caller, settle);
+        } else if (call instanceof Call.Resume resume) {
+            orders.resume(caller, resume);
+        } else if (call instanceof Call.Newest newest) {
+            lists.newest(caller, newest);
+        } else if (call instanceof Call.Finished finished) {
+            lists.finished(caller, finished);
+        } else if (call instanceof Call.Follow follow) {
+            lists.follow(caller, follow);
+        } else if (call instanceof Call.Unfollow unfollow) {
+            lists.unfollow(caller, unfollow);
+        } else if (call instanceof Call.OpenSession open) {
+            Notice was = new Notice.SessionWas(id, term.leader.ahead().session(open.id()));
+            term.leader.propose(new Command.OpenSession(open.id(), open.connection(), open.reset()));
+            tell(caller, was);
+        } else if (call instanceof Call.SaveSessions save) {
+            term.leader.propose(new Command.SaveSessions(save.sessions()));
+            tell(caller, new Notice.Saved(id));
+        } else if (call instanceof Call.ShowBook show) {
+            tell(caller, new Notice.BookIs(id, term.leader.book(show.contract(), show.outcome())));
+        } else if (call instanceof Call.ShowQuote show) {
+            orders.quote(caller, show);
+        } else if (call instanceof Call.ShowHealth) {
+            int router = context.settings().membership().self();
+            tell(
+                    caller,
+                    new Notice.HealthIs(id, HealthCheck.of(committed, term.leader, market, router, term.wallMicros())));
+        } else if (call instanceof Call.Revise revise) {
+            tell(caller, new Notice.DeskAt(id, desk.revise(revise.token(), caller.by(), revise.change())));
+        } else if (call instanceof Call.StageDesk stage) {
+            desk.stage(stage.token(), stage.index(), stage.slice());
+            tellDesk(caller);
+        } else if (call instanceof Call.CheckListings check) {
+            Relisting.check(term.leader.ahead(), check.contracts());
+            tellDesk(caller);
+        } else if (call instanceof Call.ShowDesk) {
+            tellDesk(caller);
+        } else {
+            DeskVersion awaited = ((Call.AwaitDesk) call).version();
+            withDesk(caller, own -> own.past().includes(awaited), () -> tellDesk(caller), DESK_POLLS);
+        }
+    }
+
+    /** A front can hear of a new contract or limit a moment before this shard has it. */
+    private void withDesk(Caller caller, Predicate<Desk> recent, Runnable then, int polls) {
+        if (recent.test(committed.desk())) {
+            then.run();
+        } else if (polls > 0) {
+            term.after(DESK_POLL_NS, () -> withDesk(caller, recent, then, polls - 1));
+        } else {
+            caller.refuse(new Refusal(Kind.UNAVAILABLE, "the shard has not yet copied the desk's newest revision"));
+        }
+    }
+
+    /** A router that is cut off from shard 0 must not go on honouring a revoked key. */
+    private void checkKey(Caller caller) {
+        Desk own = committed.desk();
+        DeskVersion seen = caller.envelope().desk();
+        boolean routersOwn = seen.revision() == 0 && own.trader(caller.by()) == null;
+        if (caller.by().isEmpty() || routersOwn || seen.equals(own.version())) {
+            return;
+        }
+        List<Revision> unseen = own.past().since(seen);
+        if (unseen == null || unseen.stream().anyMatch(each -> DeskChanges.mayRevoke(each.change(), caller.by()))) {
+            throw new Refusal(Kind.UNAVAILABLE, "this router has not yet heard of a change to your keys");
+        }
+    }
+
+    private void tellDesk(Caller caller) {
+        tell(caller, new Notice.DeskAt(caller.id(), committed.desk().version()));
+    }
+
+    private void tell(Caller caller, Notice answer) {
+        term.whenCommitted(() -> caller.tell(answer));
+    }
+}

@@ -1,0 +1,365 @@
+package io.crossvenue.router.shard.replica;
+
+import io.crossvenue.core.Invariant;
+import io.crossvenue.core.Refusal;
+import io.crossvenue.core.RoutingEvent;
+import io.crossvenue.core.Time;
+import io.crossvenue.core.desk.Desk;
+import io.crossvenue.core.ledger.Command;
+import io.crossvenue.core.ledger.CommandBatch;
+import io.crossvenue.core.ledger.Ledger;
+import io.crossvenue.core.ledger.LedgerState;
+import io.crossvenue.core.market.Market;
+import io.crossvenue.core.order.Note;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderIds;
+import io.crossvenue.platform.Loop;
+import io.crossvenue.replication.Replica;
+import io.crossvenue.replication.StateMachine;
+import io.crossvenue.replication.node.Replication;
+import io.crossvenue.router.Codec;
+import io.crossvenue.router.RouterEvent;
+import io.crossvenue.router.archive.Archive;
+import io.crossvenue.router.archive.Gap;
+import io.crossvenue.router.call.CallEnvelope;
+import io.crossvenue.router.call.DeskNews;
+import io.crossvenue.router.call.Notice;
+import io.crossvenue.router.call.VenueContact;
+import io.crossvenue.router.shard.desk.DeskSource;
+import io.crossvenue.router.shard.leader.ArchiveCheck;
+import io.crossvenue.router.shard.leader.LeaderTerm;
+import io.crossvenue.router.shard.leader.RouterContext;
+import io.crossvenue.router.shard.leader.VenueReach;
+import io.crossvenue.router.venues.FeedReader;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One replica of one shard, on one thread: the committed ledger, the books, and while it leads a {@link LeaderService}. Only
+ * an entry that this process proposed, in the term that it still leads, makes a child leave. Replay sends nothing.
+ */
+public final class Shard implements StateMachine {
+    private static final Logger LOG = LoggerFactory.getLogger(Shard.class);
+    private static final long CLOCK_POLL_NS = 2 * Time.MILLIS;
+
+    private final RouterContext context;
+    private final Loop loop;
+    private final OrderIds ids;
+    private final Archive archive;
+    private final Consumer<Order> finished;
+    private final Market market;
+    private final List<FeedReader> feeds;
+    private final Effects effects = new Effects();
+    private final DeskSource deskSource;
+    private final FrontLinks fronts;
+    private final VenueReach reach;
+    private final Replica replica;
+    private final StateCheck check;
+    private Ledger ledger;
+    private Desk newestDesk = Desk.EMPTY;
+    private @Nullable LeaderService service;
+    private long lastEntryMicros;
+    /** Gives up a term that has not begun to serve. */
+    private Runnable abandonStart = () -> {};
+
+    /** Call it on the loop. */
+    @SuppressWarnings("NullAway") // The replica is joined last, and calls back only later.
+    public Shard(
+            RouterContext context,
+            Loop loop,
+            OrderIds ids,
+            Replication replication,
+            Archive archive,
+            Consumer<Order> finished) {
+        this.context = context;
+        this.loop = loop;
+        this.ids = ids;
+        this.archive = archive;
+        this.finished = finished;
+        ledger = new Ledger(ids, effects);
+        market = new Market(ids.shard(), context.settings().membership().shards());
+        feeds = context.settings().venues().stream()
+                .map(venue -> new FeedReader(
+                        context.host(),
+                        loop,
+                        context.feedDialer(loop, venue),
+                        market,
+                        venue.terms().name()))
+                .toList();
+        deskSource = new DeskSource(() -> ledger.desk(), () -> service != null);
+        reach = new VenueReach(
+                loop,
+                context.settings().membership(),
+                context.settings().venues().stream()
+                        .map(venue -> market.feed(venue.terms().name()))
+                        .toList(),
+                new Reach());
+        reach.start(replication.peers(), ids.shard());
+        fronts = new FrontLinks(loop, this::role, () -> service);
+        replica = replication.join(ids.shard(), loop, this);
+        check = new StateCheck(context, loop, replica, replication.peers(), ledger);
+        replication.peers().serve(CallEnvelope.service(ids.shard()), loop, fronts::accept);
+        if (ids.shard() == 0) {
+            replication.peers().serve(DeskNews.SERVICE, loop, deskSource::accept);
+        }
+    }
+
+    public Replica replica() {
+        return replica;
+    }
+
+    public VenueContact venueContact() {
+        return reach.own();
+    }
+
+    /** The router has heard of a newer desk. */
+    public void deskHeard(Desk desk) {
+        newestDesk = desk;
+        if (service != null) {
+            service.desk.heard(desk);
+        }
+    }
+
+    @Override
+    public void apply(long term, byte[] bytes) {
+        CommandBatch entry = Codec.decode(bytes, CommandBatch.class);
+        lastEntryMicros = entry.atMicros();
+        entry.commands().forEach(command -> apply(command, entry.atMicros()));
+        if (effects.rulesChanged) {
+            followDesk();
+        }
+        LeaderService leading = service;
+        if (leading != null) {
+            Invariant.check(term == leading.term.number, "a leader applied an entry of another term");
+            leading.term.send(effects.accepted);
+            leading.lists.publish(effects.changed.values());
+            if (effects.rulesChanged) {
+                fronts.announce(); // Before any answer, so that a front knows when its desk is behind.
+            }
+            leading.term.applied();
+        }
+        for (Order order : effects.ended) {
+            archive.add(order);
+            if (order.end() == null) {
+                finished.accept(order);
+            }
+        }
+        check.applied(entry.atMicros(), effects.changed.values());
+        effects.clear();
+    }
+
+    @Override
+    public Supplier<byte[]> snapshot() {
+        LedgerState state = ledger.state();
+        return () -> Codec.encode(state);
+    }
+
+    @Override
+    public void restore(byte[] snapshot) {
+        ledger = snapshot.length == 0
+                ? new Ledger(ids, effects)
+                : new Ledger(ids, Codec.decode(snapshot, LedgerState.class), effects);
+        check.restored(ledger);
+        archive.restored(ledger.evictedThrough());
+        ledger.orders().finished().forEach(archive::add);
+        followDesk();
+    }
+
+    @Override
+    public void completeRecovery(Runnable done) {
+        archive.whenSynced(ledger.evictedThrough(), done);
+    }
+
+    @Override
+    public String waitingFor() {
+        Gap gap = archive.gap(ledger.evictedThrough());
+        return gap == null ? "" : gap.waitingFor(context.settings().membership().self());
+    }
+
+    @Override
+    public void acceptLoss() {
+        archive.acceptLoss();
+        if (service != null) {
+            ArchiveCheck.declareLoss(service.term, archive);
+        }
+    }
+
+    @Override
+    public void startLeading(long number) {
+        if (!context.clock().ofShard(ids.shard()).known()) {
+            // The replicas that elected this one are in reach, so their clocks are a moment away.
+            abandonStart = loop.schedule(CLOCK_POLL_NS, () -> startLeading(number))::cancel;
+            return;
+        }
+        LOG.info(
+                "Shard {}: leading in term {}, with {} open orders",
+                ids.shard(),
+                number,
+                ledger.orders().openCount());
+        LeaderTerm term = new LeaderTerm(context, loop, replica, ledger, market, number);
+        abandonStart = term::end;
+        serveOnceInherited(term);
+    }
+
+    private void serveOnceInherited(LeaderTerm term) {
+        if (term.leader.inheriting()) {
+            term.after(0, () -> {
+                term.leader.inheritMore();
+                serveOnceInherited(term);
+            });
+            return;
+        }
+        abandonStart = () -> {};
+        LeaderService leading = new LeaderService(context, term, ledger, market, archive);
+        service = leading;
+        leading.history.reopening().onChange(fronts::announce);
+        leading.history.start(replica.doubts(), lastEntryMicros);
+        ArchiveCheck.start(leading.term, archive, replica);
+        leading.term.logOn(ledger.desk());
+        fronts.announce();
+        leading.desk.start(newestDesk);
+        deskSource.publish();
+    }
+
+    @Override
+    public int fitness(int router) {
+        return reach.fitnessOf(router);
+    }
+
+    @Override
+    public void doubtsChanged() {
+        if (service != null) {
+            service.history.start(replica.doubts(), lastEntryMicros);
+        }
+    }
+
+    @Override
+    public void stopLeading() {
+        abandonStart.run();
+        abandonStart = () -> {};
+        if (service != null) {
+            LOG.info("Shard {}: no longer leading", ids.shard());
+            service.term.end();
+            service = null;
+            fronts.announce();
+        }
+    }
+
+    /**
+     * A refusal is a result like any other, and {@link StateCheck} finds a replica that does not share it. But the leader
+     * planned as if the command had passed, so its term ends before it sends or answers anything more.
+     */
+    private void apply(Command command, long atMicros) {
+        try {
+            ledger.apply(command, atMicros);
+        } catch (Refusal refusal) {
+            LOG.error(
+                    "Shard {}: dropped {} because {}",
+                    ids.shard(),
+                    command.getClass().getSimpleName(),
+                    refusal.detail());
+            if (service != null) {
+                context.host().count(RouterEvent.PROPOSAL_REFUSED);
+                service.term.stepDown();
+                stopLeading();
+            }
+        }
+    }
+
+    private void followDesk() {
+        market.follow(ledger.desk());
+        feeds.forEach(FeedReader::subscribe);
+        deskSource.publish();
+        if (service != null) {
+            service.term.logOn(ledger.desk());
+            service.history.rulesChanged();
+            service.term.leader.reconsider();
+        }
+    }
+
+    private Notice.Role role() {
+        return new Notice.Role(
+                0,
+                service == null ? 0 : service.term.number,
+                ledger.version(),
+                replica.status(),
+                reach.own(),
+                ledger.desk().version(),
+                service != null && service.history.reopening().closed());
+    }
+
+    private final class Reach implements VenueReach.Listener {
+        @Override
+        public VenueReach.Logons logons() {
+            return service == null ? VenueReach.Logons.NOT_TRIED : service.term.logons();
+        }
+
+        @Override
+        public void contactChanged() {
+            fronts.announce();
+        }
+
+        @Override
+        public void outdone() {
+            if (replica.handOverToFitter()) {
+                LOG.warn("Shard {}: handing over to a router with better contact with the venues", ids.shard());
+                context.host().count(RouterEvent.VENUES_OUT_OF_REACH);
+            }
+        }
+    }
+
+    /** What the entry being applied has done. */
+    private final class Effects implements Ledger.Listener {
+        final Map<Long, Order> changed = new LinkedHashMap<>();
+        final List<Order> accepted = new ArrayList<>();
+
+        /** Every final version, even one that a later command of the entry has corrected. */
+        final List<Order> ended = new ArrayList<>();
+
+        boolean rulesChanged;
+
+        @Override
+        public void changed(Order order) {
+            changed.remove(order.number());
+            changed.put(order.number(), order);
+            if (order.isFinal()) {
+                ended.add(order);
+            }
+        }
+
+        @Override
+        public void accepted(Order order) {
+            accepted.add(order);
+        }
+
+        @Override
+        public void rulesChanged() {
+            rulesChanged = true;
+        }
+
+        @Override
+        public void alerted(Note alert) {
+            if (service != null) {
+                LOG.error("ALERT on shard {} from {}: {}", ids.shard(), alert.by(), alert.text());
+                // Counted only once committed: a deposed leader can mistake its successor's child for one of its own.
+                if (ledger.halt(alert.by()).equals(alert.text())) {
+                    context.host().count(RoutingEvent.VENUE_CONTRADICTED_ITSELF);
+                }
+            }
+        }
+
+        void clear() {
+            changed.clear();
+            accepted.clear();
+            ended.clear();
+            rulesChanged = false;
+        }
+    }
+}

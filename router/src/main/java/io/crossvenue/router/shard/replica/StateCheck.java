@@ -1,0 +1,205 @@
+package io.crossvenue.router.shard.replica;
+
+import io.crossvenue.core.Time;
+import io.crossvenue.core.desk.Desk;
+import io.crossvenue.core.ledger.Ledger;
+import io.crossvenue.core.ledger.LedgerState;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.platform.Loop;
+import io.crossvenue.replication.Replica;
+import io.crossvenue.replication.peer.Link;
+import io.crossvenue.replication.peer.Peers;
+import io.crossvenue.router.Codec;
+import io.crossvenue.router.RouterEvent;
+import io.crossvenue.router.call.Inbox;
+import io.crossvenue.router.shard.leader.RouterContext;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Compares this replica's ledger with the others' at the same places in the log: after the first entry of each second by
+ * the log's own times, and at the log's end while it is idle. A replica that differs from a majority leaves Raft and
+ * recovers. The hashing is done on a worker, which is safe because orders and desks are immutable.
+ */
+final class StateCheck {
+    private static final Logger LOG = LoggerFactory.getLogger(StateCheck.class);
+    private static final long SECOND_MICROS = 1_000_000;
+    private static final long IDLE_NS = 1_000 * Time.MILLIS;
+    private static final int POINTS_KEPT = 32;
+
+    private final RouterContext context;
+    private final Loop loop;
+    private final Replica replica;
+    private final int shard;
+    private final List<Integer> routers;
+    private final Executor worker;
+    private final Set<Link> listeners = new LinkedHashSet<>();
+    private final NavigableMap<Long, Long> own = new TreeMap<>();
+    private final Map<Integer, NavigableMap<Long, Long>> others = new LinkedHashMap<>();
+    private Ledger ledger;
+    private StateHash hash = new StateHash();
+    private Map<Long, Order> changed = new HashMap<>();
+    private long lastSecond;
+    private long indexAtTick;
+    private boolean hashing;
+    private boolean warned;
+
+    /** The hash of a replica's ledger once it had applied this index. */
+    record Point(long index, long hash) {}
+
+    StateCheck(RouterContext context, Loop loop, Replica replica, Peers peers, Ledger ledger) {
+        this.context = context;
+        this.loop = loop;
+        this.replica = replica;
+        this.ledger = ledger;
+        shard = ledger.ids().shard();
+        routers = context.settings().membership().replicasOf(shard);
+        worker = context.host().newWorker("hash-" + shard);
+        String service = "hashes-" + shard;
+        peers.serve(service, loop, Listener::new);
+        routers.stream()
+                .filter(router -> router != context.settings().membership().self())
+                .forEach(router -> peers.keepLinked(router, service, loop, new Source()));
+        loop.schedule(IDLE_NS, this::tick);
+    }
+
+    void restored(Ledger restored) {
+        ledger = restored;
+        hash = new StateHash();
+        changed = new HashMap<>();
+        own.clear();
+        note(restored.orders().all());
+    }
+
+    void applied(long atMicros, Collection<Order> orders) {
+        note(orders);
+        if (atMicros / SECOND_MICROS != lastSecond) {
+            lastSecond = atMicros / SECOND_MICROS;
+            measure(replica.status().appliedIndex());
+        }
+    }
+
+    private void note(Collection<Order> orders) {
+        if (routers.size() > 1) {
+            orders.forEach(order -> changed.put(order.number(), order));
+        }
+    }
+
+    private void tick() {
+        long index = replica.status().appliedIndex();
+        if (index == indexAtTick && !own.containsKey(index)) {
+            measure(index);
+        }
+        indexAtTick = index;
+        loop.schedule(IDLE_NS, this::tick);
+    }
+
+    /** A point that comes while the worker is busy is left out, as during a replay. */
+    private void measure(long index) {
+        if (hashing || index == 0 || routers.size() == 1) {
+            return;
+        }
+        hashing = true;
+        StateHash running = hash;
+        Collection<Order> orders = changed.values();
+        Desk desk = ledger.desk();
+        LedgerState rest = ledger.smallParts();
+        changed = new HashMap<>();
+        worker.execute(() -> {
+            Point point = new Point(index, running.update(orders, desk, rest));
+            loop.execute(() -> {
+                hashing = false;
+                if (running.equals(hash)) {
+                    keep(own, point);
+                    List.copyOf(listeners).forEach(link -> link.send(Codec.encode(point)));
+                    judge(index);
+                }
+            });
+        });
+    }
+
+    private static void keep(NavigableMap<Long, Long> points, Point point) {
+        points.put(point.index, point.hash);
+        if (points.size() > POINTS_KEPT) {
+            points.pollFirstEntry();
+        }
+    }
+
+    private void judge(long index) {
+        Long mine = own.get(index);
+        if (mine == null) {
+            return;
+        }
+        Map<Long, Long> dissent = others.values().stream()
+                .map(points -> points.get(index))
+                .filter(Objects::nonNull)
+                .filter(theirs -> !theirs.equals(mine))
+                .collect(Collectors.groupingBy(Function.identity(), Collectors.counting()));
+        if (dissent.values().stream().anyMatch(alike -> alike > routers.size() / 2)) {
+            LOG.error("ALERT on shard {}: this replica's state differs from a majority's at index {}", shard, index);
+            context.host().count(RouterEvent.STATE_DIFFERED);
+            restored(ledger); // Nothing that was measured so far may start a second recovery.
+            replica.rebuild("its state differs from that of a majority");
+        } else if (!dissent.isEmpty() && !warned) {
+            warned = true;
+            LOG.warn("Shard {}: another replica's state differs from this one's at index {}", shard, index);
+        }
+    }
+
+    /** Another replica, which hears this one's points. */
+    private final class Listener extends Inbox<Point> {
+        Listener() {
+            super(Point.class);
+        }
+
+        @Override
+        protected void linked(Link link) {
+            listeners.add(link);
+            own.forEach((index, value) -> link.send(Codec.encode(new Point(index, value))));
+        }
+
+        @Override
+        protected void received(Link link, Point point) {}
+
+        @Override
+        protected void unlinked(Link link) {
+            listeners.remove(link);
+        }
+    }
+
+    /** Another replica, whose points this one hears. */
+    private final class Source extends Inbox<Point> {
+        Source() {
+            super(Point.class);
+        }
+
+        @Override
+        protected void linked(Link link) {}
+
+        @Override
+        protected void received(Link link, Point point) {
+            NavigableMap<Long, Long> points = others.computeIfAbsent(link.router(), router -> new TreeMap<>());
+            points.tailMap(point.index).clear(); // It has gone back, so what it said of later places is void.
+            keep(points, point);
+            judge(point.index);
+        }
+
+        @Override
+        protected void unlinked(Link link) {
+            others.remove(link.router());
+        }
+    }
+}
