@@ -61,6 +61,7 @@ public final class HealthJson {
                 .flag("loggedOn", venue.loggedOn())
                 .flag("feedLive", venue.feedLive())
                 .text("halt", venue.halt())
+                .flag("selfHalted", venue.selfHalted())
                 .millis("roundTripMs", venue.roundTripMicros())
                 .number("openChildren", venue.openChildren());
     }

@@ -82,6 +82,7 @@ final class ClusterGauges {
                 "1 if routing there has stopped",
                 venues,
                 venue -> bit(!venue.halt().isEmpty()));
+        set("venue.self.halted", "1 if the venue itself has halted trading", venues, venue -> bit(venue.selfHalted()));
         set(
                 "venue.round.trip.seconds",
                 "The median time to an answer, of late",

@@ -76,14 +76,24 @@ public final class HealthCheck {
 
     private static ShardHealth.Venue venue(Ledger committed, Leader leader, Market market, String name) {
         Gateway gateway = leader.gateway(name);
+        boolean selfHalted = market.feed(name).halted() || gateway.refusesAsHalted();
         return new ShardHealth.Venue(
                 name,
                 gateway.loggedOn(),
                 market.feed(name).live(),
-                committed.halt(name).isEmpty() && committed.desk().venueKilled(name)
-                        ? "the kill switch is on"
-                        : committed.halt(name),
+                halt(committed, name, selfHalted),
+                selfHalted,
                 gateway.timing().measuredRoundTripNs() / 1_000,
                 gateway.watched());
+    }
+
+    /** A cause that an operator must lift comes first. */
+    private static String halt(Ledger committed, String venue, boolean selfHalted) {
+        if (!committed.halt(venue).isEmpty()) {
+            return committed.halt(venue);
+        } else if (committed.desk().venueKilled(venue)) {
+            return "the kill switch is on";
+        }
+        return selfHalted ? "the venue has halted trading" : "";
     }
 }

@@ -31,10 +31,17 @@ public record ShardHealth(
      * One venue, as this shard sees it.
      *
      * @param halt why routing there has stopped; empty if it has not
+     * @param selfHalted whether the venue itself has halted trading, which only it can end
      * @param roundTripMicros the median of late
      */
     public record Venue(
-            String name, boolean loggedOn, boolean feedLive, String halt, long roundTripMicros, int openChildren) {}
+            String name,
+            boolean loggedOn,
+            boolean feedLive,
+            String halt,
+            boolean selfHalted,
+            long roundTripMicros,
+            int openChildren) {}
 
     /** A child whose size is held until its venue answers. */
     public record UnknownChild(

@@ -130,6 +130,11 @@ public final class Gateway {
         return poller.session() != null;
     }
 
+    /** Whether the venue has lately refused a child or a cancel for a halt, and carried out none since. */
+    public boolean refusesAsHalted() {
+        return poller.health.refusesAsHalted();
+    }
+
     /** The children for which {@link #waitedNs} is not negative. */
     public Stream<String> waitingChildIds() {
         return poller.waitingChildIds();
@@ -323,6 +328,9 @@ public final class Gateway {
         if (answer) {
             answered(watch, report.queryId(), report.atMicros(), report.asOfMicros());
         } else {
+            if (report.state() != ChildState.REJECTED) {
+                poller.health.traded();
+            }
             trouble(report.trouble(), false);
             if (watch != null && !watch.acknowledged && watch.writtenNs != ChildWatch.NEVER) {
                 timing.roundTrip(time.nowNs() - watch.writtenNs);

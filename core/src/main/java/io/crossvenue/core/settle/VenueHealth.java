@@ -9,6 +9,10 @@ final class VenueHealth {
 
     private static final long RECONNECT_NS = 100 * Time.MILLIS;
     private static final long HALT_NS = 250 * Time.MILLIS;
+
+    /** Longer than an order that venues reject waits between its tries, so that a halt does not flicker in health. */
+    private static final long HALT_SHOWN_NS = 10_000 * Time.MILLIS;
+
     private static final long SILENCE_NS = 100 * Time.MILLIS;
     private static final int SILENCE_MESSAGES = 20;
 
@@ -17,6 +21,7 @@ final class VenueHealth {
     private boolean connected;
     private long expectedUntilNs;
     private long haltedUntilNs;
+    private long haltShownUntilNs;
     private long unansweredSinceNs;
     private int unanswered;
     private long askedId;
@@ -26,6 +31,7 @@ final class VenueHealth {
         this.time = time;
         this.timing = timing;
         haltedUntilNs = time.nowNs();
+        haltShownUntilNs = time.nowNs();
         expectedUntilNs = time.nowNs() + FIRST_LOGON_NS;
     }
 
@@ -88,5 +94,15 @@ final class VenueHealth {
 
     void halted() {
         haltedUntilNs = time.nowNs() + HALT_NS;
+        haltShownUntilNs = time.nowNs() + HALT_SHOWN_NS;
+    }
+
+    /** The venue has taken, filled or cancelled a child. */
+    void traded() {
+        haltShownUntilNs = time.nowNs();
+    }
+
+    boolean refusesAsHalted() {
+        return time.nowNs() - haltShownUntilNs < 0;
     }
 }

@@ -8,6 +8,7 @@ import static io.crossvenue.core.order.ChildState.WORKING;
 import static io.crossvenue.core.order.Side.BUY;
 import static io.crossvenue.core.order.TimeInForce.GTC;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Finality;
@@ -15,6 +16,9 @@ import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.order.Hold;
 import io.crossvenue.core.order.Status;
+import io.crossvenue.core.venue.VenueReport;
+import io.crossvenue.core.venue.VenueReport.About;
+import io.crossvenue.core.venue.VenueReport.Trouble;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -55,6 +59,33 @@ class VenueTroubleTest {
         assertThat(shard.a.orders).hasSize(1);
         assertThat(shard.order(order).status()).isEqualTo(Status.WORKING);
         assertThat(shard.order(order).hold()).isNull();
+    }
+
+    @Test
+    void healthNamesAHaltThatAVenuesFeedTellsOf() {
+        shard.market.feed("A").halt(true);
+        assertThat(health())
+                .extracting(ShardHealth.Venue::halt, ShardHealth.Venue::selfHalted)
+                .containsExactly(tuple("the venue has halted trading", true), tuple("", false));
+
+        shard.market.feed("A").halt(false);
+        assertThat(health()).extracting(ShardHealth.Venue::halt).containsOnly("");
+    }
+
+    @Test
+    void healthNamesAHaltThatOnlyRefusalsTellOfUntilTheVenueActsAgain() {
+        shard.cancel(shard.restOnA());
+        shard.a.says(new VenueReport.Unclear(shard.a.child().childId(), shard.a.now(), About.CANCEL, Trouble.HALTED));
+        shard.waitMillis(1_000);
+        shard.a.answers(WORKING, 0);
+        assertThat(health().get(0).halt()).isEqualTo("the venue has halted trading");
+
+        shard.a.reports(CANCELLED, 0);
+        assertThat(health().get(0).halt()).isEmpty();
+    }
+
+    private List<ShardHealth.Venue> health() {
+        return HealthCheck.of(shard.ledger, shard.leader, shard.market, 0, 0).venues();
     }
 
     @Test
