@@ -13,6 +13,7 @@ import io.crossvenue.core.order.Status;
 import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TimeInForce;
+import io.crossvenue.core.order.Traded;
 import io.crossvenue.router.front.Cursor;
 import io.crossvenue.router.front.Front;
 import java.io.IOException;
@@ -89,7 +90,8 @@ public final class OrderJson {
                     (next, terms) -> next.number("size", terms.size()).price("limit", terms.limit()));
         }
         result(out, order.filled(), order.feesMicros(), order.averageNetMicros());
-        out.number("version", order.version())
+        out.object("traded", order.traded(), OrderJson::traded)
+                .number("version", order.version())
                 .time("createdAt", order.createdAtMicros())
                 .time("updatedAt", order.updatedAtMicros())
                 .list("children", order.children(), OrderJson::child)
@@ -122,9 +124,15 @@ public final class OrderJson {
     }
 
     static void result(JsonOut out, long filled, long feesMicros, long averageNetMicros) throws IOException {
-        out.number("filled", filled)
-                .money("fees", feesMicros)
-                .text("averageNetPrice", filled == 0 ? null : Dollars.moneyText(averageNetMicros));
+        cost(out.number("filled", filled), filled, feesMicros, averageNetMicros);
+    }
+
+    private static void traded(JsonOut out, Traded traded) throws IOException {
+        cost(out.number("size", traded.size()), traded.size(), traded.feesMicros(), traded.averageNetMicros());
+    }
+
+    private static void cost(JsonOut out, long size, long feesMicros, long averageNetMicros) throws IOException {
+        out.money("fees", feesMicros).text("averageNetPrice", size == 0 ? null : Dollars.moneyText(averageNetMicros));
     }
 
     private static void child(JsonOut out, Child child) throws IOException {

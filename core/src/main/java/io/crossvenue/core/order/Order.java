@@ -1,6 +1,5 @@
 package io.crossvenue.core.order;
 
-import io.crossvenue.core.money.Dollars;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -67,10 +66,12 @@ public record Order(
 
     /** What a contract cost or brought on average, net of fees, to the nearest millionth. 0 if nothing has filled. */
     public long averageNetMicros() {
-        long filled = filled();
-        long gross =
-                fills.stream().mapToLong(fill -> fill.price() * fill.size()).sum() * Dollars.MICROS_PER_PRICE_UNIT;
-        return filled == 0 ? 0 : Math.floorDiv(gross + terms.side().cost(feesMicros()) + filled / 2, filled);
+        return Traded.of(terms.side(), fills).averageNetMicros();
+    }
+
+    /** The totals of {@link #netFills}. */
+    public Traded traded() {
+        return Traded.of(terms.side(), netFills());
     }
 
     /**

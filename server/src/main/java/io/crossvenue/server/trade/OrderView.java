@@ -29,8 +29,13 @@ public final class OrderView {
     static String progress(JsonNode order) {
         return ", filled {filled} of {size}"
                 + (order.path("filled").asLong() > 0 ? " at {averageNetPrice} net, fees {fees}" : "")
-                + (order.path("corrections").isEmpty() ? "" : ", before corrections")
+                + (order.path("corrections").isEmpty() ? "" : afterCorrections(order))
                 + (order.has("amending") ? ", amending to {amending/size} at {amending/limit}" : "");
+    }
+
+    private static String afterCorrections(JsonNode order) {
+        return "; after corrections, traded {traded/size}"
+                + (order.at("/traded/size").asLong() > 0 ? " at {traded/averageNetPrice} net, fees {traded/fees}" : "");
     }
 
     static void saving(Printer out, JsonNode compared) {
