@@ -5,10 +5,13 @@
   <parent>
     <groupId>io.crossvenue</groupId>
     <artifactId>crossvenue</artifactId>
-    <version>0.1.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>crossvenue-cli</artifactId>
   <description>The lab's commands, the tests on real processes, and the release archive.</description>
+  <properties>
+    <lab.artifacts>crossvenue-virtual,crossvenue-venue,crossvenue-lab</lab.artifacts>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>io.crossvenue</groupId>
@@ -76,14 +79,49 @@
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>
         <executions>
+          <!-- The release names its own jars, so those of an earlier one in the same folder are never loaded. -->
+          <execution>
+            <id>router-class-path</id>
+            <phase>prepare-package</phase>
+            <goals>
+              <goal>build-classpath</goal>
+            </goals>
+            <configuration>
+              <includeScope>runtime</includeScope>
+              <excludeArtifactIds>${lab.artifacts}</excludeArtifactIds>
+              <prefix>lib</prefix>
+              <outputFile>${project.build.directory}/router.classpath</outputFile>
+            </configuration>
+          </execution>
           <execution>
             <phase>package</phase>
             <goals>
               <goal>copy-dependencies</goal>
             </goals>
             <configuration>
-              <includeArtifactIds>crossvenue-virtual,crossvenue-venue,crossvenue-lab</includeArtifactIds>
+              <includeArtifactIds>${lab.artifacts}</includeArtifactIds>
               <outputDirectory>${project.build.directory}/lib</outputDirectory>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <executions>
+          <!-- These need the release archive. -->
+          <execution>
+            <id>release</id>
+            <phase>integration-test</phase>
+            <goals>
+              <goal>test</goal>
+            </goals>
+            <configuration>
+              <includes>
+                <include>**/*IT.java</include>
+              </includes>
+              <systemPropertyVariables>
+                <release>crossvenue-${project.version}</release>
+              </systemPropertyVariables>
             </configuration>
           </execution>
         </executions>

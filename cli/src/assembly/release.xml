@@ -10,6 +10,17 @@
       <source>../crossvenue</source>
       <fileMode>0755</fileMode>
     </file>
+    <file>
+      <source>target/router.classpath</source>
+      <outputDirectory>lib</outputDirectory>
+      <fileMode>0644</fileMode>
+    </file>
+    <file>
+      <source>src/assembly/lab.classpath</source>
+      <outputDirectory>lib</outputDirectory>
+      <fileMode>0644</fileMode>
+      <filtered>true</filtered>
+    </file>
     <!-- For those who write adapters. It is on no command's class path. -->
     <file>
       <source>../venue-testkit/target/crossvenue-venue-testkit-${project.version}.jar</source>

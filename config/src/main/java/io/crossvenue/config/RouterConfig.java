@@ -68,6 +68,16 @@ public final class RouterConfig {
         return resolve(routers().get(id).dataDir());
     }
 
+    /** What a router reads at each start, outside its data folder. */
+    public List<Path> startFiles(int id) {
+        RouterEntry router = routers().get(id);
+        Stream<String> named = Stream.concat(
+                Stream.of(file.credentialsDir(), router.certificate(), router.key()),
+                venues().values().stream().flatMap(venue -> Stream.of(venue.authority(), venue.jar())));
+        return Stream.concat(Stream.of(path), named.filter(Objects::nonNull).map(this::resolve))
+                .toList();
+    }
+
     public Path witnessDir() {
         return resolve(file.witnessDir());
     }

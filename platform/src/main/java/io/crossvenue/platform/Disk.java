@@ -25,6 +25,9 @@ public interface Disk {
 
     void syncFolder(Path folder);
 
+    /** Makes durable what another program left here: a file or a whole folder, and its name. It may be missing. */
+    void syncTree(Path path);
+
     /** An open file. One thread may sync it while another writes. */
     interface File extends AutoCloseable {
         long size();

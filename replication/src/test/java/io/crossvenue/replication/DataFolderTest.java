@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossvenue.platform.Address;
+import io.crossvenue.platform.Disk;
 import io.crossvenue.replication.log.WholeFiles;
 import io.crossvenue.replication.node.Replication;
+import io.crossvenue.virtual.Machine;
 import io.crossvenue.virtual.VirtualHost;
 import io.crossvenue.virtual.World;
 import java.nio.charset.StandardCharsets;
@@ -30,6 +32,25 @@ class DataFolderTest {
     void aFolderIsNeverCreatedTwice() {
         assertThatThrownBy(() -> Replication.create(host.disk(), Cluster.DATA, "ANOTHER1", FIRST))
                 .hasMessage("/data already holds a router's data");
+    }
+
+    @Test
+    void aFolderThatWasJustCopiedSurvivesAPowerCutOnceTheRouterHasStarted() {
+        List<Path> files = host.machine().disk().files();
+        for (int seed = 1; seed <= 10; seed++) {
+            Machine machine = new World(seed).machine("n0");
+            VirtualHost installed = machine.start();
+            files.forEach(file -> installed.disk().open(file).write(WholeFiles.read(host.disk(), file), 0));
+            new Replication(
+                    installed, installed.network(null), FIRST, Cluster.DATA, Cluster.WITNESSES, Options.DEFAULT);
+
+            machine.powerOff();
+
+            Disk after = machine.start().disk();
+            assertThat(files)
+                    .allSatisfy(file ->
+                            assertThat(WholeFiles.read(after, file)).isEqualTo(WholeFiles.read(host.disk(), file)));
+        }
     }
 
     @Test

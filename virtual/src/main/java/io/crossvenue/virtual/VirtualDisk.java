@@ -82,6 +82,20 @@ final class VirtualDisk implements Disk {
         storage.blockForSync();
     }
 
+    @Override
+    public void syncTree(Path path) {
+        step(Step.SYNC);
+        Path top = absolute(path);
+        storage.files.forEach((file, content) -> {
+            if (file.startsWith(top)) {
+                content.sync();
+            }
+        });
+        storage.folders.stream().filter(folder -> folder.startsWith(top)).forEach(storage::syncFolder);
+        storage.syncFolder(folderOf(top));
+        storage.blockForSync();
+    }
+
     private Map<Path, @Nullable Content> removalOf(Path path) {
         storage.folders.removeIf(folder -> folder.startsWith(path));
         Map<Path, @Nullable Content> names = new TreeMap<>();

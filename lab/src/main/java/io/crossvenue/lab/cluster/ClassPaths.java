@@ -13,21 +13,14 @@ import java.util.stream.Stream;
 /** The class path of a process that the lab starts: this process's own, less the lab itself for a router. */
 public final class ClassPaths {
     private static final List<String> LAB_PACKAGES = List.of("virtual", "venue", "lab", "cli", "testkit");
-    private static final int LAUNCHER_FOLDERS = 2;
 
     private ClassPaths() {}
 
     public static String of(String role) {
-        List<Path> all = Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
+        return Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
                 .map(entry -> Path.of(entry).toAbsolutePath())
-                .toList();
-        // The launcher has the product's jars in one folder and the lab's in another, which keeps the command short.
-        boolean folders = all.size() > LAUNCHER_FOLDERS
-                && all.stream().map(Path::getParent).distinct().count() <= LAUNCHER_FOLDERS;
-        return all.stream()
                 .filter(entry -> !role.equals("router") || !holdsLab(entry))
-                .map(entry -> (folders ? entry.resolveSibling("*") : entry).toString())
-                .distinct()
+                .map(Path::toString)
                 .collect(Collectors.joining(File.pathSeparator));
     }
 

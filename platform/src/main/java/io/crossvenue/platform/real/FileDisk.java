@@ -85,10 +85,33 @@ final class FileDisk implements Disk {
 
     @Override
     public void syncFolder(Path folder) {
-        try (FileChannel channel = FileChannel.open(folder, StandardOpenOption.READ)) {
+        force(folder);
+    }
+
+    @Override
+    public void syncTree(Path path) {
+        syncReadable(path);
+        Path parent = path.toAbsolutePath().getParent();
+        if (parent != null && Files.isReadable(parent)) {
+            force(parent);
+        }
+    }
+
+    /** Nothing can depend on what it cannot read, such as {@code lost+found}. */
+    private void syncReadable(Path path) {
+        if (Files.isReadable(path) && Files.isDirectory(path)) {
+            list(path).forEach(name -> syncReadable(path.resolve(name)));
+            force(path);
+        } else if (Files.isReadable(path) && Files.isRegularFile(path)) {
+            force(path);
+        }
+    }
+
+    private static void force(Path path) {
+        try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
             channel.force(true);
         } catch (IOException e) {
-            throw failure("sync", folder, e);
+            throw failure("sync", path, e);
         }
     }
 

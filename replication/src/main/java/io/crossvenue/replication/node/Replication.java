@@ -79,6 +79,8 @@ public final class Replication implements AutoCloseable {
         diskWorker = new DiskWorker(host, portLoop, "identity");
         port = new PeerPort(host, portLoop, network, membership, this::store);
         try {
+            // An operator may just have copied the folder here, and a vote must not rest on the page cache.
+            host.disk().syncTree(dataDir);
             folder.openIdentity(portLoop.wallMicros(), this::write)
                     .ifPresentOrElse(
                             this::identify,

@@ -15,6 +15,7 @@ import io.crossvenue.router.RouterSettings;
 import io.crossvenue.router.archive.OrderStore;
 import io.crossvenue.router.node.Router;
 import io.crossvenue.router.shard.leader.LeaderDryRun;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -60,6 +61,7 @@ public final class RouterProcess implements AutoCloseable {
         Tls fixTls = config.fixTls(id);
         long startedNs = System.nanoTime();
         RouterSettings settings = config.settings(id);
+        config.startFiles(id).forEach(this::sync);
         Router router = new Router(host, settings, Tactics.STANDARD, this::openStore);
         stops.addLast(router::close);
         router.onFinished(order -> {
@@ -111,6 +113,15 @@ public final class RouterProcess implements AutoCloseable {
         thread.setDaemon(true);
         thread.setUncaughtExceptionHandler((failed, cause) -> LOG.warn("The leader's dry run failed", cause));
         thread.start();
+    }
+
+    /** A router that loses its configuration in a power cut does not come back. Read-only file systems refuse a sync. */
+    private void sync(Path startFile) {
+        try {
+            host.disk().syncTree(startFile);
+        } catch (UncheckedIOException e) {
+            LOG.warn("{}", e.getMessage());
+        }
     }
 
     private OrderStore openStore(Path folder) {
