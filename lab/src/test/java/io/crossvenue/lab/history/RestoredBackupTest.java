@@ -14,16 +14,11 @@ import io.crossvenue.core.order.OrderOptions;
 import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.core.order.Status;
 import io.crossvenue.core.order.Terms;
-import io.crossvenue.platform.Host;
-import io.crossvenue.platform.Loop;
 import io.crossvenue.router.RouterEvent;
 import io.crossvenue.venue.config.Fault;
 import io.crossvenue.venue.config.Faults;
 import io.crossvenue.venue.config.SettingsChange;
 import io.crossvenue.venue.config.VenueEvent;
-import io.crossvenue.venuefix.orders.OrderClient;
-import io.crossvenue.venuefix.orders.Reply;
-import io.crossvenue.venuefix.orders.Request;
 import io.crossvenue.virtual.Storage;
 import java.time.Duration;
 import java.util.List;
@@ -225,9 +220,7 @@ class RestoredBackupTest {
     void theSlowCheckFindsAChildThatAppearsDuringTheDay() {
         routers = Routers.trading(5, Finality.DEADLINE);
         String neverSent = routers.trade("known", 1).id() + "-2";
-        Host host = routers.world.machine("stranger").start();
-        Loop loop = host.newLoop("orders");
-        loop.execute(() -> new Stranger(host, loop, neverSent));
+        Stranger.rest(routers, neverSent);
         routers.await(() -> routers.liveAtVenue() == 1);
 
         routers.await(() -> routers.liveAtVenue() == 0);
@@ -295,33 +288,5 @@ class RestoredBackupTest {
             routers.nodes.forEach(node -> node.machine.disk().restore(backups.get(node.id)));
         }
         routers.nodes.forEach(Routers.Node::start);
-    }
-
-    /** Rests one child on the shard's session, and goes away. */
-    private final class Stranger implements OrderClient.Listener {
-        private final OrderClient session;
-        private final String childId;
-
-        Stranger(Host host, Loop loop, String childId) {
-            this.childId = childId;
-            session = OrderClient.connect(
-                    host.network(null), loop, routers.venue.fixAddress(), "CROSSVENUE-0", "alder", this);
-        }
-
-        @Override
-        public void loggedOn(long venueMicros) {
-            session.send(new Request.NewOrder(childId, "C0", true, 4_000, 10, false, 0));
-        }
-
-        @Override
-        public void heartbeat(long venueMicros) {}
-
-        @Override
-        public void received(Reply reply) {
-            session.close();
-        }
-
-        @Override
-        public void closed(String why) {}
     }
 }

@@ -14,7 +14,7 @@ sealed interface ArchiveMessage {
     record WantOrders(long after) implements ArchiveMessage {}
 
     /** Every order with a version above {@code after}, through {@code through}. Older ones may have been removed. */
-    record Orders(long after, long through, List<Aged> orders) implements ArchiveMessage {}
+    record Orders(long after, long through, List<Aged> orders, long highestRemoved) implements ArchiveMessage {}
 
     /** An encoded order, and for how long it has been kept. */
     record Aged(long millis, byte[] order) {}

@@ -11,6 +11,9 @@ public interface FinishedOrders {
     @Nullable
     Order byNumber(long number);
 
+    /** An order with a higher number is missing only if it was never stored. Ask after looking for the order. */
+    long highestRemoved();
+
     /** By any of {@link Order#keys}. */
     @Nullable
     Order byKey(OrderKey key);

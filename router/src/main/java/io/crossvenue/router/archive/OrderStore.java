@@ -82,6 +82,12 @@ public final class OrderStore implements FinishedOrders, AutoCloseable {
         return at(tables.get(Table.GENERAL, Rows.byNumber(number)));
     }
 
+    /** Waits for a write under way, whose removals can already be seen. */
+    @Override
+    public synchronized long highestRemoved() {
+        return position.highestRemoved();
+    }
+
     @Override
     public @Nullable Order byKey(OrderKey key) {
         return at(tables.get(Table.FILTERED, Rows.byKey(key)));
@@ -129,9 +135,10 @@ public final class OrderStore implements FinishedOrders, AutoCloseable {
         });
         ArchiveBatch batch = new ArchiveBatch(tables);
         old.forEach(batch::remove);
+        long highest = old.stream().mapToLong(Order::number).max().orElse(0);
         write(
                 batch,
-                old.isEmpty() ? now : now.withoutThrough(old.get(old.size() - 1).version()));
+                old.isEmpty() ? now : now.withoutThrough(old.get(old.size() - 1).version(), highest));
         if (!old.isEmpty()) {
             tables.sync(); // Else a power cut could bring back a position that promises the discarded rows.
             tables.discardBelow(Rows.version(position.removedThrough()));
@@ -158,7 +165,7 @@ public final class OrderStore implements FinishedOrders, AutoCloseable {
                 return bytes[0] < PAGE_BYTES;
             });
             if (position.removedThrough() <= from) { // Otherwise rows may have been discarded just before the scan.
-                return new ArchiveMessage.Orders(from, through[0], orders);
+                return new ArchiveMessage.Orders(from, through[0], orders, before.highestRemoved());
             }
         }
     }
@@ -172,7 +179,9 @@ public final class OrderStore implements FinishedOrders, AutoCloseable {
                 batch.add(order, OrderRow.row(position.clockMillis() - aged.millis(), aged.order()));
             }
         }
-        write(batch, position.skippedThrough(page.after()).storedThrough(page.through()));
+        write(
+                batch,
+                position.skippedThrough(page.after(), page.highestRemoved()).storedThrough(page.through()));
     }
 
     /** Goes on without the orders from this store's end through the version, and without their part of the holdings. */
@@ -199,7 +208,7 @@ public final class OrderStore implements FinishedOrders, AutoCloseable {
         write(batch, position);
     }
 
-    private void write(ArchiveBatch batch, ArchivePosition next) {
+    private synchronized void write(ArchiveBatch batch, ArchivePosition next) {
         batch.write(next);
         position = next;
     }

@@ -7,17 +7,32 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
 
-/** The children in a venue's lists that the log has forgotten, summed up so that each is told of once. */
+/** The children in a venue's lists that the log cannot account for, summed up so that each is told of once. */
 final class UnknownChildren {
     /** Open children are listed first. Past this many others, the venue's own record is the better source. */
     private static final int ENDED_MAX = 10_000;
 
     private static final int NAMED_MAX = 5;
 
+    private final String summary;
     private Map<String, ListedChild> listed = new LinkedHashMap<>();
     private Map<String, ListedChild> listedBefore = Map.of();
     private int ended;
     private boolean anyOpen;
+
+    private UnknownChildren(String summary) {
+        this.summary = summary;
+    }
+
+    static UnknownChildren forgotten() {
+        return new UnknownChildren(
+                " that the log does not, with {filled} contracts filled that no order shows. Live ones are cancelled: ");
+    }
+
+    static UnknownChildren leftOver() {
+        return new UnknownChildren(" still live after being settled by hand or outliving retention, with {filled}"
+                + " contracts filled, which admin reconcile can check. Cancelling: ");
+    }
 
     static String describe(ListedChild child) {
         return child.side().name().toLowerCase(Locale.ROOT) + " " + child.symbol() + ", "
@@ -49,9 +64,9 @@ final class UnknownChildren {
         if (news.isEmpty()) {
             return "";
         }
-        return count + " that the log does not, with "
-                + news.stream().mapToLong(ListedChild::filled).sum()
-                + " contracts filled that no order shows. Live ones are cancelled: "
+        long filled = news.stream().mapToLong(ListedChild::filled).sum();
+        return count
+                + summary.replace("{filled}", Long.toString(filled))
                 + news.stream()
                         .limit(NAMED_MAX)
                         .map(child -> child.childId() + " (" + describe(child) + ")")

@@ -11,18 +11,21 @@ import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.core.settle.Gateway;
 import io.crossvenue.core.settle.MassStatus;
 import io.crossvenue.core.venue.ListedChild;
+import io.crossvenue.router.archive.FinishedOrders;
 import io.crossvenue.router.shard.leader.ArchiveLookup;
 import io.crossvenue.router.shard.leader.LeaderTerm;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Has one venue list the shard's children, at each new term and then all day, and compares them with the ledger and the
- * archive. One that is in neither was forgotten. A deposed leader would think the same of its successor's children, so
- * the finding counts, and the child is cancelled, only once it has committed.
+ * archive. One that is in neither was forgotten, unless its order is old enough to have been removed. A deposed leader
+ * would think the same of its successor's children, so the finding counts, and the child is cancelled, only once it has
+ * committed.
  */
 final class VenueAudit implements MassStatus.Reader {
     private static final Logger LOG = LoggerFactory.getLogger(VenueAudit.class);
@@ -47,12 +50,21 @@ final class VenueAudit implements MassStatus.Reader {
     private final Gateway gateway;
     private final long keptMicros;
     private final long lastNumberBeforeTerm;
-    private final UnknownChildren unknown = new UnknownChildren();
+    private final UnknownChildren unknown = UnknownChildren.forgotten();
+    private final UnknownChildren leftOver = UnknownChildren.leftOver();
     private Time.Alarm next = Time.Alarm.NONE;
     private boolean reading;
     private boolean hurried;
 
     private int pages;
+
+    /** What the archive says of a child whose order is not in the ledger. */
+    private enum Finding {
+        KNOWN,
+        /** It was settled by hand, or its order has been removed for its age. Neither shows a loss. */
+        LEFT_OVER,
+        FORGOTTEN
+    }
 
     VenueAudit(LeaderTerm term, ArchiveLookup lookup, String venue, long retentionMillis) {
         this.term = term;
@@ -117,6 +129,8 @@ final class VenueAudit implements MassStatus.Reader {
             Child child = childOf(order, listed);
             if (order != null && child == null) {
                 absent.add(listed);
+            } else if (child != null && child.settledByHand()) {
+                leftOver(listed);
             } else if (order != null && child != null && listed.cancelledOnRequest()) {
                 term.leader.cancelledOnRequest(order, child);
             } else if (order == null && needsArchive(number, listed)) {
@@ -150,10 +164,11 @@ final class VenueAudit implements MassStatus.Reader {
     @Override
     public void ended(long asOfMicros, boolean current) {
         reading = false;
-        boolean anyOpen = unknown.anyOpen();
-        String news = unknown.endList();
-        if (!news.isEmpty()) {
-            term.leader.propose(new Command.Alert(venue, venue + " has " + news));
+        boolean anyOpen = unknown.anyOpen() || leftOver.anyOpen();
+        for (String news : List.of(unknown.endList(), leftOver.endList())) {
+            if (!news.isEmpty()) {
+                term.leader.propose(new Command.Alert(venue, venue + " has " + news));
+            }
         }
         if (!current) {
             startAfter(RETRY_NS + Math.min(gateway.timing().statusLagNs(), SOON_NS / 4));
@@ -173,22 +188,38 @@ final class VenueAudit implements MassStatus.Reader {
     private boolean needsArchive(long number, ListedChild listed) {
         boolean ofThisTerm =
                 number > Math.max(lastNumberBeforeTerm, history().lostThrough()) && number <= ahead().lastNumber();
-        return number > 0 && number < ORDER_NUMBER_MAX && keptMicros > 0 && (listed.open() || !ofThisTerm);
+        return number > 0 && number < ORDER_NUMBER_MAX && (listed.open() || !ofThisTerm);
     }
 
     private void searchArchive(List<ListedChild> children, Runnable goOn) {
         OrderIds ids = ahead().ids();
         lookup.read(
-                archive -> children.stream()
-                        .filter(listed ->
-                                childOf(archive.byNumber(ids.number(OrderIds.parentOf(listed.childId()))), listed)
-                                        == null)
-                        .toList(),
-                (absent, through) -> {
-                    forgotten(absent);
+                archive -> children.stream().collect(Collectors.groupingBy(listed -> find(archive, ids, listed))),
+                (found, through) -> {
+                    found.getOrDefault(Finding.LEFT_OVER, List.of()).forEach(this::leftOver);
+                    forgotten(found.getOrDefault(Finding.FORGOTTEN, List.of()));
                     goOn.run();
                 },
                 behind -> term.after(RETRY_NS, () -> searchArchive(children, goOn)));
+    }
+
+    /** Runs on the archive's thread. */
+    private Finding find(FinishedOrders archive, OrderIds ids, ListedChild listed) {
+        long number = ids.number(OrderIds.parentOf(listed.childId()));
+        Order order = archive.byNumber(number);
+        Child child = childOf(order, listed);
+        if (child != null) {
+            return child.settledByHand() ? Finding.LEFT_OVER : Finding.KNOWN;
+        }
+        return order == null && number <= archive.highestRemoved() ? Finding.LEFT_OVER : Finding.FORGOTTEN;
+    }
+
+    /** A stray is being cancelled already. The first release kept none, and one is given up after a week. */
+    private void leftOver(ListedChild child) {
+        if (child.open() && !ahead().followUps().strays().containsKey(child.childId())) {
+            leftOver.add(child);
+            term.whenCommitted(() -> gateway.cancelListed(child));
+        }
     }
 
     private void forgotten(List<ListedChild> children) {

@@ -5,7 +5,9 @@ import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.desk.VenueTerms;
+import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.ledger.Ledger;
+import io.crossvenue.core.ledger.Stray;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.venue.VenueReport;
 import io.crossvenue.router.shard.leader.ArchiveLookup;
@@ -56,12 +58,29 @@ public final class VenueHalts {
         lookup.read(
                 orders -> Optional.ofNullable(number > 0 ? orders.byNumber(number) : null),
                 (stored, through) -> {
-                    if (stored.isEmpty()) {
-                        unchecked(venue, report, "no such order is kept");
+                    if (stored.isEmpty() && term.leader.ahead().orders().byNumber(number) == null) {
+                        notKept(venue, report);
                     }
                     then.accept(stored.orElse(null), through);
                 },
                 refusal -> unchecked(venue, report, refusal.detail()));
+    }
+
+    /** A stray can outlive its order, and then only an alert can hold what it filled. */
+    private void notKept(String venue, VenueReport.Found report) {
+        Stray stray = term.leader.ahead().followUps().strays().get(report.childId());
+        if (stray == null || !stray.child().venue().equals(venue)) {
+            unchecked(venue, report, "no such order is kept");
+        } else if (report.state().endedByVenue()) {
+            if (report.filled() != stray.child().filled()) {
+                term.leader.propose(new Command.Alert(
+                        venue,
+                        report.childId() + ": ended with " + report.filled() + " filled, not "
+                                + stray.child().filled()
+                                + ", but its order is no longer kept, so positions and exports lack that"));
+            }
+            term.leader.propose(new Command.ForgetStray(report.childId()));
+        }
     }
 
     private void unchecked(String venue, VenueReport.Found report, String why) {
