@@ -29,6 +29,13 @@ groups:
         annotations:
           summary: "Shard {{ $labels.shard }} keeps changing leader. Look for pauses, a slow disk or a lossy link."
 
+      - alert: ClockWrong
+        expr: max(crossvenue_clocks_wrong) > 0
+        for: 30s
+        labels: {severity: warn}
+        annotations:
+          summary: "A router's clock is over a second off. 'crossvenue admin health' names it."
+
       - alert: ChildUnknownTooLong
         expr: max by (shard) (crossvenue_children_unknown_oldest_seconds) > 30
         labels: {severity: page}

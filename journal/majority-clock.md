@@ -38,10 +38,29 @@ clock. A submit that is in time logs nothing extra.
 Because the clock moves no further than the refused `enterBy`, a majority of fast clocks does no lasting harm to traders
 whose own clocks are right. Traders who took the wrong time from the routers, and were then late, do leave it ahead.
 
+## When too few clocks are in reach
+
+At first, with one router of three down, the time was the slower of the other two. So one clock an hour slow, met during a rolling
+restart, let a `gtd` order fill after its expiry and a submit enter five minutes past its `enterBy`.
+
+| Option | Verdict |
+|---|---|
+| Take the faster of the two | A fast clock would then drop an old fee early, and break a limit. |
+| Keep the dead router's last reading as a third vote | It may have been wrong, and can never be put right. A router that restarts has lost it. |
+| Stop leading until the clocks agree | Nobody would cancel the resting children, so they would outlive their expiry all the same. |
+| **Run on from the last agreed time, and pass it to routers that start** | Chosen. |
+
+The true time lies between the latest that a majority have reached and the earliest that a majority have not passed. With all
+three clocks heard, both are the median. While the two are within 100 ms the clocks agree, and the offset is kept. Otherwise the
+kept offset serves, unless a majority are past it. It is not capped from above, because a reading that was held up looks slow.
+
+A router's own answer used to go by a majority of those in reach, so one that was cut off agreed with itself. It now needs a
+majority of all routers, as a shard does.
+
 ## Left as it is
 
-- A dead router's clock does not count. With one of three down, the time is the slower of the other two: a fast clock
-  still decides nothing, and a slow one makes expiry late. Keeping the dead router's last reading was rejected, since it
-  may have been wrong and can never be put right.
+- The agreed time is in memory only. If all routers start afresh, one stays down and the other two disagree, the slower decides and
+  an alert is raised. A time on disk would not say how long the outage was.
 - The archive does not know the `enterBy` of the orders that it has removed. So once it has removed any, an `enterBy`
-  more than half the retention ago is "unknown" and not 410. The other half covers an order that ended before its `enterBy`.
+  more than half the retention ago is "unknown" and not 410. The other half covers an order that ended before its `enterBy`,
+  so one that is further ahead than that is refused.

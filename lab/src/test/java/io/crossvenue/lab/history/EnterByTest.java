@@ -9,6 +9,7 @@ import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.order.OrderOptions;
 import io.crossvenue.core.order.Terms;
+import io.crossvenue.router.ArchiveOptions;
 import io.crossvenue.router.front.Front;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -124,6 +125,17 @@ class EnterByTest {
 
         assertThat(brief.refusal(repeat)).isEqualTo(Kind.FORGOTTEN);
         assertThat(brief.childrenAtVenue()).isEqualTo(1);
+    }
+
+    @Test
+    void anEnterByThatCouldOutlastItsOrderIsRefused() {
+        long halfOfRetention = ArchiveOptions.DEFAULT.retentionMillis() / 2;
+
+        assertThat(refusal("a", enterWithin(halfOfRetention + 1_000))).isEqualTo(Kind.INVALID);
+        assertThat(routers.childrenAtVenue()).isZero();
+        assertThat(routers.result(submit(leader, "a", enterWithin(halfOfRetention - 1_000)))
+                        .changed())
+                .isTrue();
     }
 
     private Terms enterWithin(long millis) {

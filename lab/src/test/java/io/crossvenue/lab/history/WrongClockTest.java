@@ -4,17 +4,20 @@ import static io.crossvenue.lab.history.Routers.key;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.money.FeeRates;
 import io.crossvenue.core.money.FeeSchedule;
 import io.crossvenue.core.money.Rounding;
 import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderOptions;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Status;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TimeInForce;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,6 +26,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** One wrong clock decides nothing, even on the leader. */
 class WrongClockTest {
     private static final long YEAR_MILLIS = 365 * 86_400_000L;
+    private static final long HOUR_MILLIS = 3_600_000;
     private static final long SECOND_MICROS = 1_000_000;
     private static final FeeSchedule FREE = new FeeSchedule(FeeRates.FREE, FeeRates.FREE, 1, Rounding.UP);
 
@@ -101,6 +105,85 @@ class WrongClockTest {
 
         assertThat(routers.leader()).isSameAs(routers.others(leader).get(0));
         assertThat(routers.trade("a", 100).number()).isLessThan(60 * 100_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {HOUR_MILLIS, -HOUR_MILLIS})
+    void oneWrongClockDecidesNothingOnceAnotherRouterIsDown(long skewMillis) {
+        skew(routers.others(leader).get(0), skewMillis);
+        routers.others(leader).get(1).host.kill();
+        routers.runFor(1_000);
+
+        assertTheTimeIsTrue();
+    }
+
+    @Test
+    void aClockThatGoesBackAfterAnotherRouterWentDownDecidesNothing() {
+        routers.others(leader).get(1).host.kill();
+        routers.runFor(1_000);
+        skew(leader, -HOUR_MILLIS);
+
+        assertTheTimeIsTrue();
+    }
+
+    @Test
+    void routersThatRestartWhileTheClocksDisagreeLearnTheAgreedTimeFromEachOther() {
+        Routers.Node slow = routers.others(leader).get(0);
+        skew(slow, -HOUR_MILLIS);
+        routers.others(leader).get(1).host.kill();
+
+        for (Routers.Node node : List.of(leader, slow)) {
+            node.host.kill();
+            routers.runFor(1_000);
+            node.start();
+            slow.host.skewClock(-HOUR_MILLIS);
+            routers.awaitReady();
+        }
+
+        assertTheTimeIsTrue();
+    }
+
+    @Test
+    void aRouterThatIsCutOffDoesNotComeToTrustItsOwnClock() {
+        Routers.Node slow = routers.follower();
+        skew(slow, -HOUR_MILLIS);
+        routers.partition(slow);
+        routers.runFor(30_000);
+
+        assertThat(slow.router.clockMicros()).isCloseTo(now(), within(SECOND_MICROS));
+    }
+
+    @Test
+    void aWrongClockRaisesOneAlertAndCountsUntilItIsSetRight() {
+        Routers.Node slow = routers.follower();
+        skew(slow, -HOUR_MILLIS);
+        routers.runFor(10_000);
+
+        assertThat(routers.ask(front -> front.health(0)).alerts())
+                .singleElement()
+                .satisfies(alert ->
+                        assertThat(alert.text()).startsWith("router " + slow.id + "'s clock is 3600 s behind"));
+        assertThat(routers.nodes).allMatch(node -> node.router.wrongClocks() == 1);
+
+        skew(slow, 0);
+        assertThat(routers.nodes).allMatch(node -> node.router.wrongClocks() == 0);
+    }
+
+    /** By what traders are told, by {@code enterBy} and by expiry. */
+    private void assertTheTimeIsTrue() {
+        assertThat(routers.nodes)
+                .filteredOn(node -> node.host.alive())
+                .allSatisfy(node -> assertThat(node.router.clockMicros()).isCloseTo(now(), within(SECOND_MICROS)));
+        Terms late = Routers.buy(1).with(OrderOptions.NONE.withEnterByMicros(now() - SECOND_MICROS));
+        assertThat(routers.refusal(leader.send(front -> front.submit(key("late"), late))))
+                .isEqualTo(Refusal.Kind.NEVER_ENTERED);
+
+        Terms terms = new Terms(Side.BUY, Outcome.YES, 100, 4_000, TimeInForce.GTD, now() + 10 * SECOND_MICROS);
+        routers.ask(front -> front.submit(key("a"), terms));
+        routers.runFor(9_800);
+        assertThat(routers.order("a").status()).isEqualTo(Status.WORKING);
+        routers.runFor(400);
+        assertThat(routers.order("a").status()).isEqualTo(Status.EXPIRED);
     }
 
     private Desk setFee(FeeSchedule fee, long fromMicros) {

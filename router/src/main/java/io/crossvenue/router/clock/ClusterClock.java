@@ -8,7 +8,6 @@ import io.crossvenue.replication.peer.Peers;
 import io.crossvenue.router.Codec;
 import io.crossvenue.router.call.Inbox;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
@@ -34,10 +33,13 @@ public final class ClusterClock {
     private final Set<Link> readers = new LinkedHashSet<>();
     private final Map<Integer, Deque<Long>> offsetsMicros = new HashMap<>();
     private final List<MajorityClock> shards;
-    private final MajorityClock inReach;
+    private final MajorityClock cluster;
+    private final WrongClocks wrong = new WrongClocks();
+    /** The agreed time as other routers have given it, for a process that starts while the clocks disagree. */
+    private long toldOffsetMicros = MajorityClock.UNKNOWN;
 
-    /** A router's wall clock at the moment of sending. */
-    record Reading(long wallMicros) {}
+    /** A router's wall clock at the moment of sending, and the agreed time if it has one, else 0. */
+    record Reading(long wallMicros, long agreedMicros) {}
 
     public ClusterClock(Loop loop, Membership membership) {
         this.loop = loop;
@@ -45,7 +47,7 @@ public final class ClusterClock {
         shards = IntStream.range(0, membership.shards())
                 .mapToObj(shard -> new MajorityClock(loop))
                 .toList();
-        inReach = new MajorityClock(loop);
+        cluster = new MajorityClock(loop);
         update();
     }
 
@@ -61,36 +63,50 @@ public final class ClusterClock {
         return shards.get(shard);
     }
 
-    /** The time that a majority of the routers in reach have reached. It is always known, since this one is in reach. */
-    public MajorityClock ofRoutersInReach() {
-        return inReach;
+    /** The time that a majority of all routers have reached. It is always known, if only from those in reach. */
+    public MajorityClock ofCluster() {
+        return cluster;
+    }
+
+    /** The routers in reach whose clocks are far from the cluster's time. */
+    public WrongClocks wrong() {
+        return wrong;
     }
 
     private void tick() {
         List.copyOf(readers).forEach(this::tell);
         update();
+        wrong.check(bestOffsets(), cluster.offsetMicros());
         loop.schedule(READ_EVERY_NS, this::tick);
     }
 
     private void tell(Link link) {
-        link.send(Codec.encode(new Reading(loop.wallMicros())));
+        long agreed = cluster.agreedOffsetMicros();
+        long agreedMicros = agreed == MajorityClock.UNKNOWN ? 0 : loop.nowNs() / 1_000 + agreed;
+        link.send(Codec.encode(new Reading(loop.wallMicros(), agreedMicros)));
     }
 
     private void update() {
+        Map<Integer, Long> best = bestOffsets();
+        List<Long> all = best.values().stream().sorted().toList();
+        int routers = membership.routers().size();
+        cluster.agree(all, routers, toldOffsetMicros);
+        if (all.size() <= routers / 2) {
+            cluster.makeDo(all.get((all.size() - 1) / 2));
+        }
+        for (int shard = 0; shard < shards.size(); shard++) {
+            List<Integer> replicas = membership.replicasOf(shard);
+            List<Long> heard =
+                    replicas.stream().filter(best::containsKey).map(best::get).toList();
+            shards.get(shard).agree(heard, replicas.size(), cluster.agreedOffsetMicros());
+        }
+    }
+
+    private Map<Integer, Long> bestOffsets() {
         Map<Integer, Long> best = new HashMap<>();
         offsetsMicros.forEach((router, offsets) -> best.put(router, Collections.max(offsets)));
         best.put(membership.self(), offsetOf(loop.wallMicros()));
-        inReach.agree(new ArrayList<>(best.values()), best.size());
-        for (int shard = 0; shard < shards.size(); shard++) {
-            List<Integer> replicas = membership.replicasOf(shard);
-            shards.get(shard)
-                    .agree(
-                            replicas.stream()
-                                    .filter(best::containsKey)
-                                    .map(best::get)
-                                    .toList(),
-                            replicas.size());
-        }
+        return best;
     }
 
     private long offsetOf(long wallMicros) {
@@ -108,6 +124,9 @@ public final class ClusterClock {
 
         @Override
         protected void received(Link link, Reading reading) {
+            if (reading.agreedMicros() != 0) {
+                toldOffsetMicros = Math.max(toldOffsetMicros, offsetOf(reading.agreedMicros()));
+            }
             Deque<Long> offsets = offsetsMicros.computeIfAbsent(link.router(), router -> new ArrayDeque<>());
             offsets.addLast(offsetOf(reading.wallMicros()));
             if (offsets.size() > READINGS_KEPT) {

@@ -2,23 +2,27 @@ package io.crossvenue.router.clock;
 
 import io.crossvenue.core.Invariant;
 import io.crossvenue.platform.Loop;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * The latest time that a majority of some routers' wall clocks have reached. A minority of wrong clocks cannot move it
- * ahead, and cannot hold it back while the other routers are up. Any thread may read it.
+ * The latest time that a majority of some routers' wall clocks have reached. When the clocks in reach are too few to
+ * outvote a wrong one, it runs on from the last agreed time. Any thread may read it.
  */
 public final class MajorityClock {
     /** Delays on the network cause steps back that are smaller than this. The clock stands still through those. */
     private static final long JITTER_MICROS = 50_000;
 
-    private static final long UNKNOWN = Long.MIN_VALUE;
+    /** Clocks this close agree, so this is as far as one slow clock can hold the time back. */
+    private static final long AGREEMENT_MICROS = 100_000;
+
+    static final long UNKNOWN = Long.MIN_VALUE;
 
     private final Loop monotonic;
     private final AtomicLong lastReadMicros = new AtomicLong();
     private volatile long offsetMicros = UNKNOWN;
+    private long agreedOffsetMicros = UNKNOWN;
+    private boolean agreedHere;
 
     MajorityClock(Loop monotonic) {
         this.monotonic = monotonic;
@@ -37,12 +41,41 @@ public final class MajorityClock {
                 (last, now) -> now < last && last - now < JITTER_MICROS ? last : now);
     }
 
-    /** Takes the offsets of the clocks that can be heard, out of a group of this size. Too few change nothing. */
-    void agree(List<Long> heardOffsetsMicros, int groupSize) {
-        heardOffsetsMicros.stream()
-                .sorted(Comparator.reverseOrder())
-                .skip(groupSize / 2)
-                .findFirst()
-                .ifPresent(offset -> offsetMicros = offset);
+    /** The offset on which a majority last agreed, in this process or in one that told it; else {@link #UNKNOWN}. */
+    long agreedOffsetMicros() {
+        return agreedOffsetMicros;
+    }
+
+    /**
+     * Takes the offsets of the clocks that can be heard, out of a group of this size.
+     *
+     * @param toldOffsetMicros what other routers last saw agreed, which serves until this process has seen an agreement
+     */
+    void agree(List<Long> heardOffsetsMicros, int groupSize, long toldOffsetMicros) {
+        if (!agreedHere) {
+            agreedOffsetMicros = toldOffsetMicros;
+        }
+        int minority = groupSize / 2;
+        if (heardOffsetsMicros.size() <= minority) {
+            return;
+        }
+        // If most of the group's clocks are right, the true time lies between these two.
+        List<Long> rising = heardOffsetsMicros.stream().sorted().toList();
+        long earliest = rising.get(rising.size() - 1 - minority);
+        long latest = rising.get(minority);
+        if (latest - earliest <= AGREEMENT_MICROS) {
+            agreedHere = true;
+            agreedOffsetMicros = earliest;
+        }
+        offsetMicros = Math.max(earliest, agreedOffsetMicros);
+    }
+
+    /** For a clock that must give a time before it has heard a majority: the agreed one, or else this guess. */
+    void makeDo(long guessedOffsetMicros) {
+        offsetMicros = agreedOffsetMicros == UNKNOWN ? guessedOffsetMicros : agreedOffsetMicros;
+    }
+
+    long offsetMicros() {
+        return offsetMicros;
     }
 }

@@ -41,7 +41,7 @@ public interface Front {
     /** Runs the task after each change of {@link #desk}, so that sessions with revoked keys can be ended. */
     void onDeskChange(Runnable task);
 
-    /** Microseconds since the epoch, by a majority of the clocks of the routers in reach, so one wrong clock is outvoted. */
+    /** Microseconds since the epoch, by a majority of the routers' clocks, so one wrong clock decides nothing. */
     long clockMicros();
 
     int shardOf(String contract);

@@ -105,7 +105,7 @@ public final class Router {
                 context.host(),
                 loop,
                 context.settings().membership(),
-                context.clock().ofRoutersInReach());
+                context.clock().ofCluster());
         whenIdentified(loop, cluster -> front.link(cluster, replication.peers()));
         return front;
     }
@@ -127,7 +127,12 @@ public final class Router {
 
     /** See {@link Front#clockMicros}. Any thread may call it. */
     public long clockMicros() {
-        return context.clock().ofRoutersInReach().micros();
+        return context.clock().ofCluster().micros();
+    }
+
+    /** How many routers in reach have a clock that is far from the cluster's time. Any thread may call it. */
+    public int wrongClocks() {
+        return context.clock().wrong().warnings().size();
     }
 
     /** Asks another router to take over each shard that this one leads. */

@@ -93,6 +93,7 @@ public final class RouterProcess implements AutoCloseable {
         FixAcceptor fix = FixAcceptor.start(host, http.apiThreads(), entry.fix(), fixTls, connections.fix());
         stops.push(fix::close);
         metrics.gauge("fix.sessions", "Traders' FIX sessions that are logged on", fix::sessions);
+        metrics.gauge("clocks.wrong", "Routers in reach whose clocks are over a second off", router::wrongClocks);
 
         if (config.membership(id).replicas() > 1) {
             stops.push(() -> handOver(router));

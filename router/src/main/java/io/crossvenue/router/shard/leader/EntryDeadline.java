@@ -30,6 +30,14 @@ public final class EntryDeadline {
 
     /** The ledger judges by the order's own stamp, which is read a moment later, so its refusal is checked again. */
     Order enter(Terms terms, Supplier<Order> submit) {
+        long enterBy = terms.options().enterByMicros();
+        if (enterBy != 0 && enterBy - term.wallMicros() > retentionMicros / 2) {
+            // Its order could be removed while a repeat could still enter, or be told that it never had.
+            throw new Refusal(
+                    Kind.INVALID,
+                    "enterBy must be at most " + retentionMicros / 2_000_000
+                            + " s ahead, half the time that orders are kept");
+        }
         check(terms);
         try {
             return submit.get();
@@ -51,7 +59,7 @@ public final class EntryDeadline {
             return;
         }
         term.leader.propose(new Command.AdvanceClock(enterBy + 1));
-        // An order can end long before its enterBy, so half of the retention is set aside for that.
+        // An order can end long before its enterBy, but by no more than half of the retention.
         if (archive.hasRemovedOrders() && now - enterBy > retentionMicros / 2) {
             throw new Refusal(
                     Kind.FORGOTTEN,

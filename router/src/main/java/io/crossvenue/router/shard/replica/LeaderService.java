@@ -21,6 +21,7 @@ import io.crossvenue.router.shard.history.HistoryCheck;
 import io.crossvenue.router.shard.history.VenueHalts;
 import io.crossvenue.router.shard.leader.ArchiveLookup;
 import io.crossvenue.router.shard.leader.Caller;
+import io.crossvenue.router.shard.leader.ClockAlerts;
 import io.crossvenue.router.shard.leader.EntryDeadline;
 import io.crossvenue.router.shard.leader.Housekeeping;
 import io.crossvenue.router.shard.leader.LeaderTerm;
@@ -62,6 +63,9 @@ final class LeaderService {
                 new EntryDeadline(term, archive, context.settings().archive().retentionMillis()));
         lists = new OrderLists(context.host(), term, committed, lookup);
         new Housekeeping(context.settings(), term, committed, archive).start();
+        if (committed.ids().shard() == 0) {
+            new ClockAlerts(term, context.clock().wrong()).start();
+        }
         desk = new DeskKeeper(context, term);
         history = new HistoryCheck(context, term, committed, lookup);
         new VenueHalts(context, term, committed, lookup, history::unknownChild).start();
