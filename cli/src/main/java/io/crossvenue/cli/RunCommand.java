@@ -69,6 +69,7 @@ final class RunCommand implements Callable<Integer> {
             out.printf("Auditing...%n%n");
             Report report = run.audit();
             report.print(out);
+            out.println(run.cost(report));
             out.println("The full report is " + dir.resolve(Report.FILE));
             return report.clean() ? 0 : 1;
         }

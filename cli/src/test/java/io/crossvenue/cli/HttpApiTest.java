@@ -56,6 +56,7 @@ class HttpApiTest {
             Thread.sleep(100);
         }
         api.call(204, operator, "isolate", "{'on':false}");
+        api.call(204, operator, "cutLink", "{'router':0,'on':false}");
         api.call(204, operator, "isolateFromVenues", "{'on':false}");
         api.call(204, operator, "skewClock", "{'skewMs':0}");
         api.call(202, operator, "vouchWithout", "{'router':0}");

@@ -78,6 +78,34 @@ class LabCommandsTest {
     }
 
     @Test
+    void aRunOverTlsSurvivesCutLinksAndAStopAndReportsItsCpu() throws IOException {
+        Path scenario = Files.writeString(folder.resolve("tls.yaml"), """
+                {warmupSec: 2, durationSec: 10, traders: 9, contracts: 5, cluster: {tls: true},
+                 market: {updatesPerSec: 300, movesPerSec: 1, rivalTakesPerSec: 5},
+                 orders: {perSec: 15, rampSec: 1, gtdLifeMs: [500, 1500]},
+                 venues: {birch: null, dogwood: null, elm: null, fir: null},
+                 events: [{atSec: 0.5, do: cut, target: leader, from: all, forSec: 3},
+                          {atSec: 6, do: stop, target: follower, forSec: 1}]}
+                """);
+        Path out = folder.resolve("out");
+
+        assertThat(crossvenue("run", scenario.toString(), "--out", out.toString(), "--frugal"))
+                .as("%s", printed)
+                .isZero();
+
+        JsonNode report = JSON.readTree(out.resolve("report.json").toFile());
+        assertThat(out.resolve("config/load.yaml")).content().contains("https://");
+        assertThat(printed.toString()).contains("told to stop", "restarted");
+        assertThat(report.path("elections").asInt()).isPositive();
+        assertThat(report.path("byInterface").fieldNames()).toIterable().containsExactly("fix", "http");
+        assertThat(report.at("/cpu/microsPerParent").fieldNames())
+                .toIterable()
+                .containsExactly("load", "router", "venue");
+        assertThat(report.at("/cpu/processes/venue-alder/cores").asDouble()).isPositive();
+        assertThat(processesIn(out)).isEmpty();
+    }
+
+    @Test
     void upStopsAllItsProcessesOnASignalAndResumesItsFolder() throws Exception {
         Path scenario = Files.writeString(folder.resolve("still.yaml"), TestCluster.STILL_MARKET);
         Path dir = folder.resolve("cluster");

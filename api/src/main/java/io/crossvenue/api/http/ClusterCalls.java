@@ -3,6 +3,7 @@ package io.crossvenue.api.http;
 import io.crossvenue.api.ApiThread;
 import io.crossvenue.api.json.DeskJson;
 import io.crossvenue.api.json.HealthJson;
+import io.crossvenue.api.json.JsonFields;
 import io.crossvenue.api.metrics.LatencySeries;
 import io.crossvenue.core.Refusal;
 import java.util.concurrent.CompletableFuture;
@@ -54,8 +55,7 @@ final class ClusterCalls {
     }
 
     CompletableFuture<HttpAnswer> vouch(HttpCall call) {
-        int gone = call.body("router").count("router");
-        Refusal.require(local.urls().containsKey(gone), "router must be the id of one of this cluster's routers");
+        int gone = router(call.body("router"));
         LOG.warn(
                 "Operator {} vouches for recovering without what router {} had",
                 call.trader().name(),
@@ -69,6 +69,13 @@ final class ClusterCalls {
         return HttpAnswer.empty(204).now();
     }
 
+    CompletableFuture<HttpAnswer> cutLink(HttpCall call) {
+        LocalRouter.FaultHooks hooks = hooks();
+        JsonFields body = call.body("router", "on");
+        hooks.cut(router(body), body.flag("on"));
+        return HttpAnswer.empty(204).now();
+    }
+
     CompletableFuture<HttpAnswer> isolateFromVenues(HttpCall call) {
         hooks().isolateFromVenues(call.body("on").flag("on"));
         return HttpAnswer.empty(204).now();
@@ -77,6 +84,12 @@ final class ClusterCalls {
     CompletableFuture<HttpAnswer> skewClock(HttpCall call) {
         hooks().skewClock(call.body("skewMs").whole("skewMs", -SKEW_MILLIS_MAX, SKEW_MILLIS_MAX));
         return HttpAnswer.empty(204).now();
+    }
+
+    private int router(JsonFields body) {
+        int id = body.count("router");
+        Refusal.require(local.urls().containsKey(id), "router must be the id of one of this cluster's routers");
+        return id;
     }
 
     private LocalRouter.FaultHooks hooks() {

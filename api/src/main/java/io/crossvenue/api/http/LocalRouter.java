@@ -49,6 +49,8 @@ public interface LocalRouter {
     interface FaultHooks {
         void isolate(boolean on);
 
+        void cut(int router, boolean on);
+
         void isolateFromVenues(boolean on);
 
         void skewClock(long millis);

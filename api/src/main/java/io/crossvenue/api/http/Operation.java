@@ -16,7 +16,8 @@ record Operation(String id, Access access, Capacity.@Nullable Pool pool, int bod
             Set.of("submitOrder", "cancelOrder", "amendOrder", "getOrder", "listOrders", "explainOrder", "setKill");
 
     /** Operators need these most when there is no leader. They tell of no order, and change nothing in the log. */
-    private static final Set<String> FOR_OUTAGES = Set.of("getHealth", "isolate", "isolateFromVenues", "skewClock");
+    private static final Set<String> FOR_OUTAGES =
+            Set.of("getHealth", "isolate", "cutLink", "isolateFromVenues", "skewClock");
 
     /** Whether the router must first make sure that it has not missed the key's revocation. */
     boolean confirmsKey() {

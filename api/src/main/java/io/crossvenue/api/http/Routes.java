@@ -141,6 +141,7 @@ final class Routes {
         add(POST, "/v1/admin/pull", new Operation("pullChildren", Access.RESCUER, null, BODY_BYTES_MAX, pull::start));
         add(GET, "/v1/admin/pull", new Operation("getPull", Access.RESCUER, null, 0, pull::report));
         operator(PUT, "/faults/isolate", "isolate", cluster::isolate);
+        operator(PUT, "/faults/cut", "cutLink", cluster::cutLink);
         operator(PUT, "/faults/venue-isolate", "isolateFromVenues", cluster::isolateFromVenues);
         operator(PUT, "/faults/clock", "skewClock", cluster::skewClock);
     }

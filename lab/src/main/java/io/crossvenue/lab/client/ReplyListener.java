@@ -2,6 +2,14 @@ package io.crossvenue.lab.client;
 
 /** Hears, at most once, how one request ended. */
 public interface ReplyListener {
+    /** The request has to wait in the client. It will leave only after {@link #leaves} has allowed it. */
+    default void waits() {}
+
+    /** A request that waited is about to be written. False if it is no longer wanted, and must not be. */
+    default boolean leaves() {
+        return true;
+    }
+
     /** The order, as it was at some time after the request began. */
     void order(OrderUpdate order);
 

@@ -71,6 +71,25 @@ public final class ClusterProcess {
         process().destroyForcibly();
     }
 
+    /** SIGTERM, without waiting. */
+    synchronized void sendStop() {
+        earlierCpu = cpu();
+        killed = true;
+        process().destroy();
+    }
+
+    /** Starts it again, once the process that was told to end has done so. One that outlasts the time is killed. */
+    void restart(Duration patience) {
+        if (wasToldToEnd()) {
+            awaitEnd(List.of(process()), patience);
+        }
+        start();
+    }
+
+    private synchronized boolean wasToldToEnd() {
+        return killed;
+    }
+
     /** SIGSTOP or SIGCONT. */
     public synchronized void pause(boolean on) {
         if (isAlive()) {
@@ -95,7 +114,7 @@ public final class ClusterProcess {
     }
 
     synchronized boolean canAnswer() {
-        return isAlive() && !paused;
+        return isAlive() && !paused && !killed;
     }
 
     synchronized Process process() {
@@ -107,6 +126,10 @@ public final class ClusterProcess {
         return isAlive() && !killed
                 ? earlierCpu.plus(process().info().totalCpuDuration().orElse(Duration.ZERO))
                 : earlierCpu;
+    }
+
+    String name() {
+        return name;
     }
 
     List<String> command() {
@@ -148,6 +171,10 @@ public final class ClusterProcess {
                 }
             }
         }
+        awaitEnd(ending, patience);
+    }
+
+    private static void awaitEnd(List<Process> ending, Duration patience) {
         ending.stream()
                 .map(process -> process.onExit().completeOnTimeout(process, patience.toMillis(), TimeUnit.MILLISECONDS))
                 .toList()

@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
 /** Plays every event on a local cluster. Faults may overlap: a router recovers when the last of a kind is undone. */
 final class ClusterStage extends VenueStage {
     private static final Duration ELECTION_WITHIN = Duration.ofSeconds(10);
+    private static final Duration STOP_WITHIN = Duration.ofSeconds(30);
     private static final int HOOK_TRIES = 600;
     private static final long HOOK_RETRY_MS = 100;
 
@@ -52,13 +53,25 @@ final class ClusterStage extends VenueStage {
     public Runnable strike(ScenarioEvent.AtRouters fault) {
         List<InForce> struck = new ArrayList<>();
         guarded(() -> {
-            fault.routers(cluster.scenario().cluster().routers(), this::holderOf)
-                    .forEach(router -> struck.add(new InForce(router, fault)));
+            int routers = cluster.scenario().cluster().routers();
+            List<Integer> farEnds = fault.farEnds(routers, this::holderOf);
+            for (int router : fault.routers(routers, this::holderOf)) {
+                if (farEnds.isEmpty()) {
+                    struck.add(new InForce(router, router, fault));
+                }
+                farEnds.stream().filter(other -> other != router).forEach(other -> {
+                    struck.add(new InForce(router, other, fault));
+                    struck.add(new InForce(other, router, fault));
+                });
+            }
             inForce.addAll(struck);
+            if (endsTheProcess(fault.fault())) {
+                usage.sampleThreads();
+            }
             if (fault.fault() == ScenarioEvent.Fault.KILL) {
                 struck.forEach(one -> cluster.router(one.router).sendKill());
             }
-            struck.forEach(one -> apply(one.router, fault.fault()));
+            struck.forEach(this::apply);
             struck.forEach(one -> swapDisk(one.router, fault.disk()));
             if (fault.reboot()) {
                 struck.forEach(one -> loseWitness(one.router));
@@ -66,7 +79,7 @@ final class ClusterStage extends VenueStage {
         });
         return () -> guarded(() -> {
             struck.forEach(inForce::remove);
-            struck.forEach(one -> apply(one.router, fault.fault()));
+            struck.forEach(this::apply);
         });
     }
 
@@ -89,18 +102,29 @@ final class ClusterStage extends VenueStage {
     }
 
     /** Makes the router match the faults of this kind that are in force on it. */
-    private void apply(int router, ScenarioEvent.Fault kind) {
-        List<ScenarioEvent.AtRouters> faults = faultsOn(router, kind);
+    private void apply(InForce changed) {
+        int router = changed.router;
+        ScenarioEvent.Fault kind = changed.fault.fault();
+        List<ScenarioEvent.AtRouters> faults = faultsLike(changed);
         boolean on = !faults.isEmpty();
         ClusterProcess member = cluster.router(router);
         String happened = switch (kind) {
-            case KILL -> {
-                if (on) {
+            case KILL, STOP -> {
+                if (!on) {
+                    member.restart(STOP_WITHIN);
+                    yield "restarted";
+                } else if (!inForce.contains(changed)) {
+                    yield "stays down";
+                } else if (kind == ScenarioEvent.Fault.KILL) {
                     member.kill();
-                } else {
-                    member.start();
+                    yield "killed";
                 }
-                yield on ? "killed" : "restarted";
+                member.sendStop();
+                yield "told to stop";
+            }
+            case CUT -> {
+                hook(router, "cut", Map.of("router", changed.farEnd, "on", on));
+                yield (on ? "cut off from router " : "reconnected to router ") + changed.farEnd;
             }
             case PAUSE -> {
                 member.pause(on);
@@ -121,10 +145,8 @@ final class ClusterStage extends VenueStage {
             }
         };
         say.accept("router " + router + " " + happened);
-        if (kind == ScenarioEvent.Fault.KILL && !on) {
-            inForce.stream()
-                    .filter(other -> other.router == router)
-                    .forEach(other -> apply(router, other.fault.fault()));
+        if (endsTheProcess(kind) && !on) {
+            inForce.stream().filter(other -> other.router == router).forEach(this::apply);
         }
     }
 
@@ -162,9 +184,16 @@ final class ClusterStage extends VenueStage {
                         CompletableFuture.delayedExecutor(HOOK_RETRY_MS, TimeUnit.MILLISECONDS));
     }
 
-    private List<ScenarioEvent.AtRouters> faultsOn(int router, ScenarioEvent.Fault kind) {
+    private static boolean endsTheProcess(ScenarioEvent.Fault kind) {
+        return kind == ScenarioEvent.Fault.KILL || kind == ScenarioEvent.Fault.STOP;
+    }
+
+    /** A kill and a stop count as one kind, since either keeps the router down. */
+    private List<ScenarioEvent.AtRouters> faultsLike(InForce changed) {
+        ScenarioEvent.Fault kind = changed.fault.fault();
         return inForce.stream()
-                .filter(one -> one.router == router && one.fault.fault() == kind)
+                .filter(one -> one.router == changed.router && one.farEnd == changed.farEnd)
+                .filter(one -> one.fault.fault() == kind || (endsTheProcess(kind) && endsTheProcess(one.fault.fault())))
                 .map(InForce::fault)
                 .toList();
     }
@@ -188,5 +217,6 @@ final class ClusterStage extends VenueStage {
         }
     }
 
-    private record InForce(int router, ScenarioEvent.AtRouters fault) {}
+    /** {@code farEnd} is the other router of a cut, and otherwise the same one. */
+    private record InForce(int router, int farEnd, ScenarioEvent.AtRouters fault) {}
 }

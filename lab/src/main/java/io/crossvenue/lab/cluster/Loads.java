@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -49,7 +50,7 @@ final class Loads {
                                 .collect(Collectors.toMap(
                                         ClusterInfo.Venue::name, venue -> URI.create(venue.control()))),
                         record(0).toString(),
-                        null));
+                        Objects.toString(cluster.authority(), null)));
         int count = processesFor(cluster.scenario());
         for (int part = 0; part < count; part++) {
             parts.add(cluster.startLoad(

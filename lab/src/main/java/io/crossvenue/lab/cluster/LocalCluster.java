@@ -20,6 +20,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A scenario's routers and venues on this machine, each its own process. Any thread may close it, at any time. */
@@ -33,11 +34,11 @@ public final class LocalCluster implements AutoCloseable {
     private final Jvms jvms;
     private final ClusterFolder folder;
     private final Ports ports;
-    private final JsonCalls calls = new JsonCalls();
     private final List<ClusterProcess> routers = new CopyOnWriteArrayList<>();
     private final List<ClusterProcess> venues = new CopyOnWriteArrayList<>();
     private final List<ClusterProcess> loads = new CopyOnWriteArrayList<>();
     private volatile @Nullable ScenarioConfigs configs;
+    private volatile JsonCalls calls = new JsonCalls();
     private volatile boolean closed;
 
     /** Takes the folder, and starts nothing yet. {@code afresh} replaces an earlier run, and never resumes. */
@@ -67,6 +68,10 @@ public final class LocalCluster implements AutoCloseable {
         checkOpen();
         ScenarioConfigs written = ScenarioConfigs.write(scenario, folder, ports, pricesStartMicros);
         configs = written;
+        Path authority = authority();
+        if (authority != null) {
+            calls = new JsonCalls(authority);
+        }
         int count = scenario.cluster().routers();
         for (int id = 0; id < count; id++) {
             routers.add(member("router-" + id, jvms.router(id, count, folder.scratch(), written.routersFile()), false));
@@ -205,6 +210,17 @@ public final class LocalCluster implements AutoCloseable {
             Replication.deleteWitnesses(
                     host.memory(), witnessDir(), configs().created().identity(), router);
         }
+    }
+
+    /** The certificate that clients must trust, if the routers use TLS. */
+    @Nullable
+    Path authority() {
+        return scenario.cluster().tls() ? configs().routers().credentials().authority() : null;
+    }
+
+    /** Routers, then venues, then loads. */
+    List<ClusterProcess> processes() {
+        return Stream.of(routers, venues, loads).flatMap(List::stream).toList();
     }
 
     Path witnessDir() {

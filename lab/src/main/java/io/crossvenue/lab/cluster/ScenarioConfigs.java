@@ -86,6 +86,7 @@ record ScenarioConfigs(
         keys.put("routers", routers);
         keys.put("shards", scenario.cluster().shards());
         keys.put("replicas", scenario.cluster().replicasOfEachShard());
+        keys.put("tls", scenario.cluster().tls());
         keys.put("faultHooks", true);
         keys.put("witnessDir", Files.isWritable(Path.of("/dev/shm")) ? Path.of("/dev/shm") : folder.scratch());
         keys.put("tradersFile", folder.traderKeys());

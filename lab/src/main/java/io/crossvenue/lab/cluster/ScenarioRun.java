@@ -16,6 +16,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /** Plays a scenario on a local cluster, stops it, and audits what was recorded. */
 public final class ScenarioRun {
@@ -30,11 +31,13 @@ public final class ScenarioRun {
 
     private final LocalCluster cluster;
     private final Consumer<String> say;
+    private final Usage usage;
     private final Map<String, Object> moreFigures = new TreeMap<>();
 
     public ScenarioRun(LocalCluster cluster, Consumer<String> say) {
         this.cluster = cluster;
         this.say = say;
+        usage = new Usage(cluster);
     }
 
     /** Starts the cluster, with its fair prices waiting for the traffic. */
@@ -45,7 +48,6 @@ public final class ScenarioRun {
     /** Throws {@link IllegalStateException} if a process crashes or an event cannot be played. */
     public void play() throws IOException {
         Loads loads = new Loads(cluster);
-        Usage usage = new Usage(cluster);
         RealHost host = new RealHost();
         try (host) {
             long startMicros = host.wallMicros() + LEAD_MICROS;
@@ -58,7 +60,7 @@ public final class ScenarioRun {
             stage.startPrices(startMicros);
             Loop loop = host.newLoop("timetable");
             loop.execute(new Timetable(cluster.scenario(), loop, startMicros, stage)::start);
-            watch(traded, stage.over(), usage);
+            watch(traded, stage.over());
         }
         moreFigures.putAll(usage.figures());
         cluster.close();
@@ -78,6 +80,7 @@ public final class ScenarioRun {
     /** Writes {@code report.json} too. */
     public Report audit() {
         Report report = Audit.of(cluster.folder().root());
+        moreFigures.put("cpu", usage.cpu(report.parentsPerSec()));
         report.write(cluster.folder().root(), moreFigures);
         return report;
     }
@@ -88,7 +91,17 @@ public final class ScenarioRun {
                 + moreFigures.get("elections") + " in the timed part";
     }
 
-    private void watch(CompletableFuture<Void> traded, CompletableFuture<Void> played, Usage usage) {
+    /** The CPU time of each role for one parent, in a line. */
+    public String cost(Report report) {
+        Map<String, Double> micros = usage.cpu(report.parentsPerSec()).microsPerParent();
+        return micros == null
+                ? "CPU: no parents were timed"
+                : micros.entrySet().stream()
+                        .map(role -> "%ss %,.0f".formatted(role.getKey(), role.getValue()))
+                        .collect(Collectors.joining(", ", "CPU, in microseconds a parent: ", ""));
+    }
+
+    private void watch(CompletableFuture<Void> traded, CompletableFuture<Void> played) {
         CompletableFuture<Boolean> both = traded.thenCombine(played, (first, second) -> true);
         for (int checks = 1;
                 !JsonCalls.await(both.copy().completeOnTimeout(false, CHECK_EVERY_MS, TimeUnit.MILLISECONDS));

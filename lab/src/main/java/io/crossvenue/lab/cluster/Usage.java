@@ -4,43 +4,39 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 
-/** What the routers cost in the timed part of a run, and how many elections they held. */
+/** What the processes cost in the timed part of a run, and how many elections the routers held. */
 final class Usage {
     private final LocalCluster cluster;
     private final long[] peakKb;
-    private final double[] cores;
     private final Map<Integer, Long> firstTerms = new HashMap<>();
-    private List<Duration> cpuAtBegin = List.of();
-    private long beganNs;
+    private CpuUse cpu = new CpuUse(List.of());
 
     Usage(LocalCluster cluster) {
         this.cluster = cluster;
         peakKb = new long[cluster.scenario().cluster().routers()];
-        cores = new double[peakKb.length];
     }
 
     synchronized void begin() {
-        beganNs = System.nanoTime();
-        cpuAtBegin = IntStream.range(0, cores.length)
-                .mapToObj(id -> cluster.router(id).cpu())
-                .toList();
+        cpu = new CpuUse(cluster.processes());
         firstTerms.putAll(terms());
     }
 
+    synchronized void sampleThreads() {
+        cpu.sample();
+    }
+
     synchronized void end() {
-        double elapsedNs = (double) (System.nanoTime() - beganNs);
-        for (int id = 0; id < cpuAtBegin.size(); id++) {
-            cores[id] =
-                    (double) cluster.router(id).cpu().minus(cpuAtBegin.get(id)).toNanos() / elapsedNs;
-        }
+        cpu.sample();
         sampleMemory();
+    }
+
+    synchronized CpuUse.Figures cpu(double parentsPerSec) {
+        return cpu.figures(parentsPerSec);
     }
 
     /**
@@ -57,8 +53,8 @@ final class Usage {
     synchronized Map<String, Object> figures() {
         sampleMemory();
         List<Router> routers = new ArrayList<>();
-        for (int id = 0; id < cores.length; id++) {
-            routers.add(new Router(id, (double) Math.round(cores[id] * 100) / 100, peakKb[id] / 1024));
+        for (int id = 0; id < peakKb.length; id++) {
+            routers.add(new Router(id, cpu.cores(id), peakKb[id] / 1024));
         }
         long elections = terms().entrySet().stream()
                 .mapToLong(last -> last.getValue() - firstTerms.getOrDefault(last.getKey(), last.getValue()))

@@ -10,7 +10,7 @@ import java.util.List;
 /** Reads a scenario's {@code events}, and checks that what they name exists. */
 final class EventReader {
     private static final String KINDS =
-            "burst, rate, jump, faults, settings, listing, close, clockSkew, kill, pause, isolate, "
+            "burst, rate, jump, faults, settings, listing, close, clockSkew, kill, stop, pause, cut, isolate, "
                     + "venueIsolate, venueCut, venueStall, venueHalt, resend, feedGap, feedFreeze";
 
     private final Scenario scenario;
@@ -43,7 +43,7 @@ final class EventReader {
         return switch (item.path("do").asText()) {
             case "burst" -> binder.bind(item.without("do"), path, ScenarioEvent.Burst.class);
             case "rate" -> binder.bind(item.without("do"), path, ScenarioEvent.Rate.class);
-            case "kill", "pause", "isolate", "venueIsolate", "clockSkew" -> atRouters(item, path);
+            case "kill", "stop", "pause", "cut", "isolate", "venueIsolate", "clockSkew" -> atRouters(item, path);
             case "jump", "close" -> {
                 check(!item.has("venue"), path + ".venue", "is not a key of this event, which is at every venue");
                 yield atVenues(atSec, ScenarioEvent.ALL, item, path);
@@ -65,16 +65,28 @@ final class EventReader {
         ScenarioEvent.AtRouters event = binder.bind(item, path, ScenarioEvent.AtRouters.class);
         check(event.fault() != ScenarioEvent.Fault.CLOCK_SKEW || item.has("ms"), path + ".ms", "is missing");
         int routers = scenario.cluster().routers();
+        checkRouters(path + ".target", event.target(), event.routers(routers, role -> List.of()));
+        checkRouters(path + ".from", event.from(), event.farEnds(routers, role -> List.of()));
         check(
-                event.routers(routers, role -> List.of()).stream().allMatch(router -> router < routers),
-                path + ".target",
+                !event.from().equals(event.target())
+                        || event.from().size() > 1
+                        || event.from().contains(ScenarioEvent.ALL),
+                path + ".from",
+                "must be another router than the target");
+        return event;
+    }
+
+    private void checkRouters(String path, List<String> words, List<Integer> numbers) {
+        int routers = scenario.cluster().routers();
+        check(
+                numbers.stream().allMatch(router -> router < routers),
+                path,
                 "must be below " + routers + ", the number of routers");
         check(
-                !event.target().contains(ScenarioEvent.AtRouters.FOLLOWER)
+                !words.contains(ScenarioEvent.AtRouters.FOLLOWER)
                         || scenario.cluster().replicasOfEachShard() > 1,
-                path + ".target",
+                path,
                 "cannot be follower when a shard has one replica");
-        return event;
     }
 
     private ScenarioEvent atVenues(double atSec, String venue, ObjectNode item, String path) {

@@ -19,7 +19,9 @@ public record OrderFlow(
         List<Double> gtdLifeMs,
         double cancelShare,
         double repeatShare,
-        @Nullable Double enterWithinMs) {
+        @Nullable Double enterWithinMs,
+        double rampSec,
+        @Nullable Double dropAfterMs) {
 
     static final double PER_SEC_MAX = 1e6;
 
@@ -36,6 +38,8 @@ public record OrderFlow(
         Bounds.within("cancelShare", cancelShare, 0, 1);
         Bounds.within("repeatShare", repeatShare, 0, 1);
         Bounds.within("enterWithinMs", enterWithinMs, 0, 86_400_000);
+        Bounds.within("rampSec", rampSec, 0, 1e6);
+        Bounds.within("dropAfterMs", dropAfterMs, 1, 86_400_000);
     }
 
     /** How a burst's orders behave: like these, except where the burst says. */
@@ -52,7 +56,9 @@ public record OrderFlow(
                 gtdLifeMs,
                 cancelShare,
                 repeatShare,
-                enterWithinMs);
+                enterWithinMs,
+                rampSec,
+                dropAfterMs);
     }
 
     /** Log-normal, in contracts. Without a {@code p99} every order has the median size. */

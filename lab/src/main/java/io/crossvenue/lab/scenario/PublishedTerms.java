@@ -23,7 +23,7 @@ public final class PublishedTerms {
                 JSON.convertValue(venue.fee(), FeeEntry.class),
                 whole(venue.messagesPerSec()),
                 whole(venue.queriesPerSec()),
-                null,
+                config.tls() != null,
                 null,
                 JSON.convertValue(venue.selfTrade(), String.class),
                 null,

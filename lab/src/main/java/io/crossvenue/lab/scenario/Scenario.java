@@ -52,6 +52,7 @@ public record Scenario(
         Bounds.present("cluster", cluster);
         Bounds.present("market", market);
         Bounds.present("orders", orders);
+        Bounds.within("orders.rampSec", orders.rampSec(), 0, warmupSec);
         Bounds.require(venues != null && !venues.isEmpty() && venues.size() <= 64, "venues must name 1 to 64 venues");
         for (String name : venues.keySet()) {
             Bounds.require(
@@ -179,8 +180,9 @@ public record Scenario(
      * The routers.
      *
      * @param replicas how many hold each shard, if the scenario says
+     * @param tls whether their links to traders and to each other are inside TLS, on real processes
      */
-    public record Cluster(int routers, int shards, @Nullable Integer replicas) {
+    public record Cluster(int routers, int shards, @Nullable Integer replicas, boolean tls) {
         public Cluster {
             Bounds.within("routers", routers, 1, 64);
             Bounds.within("shards", shards, 1, 1024);

@@ -63,6 +63,7 @@ public sealed interface ScenarioEvent {
      *
      * @param target {@code leader} or {@code follower} of the shard that holds C0, a router's number, or {@link #ALL};
      *     or else several routers' numbers
+     * @param from the other end of the links that a cut takes, written like the target
      * @param forSec absent to last until the time is over
      * @param disk what a killed router finds when it restarts
      * @param reboot whether a killed router also loses its witness, as when its machine restarts
@@ -75,6 +76,9 @@ public sealed interface ScenarioEvent {
             @JsonFormat(with = JsonFormat.Feature.ACCEPT_SINGLE_VALUE_AS_ARRAY)
             List<String> target,
 
+            @JsonFormat(with = JsonFormat.Feature.ACCEPT_SINGLE_VALUE_AS_ARRAY)
+            List<String> from,
+
             @Nullable Double forSec,
             Disk disk,
             boolean reboot,
@@ -84,17 +88,13 @@ public sealed interface ScenarioEvent {
         public static final String FOLLOWER = "follower";
 
         public AtRouters {
-            Bounds.present("target", target);
-            Bounds.require(
-                    target.stream()
-                                    .allMatch(each -> each != null
-                                            && each.matches(
-                                                    target.size() == 1
-                                                            ? "leader|follower|all|[0-9]{1,4}"
-                                                            : "[0-9]{1,4}"))
-                            && !target.isEmpty(),
-                    "target must be leader, follower, all, a router's number or a list of numbers, not "
-                            + (target.size() == 1 ? target.get(0) : target));
+            checkRouters("target", target);
+            if (fault == Fault.CUT) {
+                checkRouters("from", from);
+            } else {
+                Bounds.require(from == null || from.isEmpty(), "from is only for cut");
+                from = List.of();
+            }
             Bounds.within("forSec", forSec, 0, 1e7);
             Bounds.require(disk == null || disk == Disk.KEPT || fault == Fault.KILL, "disk is only for kill");
             Bounds.require(!reboot || fault == Fault.KILL, "reboot is only for kill");
@@ -105,11 +105,29 @@ public sealed interface ScenarioEvent {
 
         /** The routers that the target means, out of so many. {@code holder} finds the leader or a follower. */
         public List<Integer> routers(int count, Function<String, List<Integer>> holder) {
-            return switch (target.get(0)) {
+            return meant(target, count, holder);
+        }
+
+        /** The same for {@code from}. Empty unless this is a cut. */
+        public List<Integer> farEnds(int count, Function<String, List<Integer>> holder) {
+            return from.isEmpty() ? List.of() : meant(from, count, holder);
+        }
+
+        private static List<Integer> meant(List<String> words, int count, Function<String, List<Integer>> holder) {
+            return switch (words.get(0)) {
                 case ALL -> IntStream.range(0, count).boxed().toList();
-                case LEADER, FOLLOWER -> holder.apply(target.get(0));
-                default -> target.stream().map(Integer::valueOf).distinct().toList();
+                case LEADER, FOLLOWER -> holder.apply(words.get(0));
+                default -> words.stream().map(Integer::valueOf).distinct().toList();
             };
+        }
+
+        private static void checkRouters(String key, List<String> words) {
+            Bounds.present(key, words);
+            String allowed = words.size() == 1 ? "leader|follower|all|[0-9]{1,4}" : "[0-9]{1,4}";
+            Bounds.require(
+                    !words.isEmpty() && words.stream().allMatch(each -> each != null && each.matches(allowed)),
+                    key + " must be leader, follower, all, a router's number or a list of numbers, not "
+                            + (words.size() == 1 ? words.get(0) : words));
         }
     }
 
@@ -135,6 +153,10 @@ public sealed interface ScenarioEvent {
     enum Fault {
         @JsonProperty("kill")
         KILL,
+        @JsonProperty("stop")
+        STOP,
+        @JsonProperty("cut")
+        CUT,
         @JsonProperty("pause")
         PAUSE,
         @JsonProperty("isolate")

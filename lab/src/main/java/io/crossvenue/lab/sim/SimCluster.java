@@ -117,8 +117,12 @@ final class SimCluster implements Timetable.Stage {
     }
 
     Runnable isolate(SimRouter router) {
+        return cutFrom(router, routers);
+    }
+
+    private Runnable cutFrom(SimRouter router, List<SimRouter> others) {
         return each(
-                routers.stream().filter(other -> other != router).toList(),
+                others.stream().filter(other -> other != router).toList(),
                 other -> partition(router.machine(), other.machine()));
     }
 
@@ -147,8 +151,13 @@ final class SimCluster implements Timetable.Stage {
         List<SimRouter> targets = fault.routers(routers.size(), this::holderOf).stream()
                 .map(routers::get)
                 .toList();
+        List<SimRouter> farEnds = fault.farEnds(routers.size(), this::holderOf).stream()
+                .map(routers::get)
+                .toList();
         return each(targets, router -> switch (fault.fault()) {
             case KILL -> kill(router, fault);
+            case STOP -> router.stop();
+            case CUT -> cutFrom(router, farEnds);
             case PAUSE -> router.pause();
             case ISOLATE -> isolate(router);
             case VENUE_ISOLATE -> each(venues.machines(), venue -> partition(router.machine(), venue));

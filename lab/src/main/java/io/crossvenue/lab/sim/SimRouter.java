@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 final class SimRouter {
     static final Path DATA = Path.of("/data");
     private static final long RESTART_NS = 20_000_000;
+    private static final long HANDOVER_NS = 1_000_000_000;
+    private static final long HANDOVER_POLL_NS = 10_000_000;
     private static final long READY_POLL_NS = 50_000_000;
 
     private final World world;
@@ -94,10 +97,40 @@ final class SimRouter {
 
     /** Returns what lets it start again. */
     Runnable kill() {
-        holds++;
+        Runnable release = hold();
         if (process != null) {
             process.kill();
         }
+        return release;
+    }
+
+    /** As SIGTERM: the process hands its shards over, and ends once others lead them or a second has passed. */
+    Runnable stop() {
+        Incarnation stopping = running();
+        if (stopping == null) {
+            return kill();
+        }
+        stopping.router.handOver();
+        endOnceOthersLead(stopping, world.nowNs() + HANDOVER_NS);
+        return hold();
+    }
+
+    private void endOnceOthersLead(Incarnation stopping, long deadlineNs) {
+        CompletableFuture<Boolean> othersLead = stopping.router.othersLead();
+        world.schedule(HANDOVER_POLL_NS, () -> {
+            if (!stopping.host.alive()) {
+                return;
+            }
+            if (othersLead.getNow(false) || world.nowNs() >= deadlineNs) {
+                stopping.host.kill();
+            } else {
+                endOnceOthersLead(stopping, deadlineNs);
+            }
+        });
+    }
+
+    private Runnable hold() {
+        holds++;
         return () -> {
             holds--;
             start();

@@ -20,6 +20,7 @@ final class Arrivals {
     private final Zipf traders;
     private final Deque<RateChange> rateChanges = new ArrayDeque<>();
     private final PriorityQueue<Arrival> bursts = new PriorityQueue<>(Comparator.comparingLong(Arrival::atMicros));
+    private final double rampMicros;
     private double perSec;
     private double steadyMicros;
 
@@ -29,6 +30,7 @@ final class Arrivals {
         contracts = new Zipf(scenario.contracts(), scenario.orders().skew());
         traders = new Zipf(scenario.traders(), scenario.orders().traderSkew());
         perSec = scenario.orders().perSec();
+        rampMicros = scenario.orders().rampSec() * 1e6;
         int burstCount = 0;
         for (ScenarioEvent event : scenario.events()) {
             if (event instanceof ScenarioEvent.Rate rate && rate.perSec() != null) {
@@ -63,12 +65,22 @@ final class Arrivals {
 
     /** A Poisson stream has no memory, so a gap that crosses a change of rate is drawn again from there. */
     private void stepSteadyStream() {
-        steadyMicros += gapMicros();
+        steadyMicros = afterRamp(atFullRate(steadyMicros) + gapMicros());
         while (!rateChanges.isEmpty() && (double) rateChanges.getFirst().atMicros <= steadyMicros) {
             RateChange change = rateChanges.removeFirst();
             perSec = change.perSec;
             steadyMicros = (double) change.atMicros + gapMicros();
         }
+    }
+
+    /** How long the full rate would take to bring as many orders as the ramped one has by this time. */
+    private double atFullRate(double micros) {
+        return micros < rampMicros ? micros * micros / (2 * rampMicros) : micros - rampMicros / 2;
+    }
+
+    /** The inverse of {@link #atFullRate}. */
+    private double afterRamp(double micros) {
+        return micros < rampMicros / 2 ? Math.sqrt(2 * rampMicros * micros) : micros + rampMicros / 2;
     }
 
     private double gapMicros() {

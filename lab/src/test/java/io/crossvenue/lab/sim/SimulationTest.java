@@ -43,6 +43,10 @@ class SimulationTest {
             do: kill, target: [0, 1], forSec: 1                | ReplicationEvent.REJOINED_ON_WITNESS
             do: venueIsolate, target: leader, forSec: 2        | RouterEvent.FEED_SILENT
             do: pause, target: leader, forSec: 2               | ReplicationEvent.LEADER_SILENT
+            do: stop, target: leader, forSec: 2                | ReplicationEvent.REJOINED_ON_WITNESS
+            do: stop, target: all, forSec: 0.1                 | ReplicationEvent.REJOINED_ON_WITNESS
+            do: cut, target: leader, from: follower, forSec: 3 | ReplicationEvent.LINK_SILENT
+            do: cut, target: leader, from: all                 | ReplicationEvent.MAJORITY_LOST
             do: isolate, target: leader                        | ReplicationEvent.MAJORITY_LOST
             do: venueCut, venue: all, forSec: 1                | RouterEvent.VENUE_SESSION_LOST
             do: venueStall, venue: all, forSec: 2              | RoutingEvent.ORDER_UNANSWERED
@@ -57,6 +61,15 @@ class SimulationTest {
 
         assertThat(verdict.report().violations()).isEmpty();
         assertThat(verdict.counts().keySet()).map(Host::nameOf).contains(branch);
+    }
+
+    @Test
+    void aStoppedLeaderHandsOverBeforeAnyoneMissesIt() {
+        Scenario scenario = Runs.campaign("events=[{atSec: 5, do: stop, target: leader, forSec: 2}]");
+
+        SimResult verdict = Runs.run(Setup.plain(scenario, Policy.STANDARD), folder);
+
+        assertThat(verdict.counts().keySet()).map(Host::nameOf).contains("ReplicationEvent.HANDED_OVER");
     }
 
     @Test

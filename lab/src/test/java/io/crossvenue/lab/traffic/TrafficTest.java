@@ -48,6 +48,19 @@ class TrafficTest {
     }
 
     @Test
+    void aRampClimbsEvenlyFromNothingToTheFullRate() {
+        List<PlannedOrder> orders = orders("orders: {perSec: 4000, rampSec: 4}");
+
+        for (int second = 0; second < 6; second++) {
+            long from = second * SECOND;
+            assertThat(orders.stream()
+                            .filter(order -> order.dueMicros() >= from && order.dueMicros() < from + SECOND)
+                            .count())
+                    .isCloseTo(Math.min(4000, 500 + 1000L * second), within(200L));
+        }
+    }
+
+    @Test
     void aSeedGivesTheSameOrdersWhateverTheFaults() {
         assertThat(orders("faults: {lostAck: 1}")).isEqualTo(orders("")).isNotEqualTo(orders("seed: 2"));
     }

@@ -23,6 +23,7 @@ final class Dial implements Link.Handler {
         this.service = service;
         this.handler = handler;
         this.link = new FramedLink(host, loop, directory, Link.FRAME_BYTES_MAX, this);
+        link.dials(router);
     }
 
     void start(Network network, Loop loop) {

@@ -8,7 +8,9 @@ import io.crossvenue.replication.ReplicationEvent;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,6 +31,7 @@ final class Directory {
     private final SeatContest contest = new SeatContest();
     private final Map<Integer, String> loggedRefusals = new TreeMap<>();
     private final Map<Integer, String> toldIdentities = new TreeMap<>();
+    private final Set<Integer> cutFrom = ConcurrentHashMap.newKeySet();
     private @Nullable Identity identity;
     private long highestOwnSeat;
     private boolean learned;
@@ -51,8 +54,16 @@ final class Directory {
         isolated = cutOff;
     }
 
-    boolean isolated() {
-        return isolated;
+    void cut(int router, boolean on) {
+        if (on) {
+            cutFrom.add(router);
+        } else {
+            cutFrom.remove(router);
+        }
+    }
+
+    boolean isolatedFrom(int router) {
+        return isolated || cutFrom.contains(router);
     }
 
     synchronized Address addressOf(int router) {

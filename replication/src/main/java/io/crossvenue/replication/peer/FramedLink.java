@@ -51,6 +51,11 @@ final class FramedLink implements Link, Connection.Handler {
         }
     }
 
+    /** Says whom this end is dialling, so that a cut stops the handshake too. */
+    void dials(int toRouter) {
+        router = toRouter;
+    }
+
     /** Ends the handshake. Until then nothing keeps the link alive. */
     void establish(int withRouter, Address at) {
         router = withRouter;
@@ -153,7 +158,7 @@ final class FramedLink implements Link, Connection.Handler {
 
     /** A link may have no gaps, so once isolation has dropped something, nothing more passes. */
     private boolean passes() {
-        lostBytes |= directory.isolated();
+        lostBytes |= directory.isolatedFrom(router);
         return !lostBytes;
     }
 
@@ -162,7 +167,7 @@ final class FramedLink implements Link, Connection.Handler {
             host.count(ReplicationEvent.LINK_SILENT);
             closeReason = "no answer";
             close();
-        } else if ((lostBytes && !directory.isolated())
+        } else if ((lostBytes && !directory.isolatedFrom(router))
                 || (address != null && !address.equals(directory.addressOf(router)))) {
             close();
         } else {

@@ -90,6 +90,11 @@ public final class PeerPort implements Peers {
         directory.isolate(isolated);
     }
 
+    @Override
+    public void cut(int router, boolean on) {
+        directory.cut(router, on);
+    }
+
     /** Names the routers, each with its address and the last reason why it could not be reached. */
     public String describe(Collection<Integer> routers) {
         return routers.stream().map(directory::describe).collect(Collectors.joining(", "));

@@ -19,4 +19,7 @@ public interface Peers {
 
     /** For fault tests: while set, nothing passes between this router and the others, and nothing says so. */
     void isolate(boolean isolated);
+
+    /** The same, for the links to one router. Set it at both ends, or the other's handshakes still succeed. */
+    void cut(int router, boolean on);
 }

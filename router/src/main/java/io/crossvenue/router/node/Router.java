@@ -115,9 +115,22 @@ public final class Router {
         finished = listener;
     }
 
+    /** Whether a handover is done. Stepping down is not enough: the successor may still need this router's vote. */
+    public CompletableFuture<Boolean> othersLead() {
+        return localReplicas()
+                .thenApply(replicas -> replicas.stream()
+                        .allMatch(replica -> replica.status().leader() >= 0
+                                && replica.status().leader() != replica.router()));
+    }
+
     /** For fault tests: cuts this router off from the others. */
     public void isolate(boolean isolated) {
         replication.peers().isolate(isolated);
+    }
+
+    /** For fault tests: cuts this router's links to one other. */
+    public void cut(int router, boolean on) {
+        replication.peers().cut(router, on);
     }
 
     /** For fault tests: cuts this router off from every venue. */

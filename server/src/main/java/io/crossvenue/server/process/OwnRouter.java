@@ -133,6 +133,11 @@ final class OwnRouter implements LocalRouter, LocalRouter.FaultHooks {
     }
 
     @Override
+    public void cut(int other, boolean on) {
+        router.cut(other, on);
+    }
+
+    @Override
     public void isolateFromVenues(boolean on) {
         router.isolateFromVenues(on);
     }

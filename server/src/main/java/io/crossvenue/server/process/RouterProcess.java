@@ -146,12 +146,8 @@ public final class RouterProcess implements AutoCloseable {
         }
     }
 
-    /** Stepping down is not enough: the successor may still need this router's vote. */
     private static boolean othersLead(Router router) {
-        return router.localReplicas()
-                .thenApply(replicas -> replicas.stream()
-                        .allMatch(replica -> replica.status().leader() >= 0
-                                && replica.status().leader() != replica.router()))
+        return router.othersLead()
                 .completeOnTimeout(false, SECOND_NS, TimeUnit.NANOSECONDS)
                 .join();
     }
