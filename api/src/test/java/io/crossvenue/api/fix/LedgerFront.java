@@ -264,10 +264,10 @@ final class LedgerFront implements Front {
     }
 
     @Override
-    public CompletableFuture<Accepted> cancel(Trader viewer, OrderRef ref) {
+    public CompletableFuture<Accepted> cancel(Trader viewer, OrderRef ref, String cancelId) {
         return call(() -> {
             Order order = find(viewer, ref);
-            apply(new Command.StopOrder(order.number(), Stop.TRADER, ""));
+            apply(new Command.StopOrder(order.number(), Stop.TRADER, "", cancelId));
             return new Accepted(find(viewer, ref), !order.isFinal());
         });
     }

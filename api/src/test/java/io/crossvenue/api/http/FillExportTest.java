@@ -15,6 +15,7 @@ import io.crossvenue.core.order.LiquidityFlag;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Status;
 import io.crossvenue.core.order.Stop;
+import io.crossvenue.core.order.Timeline;
 import io.crossvenue.router.front.Cursor;
 import io.crossvenue.router.front.Front;
 import java.io.IOException;
@@ -222,6 +223,7 @@ class FillExportTest {
                 10L + corrections.length,
                 List.of(corrections),
                 null,
-                corrections.length == 0 ? null : new End(2, 10));
+                corrections.length == 0 ? null : new End(2, 10),
+                Timeline.NONE);
     }
 }

@@ -26,6 +26,7 @@ import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Status;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TimeInForce;
+import io.crossvenue.core.order.Timeline;
 import io.crossvenue.core.plan.MergedBook;
 import io.crossvenue.core.plan.Quote;
 import io.crossvenue.core.session.FixSession;
@@ -108,7 +109,8 @@ final class ScriptedFront implements Front {
                 fills,
                 List.of(),
                 null,
-                null);
+                null,
+                Timeline.NONE);
     }
 
     static CompletableFuture<Page> page(Long next, Order... orders) {
@@ -162,7 +164,7 @@ final class ScriptedFront implements Front {
     }
 
     @Override
-    public CompletableFuture<Accepted> cancel(Trader viewer, OrderRef order) {
+    public CompletableFuture<Accepted> cancel(Trader viewer, OrderRef order, String cancelId) {
         return CompletableFuture.completedFuture(new Accepted(order(1, "first", 0), true));
     }
 

@@ -19,8 +19,17 @@ import org.jspecify.annotations.Nullable;
 
 /** One step of a shard's history. It is stored, so components are only ever added, at the end. */
 public sealed interface Command {
-    /** A new parent. */
-    record Submit(OrderKey key, Terms terms, Checked checked, Arrival arrival) implements Command {}
+    /**
+     * A new parent.
+     *
+     * @param keepsTimeline false in older logs, whose orders must come out the same from a replay as from a snapshot
+     */
+    record Submit(OrderKey key, Terms terms, Checked checked, Arrival arrival, boolean keepsTimeline)
+            implements Command {
+        public Submit(OrderKey key, Terms terms, Checked checked, Arrival arrival) {
+            this(key, terms, checked, arrival, true);
+        }
+    }
 
     /** A new child. The ledger gives it its id. */
     record Route(long order, Intent intent) implements Command {}
@@ -36,8 +45,13 @@ public sealed interface Command {
             String reason)
             implements Command {}
 
-    /** No more children for this order. */
-    record StopOrder(long order, Stop why, String by) implements Command {}
+    /** No more children for this order. {@code cancelId} is the trader's id for the request, if it gave one. */
+    record StopOrder(
+            long order, Stop why, String by, @Nullable String cancelId) implements Command {
+        public StopOrder(long order, Stop why, String by) {
+            this(order, why, by, null);
+        }
+    }
 
     /** New terms, to take effect when they safely can. */
     record Amend(long order, Amendment amendment, Checked checked, String by) implements Command {}

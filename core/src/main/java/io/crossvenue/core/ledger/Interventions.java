@@ -36,6 +36,17 @@ final class Interventions {
         return true;
     }
 
+    /** An open order keeps the id of the first cancel that has one. Returns whether this is it. */
+    static boolean nameCancel(OrderDraft draft, @Nullable String cancelId) {
+        if (cancelId == null
+                || draft.old.isFinal()
+                || !draft.timeline.cancelId().isEmpty()) {
+            return false;
+        }
+        draft.timeline = draft.timeline.withCancelId(cancelId);
+        return true;
+    }
+
     static void amend(Ledger ledger, OrderDraft draft, Command.Amend amend) {
         Order order = draft.old;
         Amendment amendment = amend.amendment();

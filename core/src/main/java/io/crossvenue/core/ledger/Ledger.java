@@ -20,6 +20,7 @@ import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.Status;
 import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.order.Timeline;
 import io.crossvenue.core.session.FixSession;
 import io.crossvenue.core.session.FixSessions;
 import java.util.LinkedHashMap;
@@ -214,7 +215,9 @@ public final class Ledger {
         } else if (command instanceof Command.Submit submit) {
             return submit(submit, atMicros);
         } else if (command instanceof Command.StopOrder stop) {
-            return stop(draft(stop.order(), atMicros), stop.why(), stop.by());
+            OrderDraft draft = draft(stop.order(), atMicros);
+            boolean named = Interventions.nameCancel(draft, stop.cancelId());
+            return (Interventions.stop(draft, stop.why(), stop.by()) || named) && save(draft);
         } else if (command instanceof Command.MarkUnanswered mark) {
             OrderDraft draft = draft(mark.order(), atMicros);
             draft.unanswered = mark.unanswered();
@@ -356,7 +359,8 @@ public final class Ledger {
                 version + 1,
                 List.of(),
                 null,
-                null));
+                null,
+                submit.keepsTimeline() ? Timeline.from(version + 1) : Timeline.NONE));
         return true;
     }
 

@@ -13,6 +13,7 @@ import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Status;
 import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.order.Timeline;
 import io.crossvenue.core.order.TradeList;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -42,6 +43,7 @@ final class OrderDraft {
     List<Fill> fills;
     List<Note> notes;
     List<Correction> corrections;
+    Timeline timeline;
 
     OrderDraft(Order old, long atMicros, long version) {
         this.old = old;
@@ -57,6 +59,7 @@ final class OrderDraft {
         fills = old.fills();
         notes = old.notes();
         corrections = old.corrections();
+        timeline = old.timeline();
     }
 
     static <T> List<T> plus(List<T> list, T item) {
@@ -135,7 +138,7 @@ final class OrderDraft {
         }
         unanswered &= !settled;
         hold = stop != null || (settled && reserved >= terms.size()) ? null : hold;
-        return new Order(
+        return Timeline.extend(new Order(
                 old.id(),
                 old.number(),
                 old.key(),
@@ -156,7 +159,8 @@ final class OrderDraft {
                 version,
                 corrections,
                 hold,
-                old.isFinal() ? old.ended() : null);
+                old.isFinal() ? old.ended() : null,
+                timeline));
     }
 
     private Status status(boolean settled, long free) {

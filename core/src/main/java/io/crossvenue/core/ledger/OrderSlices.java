@@ -76,6 +76,7 @@ public final class OrderSlices {
                 order.version(),
                 corrections,
                 order.hold(),
-                order.end());
+                order.end(),
+                order.timeline());
     }
 }

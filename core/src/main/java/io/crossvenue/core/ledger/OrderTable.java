@@ -123,6 +123,10 @@ public final class OrderTable {
         if (old == null || old.amendments().size() != order.amendments().size()) {
             order.keys().forEach(key -> byKey.putIfAbsent(key, order.number()));
         }
+        if (!order.timeline().cancelId().isEmpty()) {
+            // Cancels may share an id, which then finds the latest of their orders.
+            byKey.merge(order.key().ofCancel(order.timeline().cancelId()), order.number(), Math::max);
+        }
         byTrader.computeIfAbsent(order.key().trader(), trader -> new TraderOrders())
                 .put(order);
         openByNumber.replace(old, order);

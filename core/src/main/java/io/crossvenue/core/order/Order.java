@@ -41,13 +41,15 @@ public record Order(
         long version,
         List<Correction> corrections,
         @Nullable Hold hold,
-        @Nullable End end) {
+        @Nullable End end,
+        Timeline timeline) {
 
     /** An order with this many fills is stopped. It keeps them all, and those that its children still get. */
     public static final int FILLS_CAP = 10_000;
 
     public Order {
         fills = TradeList.of(fills);
+        timeline = Objects.requireNonNullElse(timeline, Timeline.NONE);
         corrections = TradeList.of(Objects.requireNonNullElse(corrections, List.of()));
     }
 
@@ -125,11 +127,40 @@ public record Order(
         return null;
     }
 
-    /** Its own key, and one for each amendment. */
+    /** Its own key, one for each amendment, and one for its cancel if that has an id. */
     public List<OrderKey> keys() {
         List<OrderKey> keys = new ArrayList<>(List.of(key));
         amendments.forEach(amendment -> keys.add(keyOf(amendment)));
+        if (!timeline.cancelId().isEmpty()) {
+            keys.add(key.ofCancel(timeline.cancelId()));
+        }
         return keys;
+    }
+
+    Order with(Timeline other) {
+        return new Order(
+                id,
+                number,
+                key,
+                submitted,
+                terms,
+                amendments,
+                amending,
+                stop,
+                unanswered,
+                childrenMax,
+                status,
+                children,
+                fills,
+                arrival,
+                notes,
+                createdAtMicros,
+                updatedAtMicros,
+                version,
+                corrections,
+                hold,
+                end,
+                other);
     }
 
     public OrderKey keyOf(Amendment amendment) {

@@ -12,6 +12,14 @@ public record OrderKey(String trader, String contract, String clientOrderId) {
         return this;
     }
 
+    /**
+     * What finds the order that a cancel with this id was for. No order can have such a key, so a cancel is never refused
+     * for its id, and takes none away from an order.
+     */
+    public OrderKey ofCancel(String cancelId) {
+        return new OrderKey(trader, contract, '\1' + cancelId);
+    }
+
     /** Ids may hold any text but control characters, which FIX could not carry back. */
     public static void checkId(String field, String id) {
         if (id.isEmpty() || id.length() > ID_LENGTH_MAX) {

@@ -11,6 +11,7 @@ import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.session.FixSession;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What a front asks of a shard's leader. An {@code owner} limits a call to that trader's orders, unless it is empty. */
 public sealed interface Call {
@@ -36,7 +37,7 @@ public sealed interface Call {
     record Fence(OrderKey key, Terms terms, long staleAtMicros) implements Call {}
 
     /** Answered with {@link Notice.One}. */
-    record Cancel(String owner, OrderRef order) implements Call {}
+    record Cancel(String owner, OrderRef order, @Nullable String cancelId) implements Call {}
 
     /** Answered with {@link Notice.One}. */
     record Amend(String owner, OrderRef order, Amendment amendment) implements Call {}

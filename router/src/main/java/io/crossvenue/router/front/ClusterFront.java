@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** A {@link Front} that sends each request to the leader of its shard, on this router or another alike. */
 public final class ClusterFront implements Front {
@@ -115,8 +116,8 @@ public final class ClusterFront implements Front {
     }
 
     @Override
-    public CompletableFuture<Accepted> cancel(Trader viewer, OrderRef order) {
-        return one(shardOf(order), viewer.name(), new Call.Cancel(owner(viewer), order));
+    public CompletableFuture<Accepted> cancel(Trader viewer, OrderRef order, @Nullable String cancelId) {
+        return one(shardOf(order), viewer.name(), new Call.Cancel(owner(viewer), order, cancelId));
     }
 
     @Override

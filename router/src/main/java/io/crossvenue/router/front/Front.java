@@ -54,7 +54,12 @@ public interface Front {
      */
     CompletableFuture<Order> fence(OrderKey key, Terms terms, long staleAtMicros);
 
-    CompletableFuture<Accepted> cancel(Trader viewer, OrderRef order);
+    default CompletableFuture<Accepted> cancel(Trader viewer, OrderRef order) {
+        return cancel(viewer, order, null);
+    }
+
+    /** The order keeps the first {@code cancelId} that it is given while it is open; see {@link OrderKey#ofCancel}. */
+    CompletableFuture<Accepted> cancel(Trader viewer, OrderRef order, @Nullable String cancelId);
 
     /** The order shows {@link Order#amending} until no open child could break the new terms. */
     CompletableFuture<Accepted> amend(Trader viewer, OrderRef order, Amendment amendment);

@@ -16,6 +16,7 @@ import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Status;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TimeInForce;
+import io.crossvenue.core.order.Timeline;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -103,6 +104,7 @@ public final class Finished {
                 version,
                 List.of(),
                 null,
-                null);
+                null,
+                Timeline.NONE);
     }
 }

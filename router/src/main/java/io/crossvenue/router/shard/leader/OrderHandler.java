@@ -104,8 +104,8 @@ public final class OrderHandler {
             if (!order.isFinal()) {
                 boolean own =
                         caller.by().isEmpty() || caller.by().equals(order.key().trader());
-                term.leader.propose(
-                        new Command.StopOrder(order.number(), own ? Stop.TRADER : Stop.OPERATOR, caller.by()));
+                term.leader.propose(new Command.StopOrder(
+                        order.number(), own ? Stop.TRADER : Stop.OPERATOR, caller.by(), call.cancelId()));
             }
             answer(caller, order, !order.isFinal());
         });

@@ -1,0 +1,57 @@
+package io.crossvenue.core.order;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * At which versions an order was entered, amended, paused and asked to cancel. Its trades and its end carry their own, so
+ * any later state shows what happened in which order. It is stored, so components are only ever added, at the end.
+ *
+ * @param firstVersion 0 for an order that was entered before timelines were kept, which has no steps
+ * @param steps oldest first, without {@link Step#first}
+ * @param cancelId the trader's id for its request to cancel; empty if it gave none
+ */
+public record Timeline(long firstVersion, List<Step> steps, String cancelId) {
+    public static final Timeline NONE = from(0);
+
+    public static Timeline from(long firstVersion) {
+        return new Timeline(firstVersion, List.of(), "");
+    }
+
+    public boolean kept() {
+        return firstVersion != 0;
+    }
+
+    public Timeline withCancelId(String id) {
+        return new Timeline(firstVersion, steps, id);
+    }
+
+    /** The order, with a step for its newest version if that needs one. */
+    public static Order extend(Order order) {
+        Timeline old = order.timeline();
+        int count = old.steps.size();
+        Step next = old.kept() ? stepAfter(order, count).towards(order, order.version()) : null;
+        if (next == null) {
+            return order;
+        }
+        List<Step> steps = new ArrayList<>(old.steps);
+        if (count > 0 && overtakes(next, stepAfter(order, count), stepAfter(order, count - 1), order)) {
+            steps.remove(count - 1);
+        }
+        steps.add(next);
+        return order.with(new Timeline(old.firstVersion, Collections.unmodifiableList(steps), old.cancelId));
+    }
+
+    /** An order can pause and go on any number of times, so only the last of a run with no trade in it is kept. */
+    private static boolean overtakes(Step next, Step last, Step before, Order order) {
+        return next.sameButForPause(last)
+                && last.sameButForPause(before)
+                && order.fills().stream().allMatch(fill -> fill.version() < last.version())
+                && order.corrections().stream().allMatch(each -> each.trade().version() < last.version());
+    }
+
+    private static Step stepAfter(Order order, int steps) {
+        return steps == 0 ? Step.first(order) : order.timeline().steps.get(steps - 1);
+    }
+}
