@@ -83,6 +83,9 @@ final class Routers {
     private VirtualHost venueHost;
     Venue venue;
 
+    /** The venue lists this many, from C0 on. */
+    int venueContracts = 1;
+
     /** Nothing runs until it is started. */
     Routers(long seed, IntFunction<RouterSettings> settings, Function<Host, OrderStore.Factory> stores) {
         world = new World(seed);
@@ -167,13 +170,17 @@ final class Routers {
         venue = new Venue(
                 venueHost,
                 new VenueConfig(
-                        "alder", 1, 0, ORDERS, FEED, null, null, Path.of("/r"), 1, null, 1, 0, null, free, null));
+                        "alder", 1, 0, ORDERS, FEED, null, null, Path.of("/r"), venueContracts, null, 1, 0, null, free, null));
         offerAt("0.50");
     }
 
     void offerAt(String price) {
+        offerAt("C0", price);
+    }
+
+    void offerAt(String contract, String price) {
         OtherOrders.Order plenty = new OtherOrders.Order(new BigDecimal(price), 1_000_000);
-        venue.loop().execute(() -> venue.setBook("C0", new OtherOrders(List.of(), List.of(plenty))));
+        venue.loop().execute(() -> venue.setBook(contract, new OtherOrders(List.of(), List.of(plenty))));
     }
 
     void play(VenueEvent event) {

@@ -31,7 +31,14 @@ import io.crossvenue.core.order.TimeInForce;
 import io.crossvenue.platform.Disk;
 import io.crossvenue.router.RouterEvent;
 import io.crossvenue.router.archive.OrderStore;
+import io.crossvenue.core.order.Execution;
+import io.crossvenue.core.order.OrderKey;
+import io.crossvenue.router.front.Front;
+import io.crossvenue.venue.config.Fault;
+import io.crossvenue.venue.config.Faults;
+import io.crossvenue.venue.config.VenueEvent;
 import io.crossvenue.virtual.Machine;
+import java.util.Comparator;
 import io.crossvenue.virtual.World;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -49,7 +56,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Opens the data folder that each release left in {@code data-folders}. A failure means that an upgrade would not read
+ * Opens the data folders that each release left in {@code data-folders} and {@code corrected-folders}. A failure means that an upgrade would not read
  * a desk's data: fix the code, not the folder. {@code -Dfolder=VERSION} adds one for a new release.
  */
 class StoredFormatsTest {
@@ -61,6 +68,13 @@ class StoredFormatsTest {
             traders: [{name: ann}]
             tls: false
             """;
+    private static final Path CORRECTED = Path.of("src/test/resources/corrected-folders");
+    private static final List<String> CONTRACTS = List.of("C0", Routers.onAnotherShard(3));
+    private static final String SHARDED = CONFIG.replace("[C0]", CONTRACTS.toString()) + "shards: 3\n";
+
+    /** In each of the {@link #CORRECTED}: its orders, as the release that wrote it showed them. */
+    private static final String SHOWN = "orders.txt";
+
     private static final int FINISHED = 25;
     private static final Terms RESTING = new Terms(Side.BUY, Outcome.YES, 100, 4_000, TimeInForce.GTC, 0);
     private static final FeeSchedule FEE =
@@ -99,22 +113,97 @@ class StoredFormatsTest {
         }
     }
 
+    @Test
+    void theShardedFolderOfEachReleaseShowsTheSameOrdersAndCorrections() throws IOException {
+        String adding = System.getProperty("folder");
+        if (adding != null) {
+            writeCorrected(folder.resolve("new"), CORRECTED.resolve(adding + ".zip"));
+        }
+        assertThat(filesIn(CORRECTED)).isNotEmpty();
+        for (Path zip : filesIn(CORRECTED)) {
+            Routers routers = open(zip, folder.resolve(zip.getFileName()), SHARDED);
+
+            assertThat(shown(routers)).isEqualTo(Files.readString(config.dataDir(0).resolve(SHOWN)));
+            List<Order> orders = orders(routers);
+            assertThat(orders).anyMatch(order -> !order.isFinal()).anyMatch(order -> order.netFilled() == 0);
+            for (Order order : orders) {
+                Front.Accepted repeat = routers.ask(front -> front.submit(order.key(), order.submitted()));
+                assertThat(repeat.changed()).isFalse();
+                assertThat(repeat.order().id()).isEqualTo(order.id());
+            }
+            assertThat(routers.count(RouterEvent.REPEAT_FOUND_IN_ARCHIVE)).isPositive();
+        }
+    }
+
+    private void writeCorrected(Path home, Path zip) throws IOException {
+        config = config(home, SHARDED + "snapshotEntries: 20\n");
+        ClusterInit.inPlace(config);
+        Routers routers = start();
+        CONTRACTS.forEach(contract -> routers.offerAt(contract, "0.50"));
+        routers.play(new VenueEvent.SetFaults(
+                Faults.NONE.with(Fault.BUST, 0.3).with(Fault.PRICE_CORRECTION, 0.5), 1_000.0));
+        for (String contract : CONTRACTS) {
+            routers.ask(front -> front.submit(new OrderKey("ann", contract, "open"), RESTING.with(100, 3_000)));
+            for (int n = 1; n <= 8; n++) {
+                OrderKey key = new OrderKey("ann", contract, "o" + n);
+                routers.ask(front -> front.submit(key, buy(10)));
+                routers.runFor(500);
+            }
+        }
+        routers.runFor(5_000);
+        Routers.Node router = restartWithNoSnapshots(routers, home, SHARDED);
+
+        // The last entries correct an operator's fill, and have not reached the archive.
+        routers.play(new VenueEvent.SetFaults(Faults.NONE.with(Fault.BUST, 1), 1_000.0));
+        String child = routers.rest("settled").children().get(0).id();
+        routers.play(new VenueEvent.Cut(6.0));
+        routers.ask(front ->
+                front.settleChild("ops", child, List.of(new Execution("mine", 3_900, 60, 0)), "by phone", false));
+        routers.offerAt("0.40");
+        routers.await(() -> routers.order("settled").netFilled() == 0);
+        Files.writeString(config.dataDir(0).resolve(SHOWN), shown(routers));
+        router.host.kill();
+        closeStores();
+        pack(router.machine, zip);
+    }
+
+    private static List<Order> orders(Routers routers) {
+        return routers.allPages((front, from) -> front.orders("ann", false, from, 100)).stream()
+                .sorted(Comparator.comparing(Order::id))
+                .toList();
+    }
+
+    private static String shown(Routers routers) {
+        StringBuilder text = new StringBuilder();
+        for (Order order : orders(routers)) {
+            String end = order.isFinal() ? order.status() + " in version " + order.version() : "open";
+            text.append("%s %s filled %d at %d%n".formatted(order.id(), end, order.filled(), order.averageNetMicros()));
+            order.corrections().forEach(each -> text.append("  %s: %s%n".formatted(each.id(), each.describe())));
+        }
+        return text.toString();
+    }
+
+    /** All that follows must then be read from the log. */
+    private Routers.Node restartWithNoSnapshots(Routers routers, Path home, String yaml) throws IOException {
+        Routers.Node router = routers.nodes.get(0);
+        router.host.kill();
+        closeStores();
+        config = config(home, yaml);
+        router.start();
+        routers.awaitReady();
+        return router;
+    }
+
     private void write(Path home, Path zip) throws IOException {
         config = config(home, CONFIG + "snapshotEntries: 20\n");
         ClusterInit.inPlace(config);
         Routers routers = start();
-        Routers.Node router = routers.nodes.get(0);
         CHANGES.subList(0, 6).forEach(change -> routers.ask(front -> front.change("operator", change)));
         routers.ask(front -> front.submit(key("open"), RESTING));
         routers.ask(front -> front.amend(Routers.ANN, ref("open"), new Amendment("larger", 150, 0)));
         trade(routers, 1, 15, 500);
 
-        // With no more snapshots, all that follows must be read from the log.
-        router.host.kill();
-        closeStores();
-        config = config(home, CONFIG);
-        router.start();
-        routers.awaitReady();
+        Routers.Node router = restartWithNoSnapshots(routers, home, CONFIG);
         routers.ask(front -> front.change("operator", CHANGES.get(6)));
         routers.ask(front -> front.submit(key("cancelled"), RESTING));
         routers.ask(front -> front.amend(Routers.ANN, ref("cancelled"), new Amendment("smaller", 60, 0)));
@@ -136,7 +225,7 @@ class StoredFormatsTest {
 
     private void pack(Machine machine, Path zip) throws IOException {
         Disk disk = machine.start().disk();
-        Files.createDirectories(RELEASES);
+        Files.createDirectories(zip.getParent());
         Files.deleteIfExists(zip);
         try (FileSystem into = FileSystems.newFileSystem(zip, Map.of("create", true))) {
             Path data = config.dataDir(0);
@@ -156,15 +245,19 @@ class StoredFormatsTest {
         }
     }
 
-    private void check(Path zip, Path home) throws IOException {
-        config = config(home, CONFIG);
+    private Routers open(Path zip, Path home, String yaml) throws IOException {
+        config = config(home, yaml);
         try (FileSystem from = FileSystems.newFileSystem(zip)) {
             for (Path file : filesIn(from.getPath(""))) {
                 put(config.dataDir(0).resolve(file.toString()), Files.readAllBytes(file));
             }
         }
-        assertThat(config.dataDir(0).resolve("shard-0/raft/snapshot")).exists();
-        Routers routers = start();
+        assertThat(filesIn(config.dataDir(0))).anyMatch(file -> file.endsWith("raft/snapshot"));
+        return start();
+    }
+
+    private void check(Path zip, Path home) throws IOException {
+        Routers routers = open(zip, home, CONFIG);
 
         Desk desk = routers.ask(front -> CompletableFuture.completedFuture(front.desk()));
         assertThat(desk.history().stream().skip(1).map(Revision::change)).isEqualTo(CHANGES);
@@ -205,6 +298,7 @@ class StoredFormatsTest {
             }
         }
         routers.nodes.get(0).start();
+        routers.venueContracts = 10;
         routers.startVenue();
         routers.awaitReady();
         return routers;
