@@ -170,7 +170,21 @@ final class Routers {
         venue = new Venue(
                 venueHost,
                 new VenueConfig(
-                        "alder", 1, 0, ORDERS, FEED, null, null, Path.of("/r"), venueContracts, null, 1, 0, null, free, null));
+                        "alder",
+                        1,
+                        0,
+                        ORDERS,
+                        FEED,
+                        null,
+                        null,
+                        Path.of("/r"),
+                        venueContracts,
+                        null,
+                        1,
+                        0,
+                        null,
+                        free,
+                        null));
         offerAt("0.50");
     }
 

@@ -19,8 +19,10 @@ import io.crossvenue.core.money.FeeSchedule;
 import io.crossvenue.core.money.Rounding;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Child;
+import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.Listing;
 import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
@@ -29,24 +31,24 @@ import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TimeInForce;
 import io.crossvenue.platform.Disk;
+import io.crossvenue.replication.log.WholeFiles;
 import io.crossvenue.router.RouterEvent;
 import io.crossvenue.router.archive.OrderStore;
-import io.crossvenue.core.order.Execution;
-import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.router.front.Front;
 import io.crossvenue.venue.config.Fault;
 import io.crossvenue.venue.config.Faults;
 import io.crossvenue.venue.config.VenueEvent;
 import io.crossvenue.virtual.Machine;
-import java.util.Comparator;
 import io.crossvenue.virtual.World;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -123,7 +125,8 @@ class StoredFormatsTest {
         for (Path zip : filesIn(CORRECTED)) {
             Routers routers = open(zip, folder.resolve(zip.getFileName()), SHARDED);
 
-            assertThat(shown(routers)).isEqualTo(Files.readString(config.dataDir(0).resolve(SHOWN)));
+            assertThat(shown(routers))
+                    .isEqualTo(Files.readString(config.dataDir(0).resolve(SHOWN)));
             List<Order> orders = orders(routers);
             assertThat(orders).anyMatch(order -> !order.isFinal()).anyMatch(order -> order.netFilled() == 0);
             for (Order order : orders) {
@@ -140,8 +143,8 @@ class StoredFormatsTest {
         ClusterInit.inPlace(config);
         Routers routers = start();
         CONTRACTS.forEach(contract -> routers.offerAt(contract, "0.50"));
-        routers.play(new VenueEvent.SetFaults(
-                Faults.NONE.with(Fault.BUST, 0.3).with(Fault.PRICE_CORRECTION, 0.5), 1_000.0));
+        routers.play(
+                new VenueEvent.SetFaults(Faults.NONE.with(Fault.BUST, 0.3).with(Fault.PRICE_CORRECTION, 0.5), 1_000.0));
         for (String contract : CONTRACTS) {
             routers.ask(front -> front.submit(new OrderKey("ann", contract, "open"), RESTING.with(100, 3_000)));
             for (int n = 1; n <= 8; n++) {
@@ -253,7 +256,13 @@ class StoredFormatsTest {
             }
         }
         assertThat(filesIn(config.dataDir(0))).anyMatch(file -> file.endsWith("raft/snapshot"));
-        return start();
+        Routers routers = start();
+        Disk disk = routers.nodes.get(0).host.disk();
+        assertThat(StandardCharsets.UTF_8
+                        .decode(WholeFiles.read(disk, config.dataDir(0).resolve("identity")))
+                        .toString())
+                .startsWith("crossvenue data folder, version 3\n");
+        return routers;
     }
 
     private void check(Path zip, Path home) throws IOException {
@@ -282,7 +291,11 @@ class StoredFormatsTest {
                 .containsExactly(key("open"), RESTING.with(150, 4_000), false);
         long room = 1_000 - 150 - FINISHED * (FINISHED + 1) / 2;
         assertThatThrownBy(() -> routers.trade("too much", room + 1)).hasMessageContaining("position");
-        assertThat(routers.trade("just enough", room).number()).isEqualTo(FINISHED + 3);
+        Order next = routers.trade("just enough", room);
+        assertThat(orders(routers))
+                .hasSize(FINISHED + 3)
+                .filteredOn(order -> order.number() >= next.number())
+                .containsExactly(next);
     }
 
     /** RocksDB works in the real data folder, and all else in a copy of it on the virtual disk. */

@@ -19,11 +19,11 @@ import java.util.stream.Collectors;
 final class DataFolder implements AutoCloseable {
     private static final String IDENTITY = "identity";
     private static final String HEADING = "crossvenue data folder, version ";
-    private static final int VERSION = 2;
+    private static final int VERSION = 3;
     private static final Pattern REPLACEMENT =
             Pattern.compile("replaced router ([0-9]{1,2}): seat ([0-9]{1,18}) at (.+)\n");
     private static final Pattern CONTENTS =
-            Pattern.compile(HEADING + "(?<version>[12])\ncluster (?<cluster>" + Identity.PATTERN
+            Pattern.compile(HEADING + "(?<version>[123])\ncluster (?<cluster>" + Identity.PATTERN
                     + ")\n(?<place>.*)\nseat (?<seat>[0-9]{1,18})\n(?:peers (?<peers>.+)\n)?(?:" + REPLACEMENT + ")*");
 
     private final Disk disk;
@@ -49,7 +49,7 @@ final class DataFolder implements AutoCloseable {
     }
 
     /**
-     * Reads the identity, and marks a folder of version 1 as version 2 before anything else is written to it. The
+     * Reads the identity, and marks a folder of an earlier version as this one before anything else is written to it. The
      * release that wrote it would misread what this one adds, and refuses a version that it does not know.
      *
      * @param onMoved told what to store, if the configuration's addresses have changed
@@ -68,11 +68,13 @@ final class DataFolder implements AutoCloseable {
                         Integer.parseInt(line.group(1)), Long.parseLong(line.group(2)), Address.parse(line.group(3))))
                 .toList();
         Identity stored = new Identity(contents.group("cluster"), Long.parseLong(contents.group("seat")), replacements);
-        if (contents.group("version").equals("1")) {
-            write(stored);
-        } else if (!addresses().equals(contents.group("peers"))) {
-            Identity moved = moved(
-                    stored, List.of(String.valueOf(contents.group("peers")).split(" ")), wallMicros);
+        int version = Integer.parseInt(contents.group("version"));
+        String peers = version == 1 ? addresses() : String.valueOf(contents.group("peers"));
+        if (version < VERSION) {
+            write(stored, peers);
+        }
+        if (!addresses().equals(peers)) {
+            Identity moved = moved(stored, List.of(peers.split(" ")), wallMicros);
             onMoved.accept(moved);
             return Optional.of(moved);
         }
@@ -121,8 +123,12 @@ final class DataFolder implements AutoCloseable {
     }
 
     void write(Identity identity) {
+        write(identity, addresses());
+    }
+
+    private void write(Identity identity, String peers) {
         String contents = HEADING + VERSION + "\ncluster " + identity.cluster() + "\n" + place + "\nseat "
-                + identity.seat() + "\npeers " + addresses() + "\n"
+                + identity.seat() + "\npeers " + peers + "\n"
                 + identity.replacements().stream()
                         .map(other -> "replaced router " + other.router() + ": seat " + other.seat() + " at "
                                 + other.address() + "\n")
