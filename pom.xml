@@ -25,6 +25,7 @@
     <module>lab</module>
     <module>cli</module>
     <module>outside</module>
+    <module>rival</module>
   </modules>
 
   <properties>
