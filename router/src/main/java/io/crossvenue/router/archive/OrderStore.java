@@ -22,7 +22,7 @@ public final class OrderStore implements FinishedOrders, AutoCloseable {
     public static final int FORMAT_VERSION = 1;
 
     /** What real routers use. */
-    public static final Factory ROCKSDB = folder -> new OrderStore(new RocksTables(folder));
+    public static final Factory ROCKSDB = folder -> new OrderStore(RocksTables.openOrCreate(folder));
 
     private static final int PAGE_BYTES = 1 << 20;
     static final int PAGE_ROWS = 2_000;

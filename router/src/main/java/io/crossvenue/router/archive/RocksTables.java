@@ -1,5 +1,6 @@
 package io.crossvenue.router.archive;
 
+import java.nio.file.StandardCopyOption;
 import io.crossvenue.platform.Tables;
 import io.crossvenue.platform.Tables.Table;
 import java.io.IOException;
@@ -50,6 +51,23 @@ final class RocksTables implements Tables {
             close();
             throw e;
         }
+    }
+
+    /** RocksDB takes a store that it had only begun to create for a damaged one, so a new one is made under another name. */
+    static RocksTables openOrCreate(Path folder) {
+        if (Files.notExists(folder)) {
+            Path draft = folder.resolveSibling(folder.getFileName() + ".new");
+            try (Stream<Path> leftovers = Files.list(Files.createDirectories(draft))) {
+                for (Path file : leftovers.toList()) {
+                    Files.delete(file);
+                }
+                new RocksTables(draft).close();
+                Files.move(draft, folder, StandardCopyOption.ATOMIC_MOVE);
+            } catch (IOException e) {
+                throw new UncheckedIOException("cannot create " + folder + ": " + e, e);
+            }
+        }
+        return new RocksTables(folder);
     }
 
     @Override

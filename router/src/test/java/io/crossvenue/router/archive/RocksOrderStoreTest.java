@@ -1,5 +1,7 @@
 package io.crossvenue.router.archive;
 
+import org.junit.jupiter.api.RepeatedTest;
+import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -86,6 +88,34 @@ class RocksOrderStoreTest extends OrderStoreContract {
         assertThatThrownBy(() -> tables(folder.resolve("archive")))
                 .isInstanceOf(UncheckedIOException.class)
                 .hasMessageContaining("LOCK");
+    }
+
+    /** Without its log RocksDB calls it damaged, so a kill at that moment would stop a lone router for good. */
+    @RepeatedTest(3)
+    void aNewStoreHasItsLogFromTheMomentThatItCanBeSeen() {
+        Path fresh = folder.resolve("fresh");
+        CompletableFuture<OrderStore> opening = CompletableFuture.supplyAsync(() -> OrderStore.ROCKSDB.open(fresh));
+        while (Files.notExists(fresh.resolve("CURRENT")) && !opening.isDone()) {
+            Thread.onSpinWait();
+        }
+        String[] firstSeen = fresh.toFile().list();
+        opening.join().close();
+
+        assertThat(firstSeen).anyMatch(name -> name.endsWith(".log"));
+    }
+
+    @Test
+    void aStoreThatWasKilledWhileItWasBeingCreatedIsCreatedAgain() throws IOException {
+        close();
+        for (Path log : files(".log")) {
+            Files.delete(log);
+        }
+        Files.move(folder.resolve("archive"), folder.resolve("archive.new"));
+
+        store = OrderStore.ROCKSDB.open(folder.resolve("archive"));
+
+        assertThat(store.through()).isZero();
+        assertThat(folder.resolve("archive.new")).doesNotExist();
     }
 
     /** Opening moves the write-ahead log into sorted files. */
