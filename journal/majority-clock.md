@@ -57,6 +57,21 @@ kept offset serves, unless a majority are past it. It is not capped from above, 
 A router's own answer used to go by a majority of those in reach, so one that was cut off agreed with itself. It now needs a
 majority of all routers, as a shard does.
 
+## Exports
+
+The desk's export found `from` by halving each shard's versions, as if stamps rose with them. After an hour's step back it returned
+1 of 12 fills, with status 200. It also searched by our stamps and selected by the venues', which need not be within its 10 minutes.
+
+| Option | Verdict |
+|---|---|
+| Read all history | Right, but 20 million orders take minutes. |
+| Stamps that never go back | See above: one fast step stops them for a year. The venues' times would still differ. |
+| Index the highest time so far | One time far in the future spoils every later search, for good. |
+| **Keep the latest trade's time for each block of 16,384 versions** | Chosen. It assumes nothing, and a wild time costs one block. |
+
+Each page starts at the next block that has a trade at or after `from`. Orders that an older release stored have no such rows, and
+are all read until retention has removed them.
+
 ## Left as it is
 
 - The agreed time is in memory only. If all routers start afresh, one stays down and the other two disagree, the slower decides and

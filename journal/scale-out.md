@@ -54,6 +54,6 @@ it read, and `from` is found by halving each shard's versions. On 238,000 orders
 On 20 million orders the whole export went from 63,000 to 155,000 fills a second, and the empty one from no answer in 15 s
 to 0.6 s.
 
-The search trusts the leaders' clocks, so it starts 10 minutes early. An index by time would need a new stored format and
-would trust them just as much. A trader's own export is not sped up: an old resting order can fill today, so its list, which
+The search trusted the leaders' clocks, and has since given way to [an index](majority-clock.md#exports) that trusts none.
+A trader's own export is not sped up: an old resting order can fill today, so its list, which
 is by age, has no safe place to stop.

@@ -27,8 +27,6 @@ final class FillExport {
     private static final int PAGE = 250;
     private static final int TRIES_MAX = 20;
     private static final long RETRY_NS = TimeUnit.MILLISECONDS.toNanos(250);
-    /** How far a leader's clock may be behind a venue's, or an earlier leader's. */
-    private static final long CLOCK_SLACK_MICROS = TimeUnit.MINUTES.toMicros(10);
 
     private static final HttpAnswer HEAD = new HttpAnswer(200, "text/csv; charset=utf-8", Buffer.buffer(0));
 
@@ -70,17 +68,9 @@ final class FillExport {
     CompletableFuture<HttpAnswer> ofDesk() {
         ofHistory = true;
         sources.add(cursor -> apiThread.front().allOpenOrders(cursor, PAGE));
-        sources.add(cursor ->
-                orFirstWanted(cursor).thenCompose(from -> apiThread.front().allFinishedOrders(from, PAGE)));
+        sources.add(cursor -> apiThread.front().allFinishedOrders(fromMicros, cursor, PAGE));
         fetch(Cursor.START, 1);
         return done;
-    }
-
-    /** An order that last changed before {@code from} has no row since, so older history is never read. */
-    private CompletableFuture<Cursor> orFirstWanted(Cursor cursor) {
-        return cursor.equals(Cursor.START) && fromMicros > CLOCK_SLACK_MICROS
-                ? apiThread.front().finishedSince(fromMicros - CLOCK_SLACK_MICROS)
-                : CompletableFuture.completedFuture(cursor);
     }
 
     @SuppressWarnings("FutureReturnValueIgnored")

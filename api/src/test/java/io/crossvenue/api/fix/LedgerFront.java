@@ -359,12 +359,7 @@ final class LedgerFront implements Front {
     }
 
     @Override
-    public CompletableFuture<Page> allFinishedOrders(Cursor from, int limit) {
-        throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public CompletableFuture<Cursor> finishedSince(long micros) {
+    public CompletableFuture<Page> allFinishedOrders(long tradedSinceMicros, Cursor from, int limit) {
         throw new UnsupportedOperationException();
     }
 

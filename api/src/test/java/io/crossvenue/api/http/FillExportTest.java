@@ -23,7 +23,6 @@ import java.net.Socket;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
@@ -109,17 +108,13 @@ class FillExportTest {
     }
 
     @Test
-    void theDesksExportEntersTheHistoryALittleBeforeItsStart() throws IOException {
-        List<Cursor> asked = new CopyOnWriteArrayList<>();
+    void theDesksExportAsksOnlyForTheHistoryThatTradedSinceItsStart() throws IOException {
         server.front.onOpenPage = from -> page(null);
-        server.front.onPage = from -> {
-            asked.add(from);
-            return page(null);
-        };
+        server.front.onPage = from -> page(null);
 
         rows("/v1/admin/fills?from=1970-01-01T00:10:01Z", OPERATOR);
 
-        assertThat(asked).containsExactly(new Cursor(List.of(1_000_000L)));
+        assertThat(server.front.askedTradedSinceMicros).isEqualTo(601_000_000L);
     }
 
     @Test

@@ -54,6 +54,7 @@ final class ScriptedFront implements Front {
     volatile Supplier<CompletableFuture<Accepted>> onSubmit =
             () -> CompletableFuture.completedFuture(new Accepted(order(1, "first", 0), true));
     volatile Function<Cursor, CompletableFuture<Page>> onOpenPage = from -> page(null);
+    volatile long askedTradedSinceMicros;
     volatile Function<Cursor, CompletableFuture<Page>> onPage = from -> page(null);
     volatile boolean ready = true;
     volatile boolean reopening;
@@ -179,13 +180,9 @@ final class ScriptedFront implements Front {
     }
 
     @Override
-    public CompletableFuture<Page> allFinishedOrders(Cursor from, int limit) {
+    public CompletableFuture<Page> allFinishedOrders(long tradedSinceMicros, Cursor from, int limit) {
+        askedTradedSinceMicros = tradedSinceMicros;
         return onPage.apply(from);
-    }
-
-    @Override
-    public CompletableFuture<Cursor> finishedSince(long micros) {
-        return CompletableFuture.completedFuture(new Cursor(List.of(micros)));
     }
 
     @Override

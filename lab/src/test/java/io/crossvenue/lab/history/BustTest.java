@@ -84,7 +84,7 @@ class BustTest {
 
         routers.runFor(4_800);
 
-        assertThat(routers.allPages((front, from) -> front.allFinishedOrders(from, 10)))
+        assertThat(routers.allPages((front, from) -> front.allFinishedOrders(0, from, 10)))
                 .singleElement()
                 .isEqualTo(routers.order("o"))
                 .matches(order -> order.netFilled() == 0);

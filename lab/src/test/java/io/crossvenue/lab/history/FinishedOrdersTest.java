@@ -173,26 +173,32 @@ class FinishedOrdersTest {
         routers = Routers.trading(1);
         trade(20);
         IntStream.range(0, 20).forEach(n -> traded.add(routers.trade("recent" + n, 1)));
-        Front.Page first = routers.ask(front -> front.allFinishedOrders(Cursor.START, 25));
+        Front.Page first = routers.ask(front -> front.allFinishedOrders(0, Cursor.START, 25));
         routers.leader().host.kill();
         routers.runFor(2_000);
-        Front.Page second = routers.ask(front -> front.allFinishedOrders(first.next(), 25));
+        Front.Page second = routers.ask(front -> front.allFinishedOrders(0, first.next(), 25));
 
         assertThat(Stream.concat(first.orders().stream(), second.orders().stream()))
                 .isEqualTo(traded);
     }
 
     @Test
-    void theHistoryCanBeEnteredAtAnyTime() {
+    void theHistorySinceATimeHasEveryLaterFillThoughAllClocksWentBack() {
         routers = Routers.trading(1);
-        trade(20);
+        for (long skewMillis : List.of(0L, 3_600_000L, -3_600_000L, 0L, -3_600_000L)) {
+            routers.nodes.forEach(node -> node.host.skewClock(skewMillis));
+            routers.leader().router.handOver(); // Each term's versions skip ahead.
+            routers.runFor(2_000);
+            IntStream.range(0, 4).forEach(n -> traded.add(routers.trade("o" + traded.size(), 1)));
+        }
+        routers.runFor(2_000);
 
-        for (int first = 0; first <= traded.size(); first++) {
-            long since = first == 0 ? 0 : traded.get(first - 1).updatedAtMicros() + 1;
-            Cursor from = routers.ask(front -> front.finishedSince(since));
+        for (int first = 0; first < traded.size(); first++) {
+            long since = traded.get(first).fills().get(0).tradedAtMicros();
 
-            assertThat(routers.ask(front -> front.allFinishedOrders(from, 100)).orders())
-                    .isEqualTo(traded.subList(first, traded.size()));
+            assertThat(routers.allPages((front, from) -> front.allFinishedOrders(since, from, 3)))
+                    .endsWith(traded.subList(first, traded.size()).toArray(Order[]::new))
+                    .hasSizeLessThanOrEqualTo(traded.size() - (first < 4 ? 0 : 4));
         }
     }
 
@@ -236,7 +242,7 @@ class FinishedOrdersTest {
         Order justFinished = routers.trade("moving", 1);
 
         leader.nextReadMillis = 2_000;
-        Front.Page page = routers.ask(front -> front.allFinishedOrders(Cursor.START, 10));
+        Front.Page page = routers.ask(front -> front.allFinishedOrders(0, Cursor.START, 10));
 
         assertThat(page.orders()).containsExactly(justFinished);
         assertThat(routers.count(RouterEvent.ARCHIVE_CHECK_REPEATED)).isPositive();
@@ -294,7 +300,7 @@ class FinishedOrdersTest {
             assertThat(byId).isEqualTo(order);
         }
         assertThat(routers.childrenAtVenue()).isEqualTo(traded.size());
-        assertThat(routers.allPages((front, from) -> front.allFinishedOrders(from, 7)))
+        assertThat(routers.allPages((front, from) -> front.allFinishedOrders(0, from, 7)))
                 .isEqualTo(traded);
         List<Order> oldestFirst = routers.allPages((front, from) -> front.orders(ANN.name(), false, from, 7));
         Collections.reverse(oldestFirst);

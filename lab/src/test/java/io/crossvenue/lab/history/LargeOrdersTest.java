@@ -30,7 +30,7 @@ class LargeOrdersTest {
     void listsAndStreamsComeInPagesThatALinkCanCarry() {
         List<String> ids = IntStream.range(0, ORDERS).mapToObj(this::fillInOnes).toList();
 
-        assertThat(routers.allPages((front, from) -> front.allFinishedOrders(from, 1_000)))
+        assertThat(routers.allPages((front, from) -> front.allFinishedOrders(0, from, 1_000)))
                 .extracting(Order::id)
                 .isEqualTo(ids);
         assertThat(routers.allPages((front, from) -> front.orders(ANN.name(), false, from, 1_000)))

@@ -272,7 +272,7 @@ class StoredFormatsTest {
         assertThat(desk.history().stream().skip(1).map(Revision::change)).isEqualTo(CHANGES);
         assertThat(((DeskChange.Together) desk.history().get(0).change()).changes())
                 .contains(config.settings(0).firstDesk().get());
-        assertThat(routers.allPages((front, from) -> front.allFinishedOrders(from, 10)))
+        assertThat(routers.allPages((front, from) -> front.allFinishedOrders(0, from, 10)))
                 .hasSize(FINISHED + 1);
         for (int n = 1; n <= FINISHED; n++) {
             Order order = routers.trade("o" + n, n);

@@ -20,15 +20,18 @@ final class ArchiveBatch {
     private final Tables tables;
     private final List<Change> changes = new ArrayList<>();
     private final Map<byte[], Holding> holdings = new TreeMap<>(Arrays::compareUnsigned);
+    private final TradeTimes tradeTimes;
 
     ArchiveBatch(Tables tables) {
         this.tables = tables;
+        tradeTimes = new TradeTimes(tables);
     }
 
     /** A corrected order's earlier rows stay in the series, since a peer that copies it needs them for its holdings. */
     void add(Order order, byte[] row) {
         byte[] version = Rows.version(order.version());
         changes.add(new Change(Table.SERIES, version, row));
+        tradeTimes.add(order);
         for (OrderKey key : order.keys()) {
             if (order.end() == null || !takenOver(key, order)) {
                 changes.add(new Change(Table.FILTERED, Rows.byKey(key), version));
@@ -70,7 +73,9 @@ final class ArchiveBatch {
         }
     }
 
-    void write(ArchivePosition position) {
+    void write(ArchivePosition before, ArchivePosition position) {
+        tradeTimes.writeTo(changes);
+        tradeTimes.remove(before.removedThrough(), position.removedThrough(), changes);
         holdings.forEach((key, holding) -> changes.add(new Change(Table.GENERAL, key, Codec.encode(holding))));
         changes.add(new Change(Table.GENERAL, Rows.MARKS, Codec.encode(position)));
         tables.write(changes);

@@ -43,6 +43,7 @@ public final class OrderStore implements FinishedOrders, AutoCloseable {
             byte[] saved = tables.get(Table.GENERAL, Rows.MARKS);
             position = saved == null ? ArchivePosition.NEW : Codec.decode(saved, ArchivePosition.class);
             Landmark.checkAndMove(tables, position);
+            TradeTimes.begin(tables, position);
             tables.sync(); // A process that was killed leaves writes that can be read, and could still be lost.
         } catch (RuntimeException e) {
             tables.close();
@@ -109,6 +110,11 @@ public final class OrderStore implements FinishedOrders, AutoCloseable {
     public List<Order> after(long afterVersion, int limit) {
         byte[] from = Rows.above(Rows.version(Math.max(afterVersion, position.removedThrough())));
         return list(Table.SERIES, from, END, limit, OrderRow::order);
+    }
+
+    @Override
+    public long skipTradedBefore(long afterVersion, long micros) {
+        return TradeTimes.skip(tables, position, afterVersion, micros);
     }
 
     @Override
@@ -209,7 +215,7 @@ public final class OrderStore implements FinishedOrders, AutoCloseable {
     }
 
     private synchronized void write(ArchiveBatch batch, ArchivePosition next) {
-        batch.write(next);
+        batch.write(position, next);
         position = next;
     }
 

@@ -1,12 +1,12 @@
 package io.crossvenue.router.archive;
 
-import java.nio.file.StandardCopyOption;
 import io.crossvenue.platform.Tables;
 import io.crossvenue.platform.Tables.Table;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;

@@ -11,6 +11,7 @@ final class Rows {
     static final byte[] FORMAT = {'f'};
     static final byte[] LANDMARK = {'l'};
     static final byte[] MARKS = {'m'};
+    static final byte[] TIMED_AFTER = {'s'};
     static final byte[] HOLDINGS_START = {'h'};
     static final byte[] HOLDINGS_END = {'h' + 1};
 
@@ -44,6 +45,15 @@ final class Rows {
 
     static byte[] holding(String trader, String contract) {
         return ("h" + trader + '\0' + contract).getBytes(UTF_8);
+    }
+
+    static byte[] tradeTime(long block) {
+        return numbered("w", block);
+    }
+
+    /** The number with which a key ends. */
+    static long numberIn(byte[] key) {
+        return ByteBuffer.wrap(key).getLong(key.length - Long.BYTES);
     }
 
     /** The lowest key above this one. */

@@ -54,8 +54,11 @@ public sealed interface Call {
     /** Orders with numbers below the one given, highest first. Answered with {@link Notice.Many}. */
     record Newest(String owner, boolean openOnly, long beforeNumber, int limit) implements Call {}
 
-    /** Finished orders with versions above the one given, lowest first. Answered with {@link Notice.Many}. */
-    record Finished(long afterVersion, int limit) implements Call {}
+    /**
+     * Finished orders with versions above the one given, lowest first. Unless the time is 0, those that have not traded
+     * since then may be left out. Answered with {@link Notice.Many}.
+     */
+    record Finished(long afterVersion, int limit, long tradedSinceMicros) implements Call {}
 
     /** Answered with {@link Notice.Changes}, again and again, until the link closes or the leader stops leading. */
     record Follow(String trader, long afterVersion) implements Call {

@@ -158,16 +158,8 @@ public final class ClusterFront implements Front {
     }
 
     @Override
-    public CompletableFuture<Page> allFinishedOrders(Cursor from, int limit) {
-        return page(from, 0, limit, after -> new Call.Finished(after, limit), Pages::finished);
-    }
-
-    @Override
-    public CompletableFuture<Cursor> finishedSince(long micros) {
-        List<CompletableFuture<Long>> versions = IntStream.range(0, shards.size())
-                .mapToObj(shard -> Seek.before(micros, after -> orders(shard, new Call.Finished(after, 1))))
-                .toList();
-        return map(Futures.all(versions), Cursor::new);
+    public CompletableFuture<Page> allFinishedOrders(long tradedSinceMicros, Cursor from, int limit) {
+        return page(from, 0, limit, after -> new Call.Finished(after, limit, tradedSinceMicros), Pages::finished);
     }
 
     @Override

@@ -72,11 +72,12 @@ public interface Front {
     /** Everyone's open orders, newest first. */
     CompletableFuture<Page> allOpenOrders(Cursor from, int limit);
 
-    /** Everyone's finished orders: up to {@code limit} from each shard, in the order in which they finished there. */
-    CompletableFuture<Page> allFinishedOrders(Cursor from, int limit);
-
-    /** Where {@link #allFinishedOrders} passes this time, by the shards' clocks. */
-    CompletableFuture<Cursor> finishedSince(long micros);
+    /**
+     * Everyone's finished orders: up to {@code limit} from each shard, in the order in which they finished there.
+     *
+     * @param tradedSinceMicros unless it is 0, orders with no fill or correction since then may be left out
+     */
+    CompletableFuture<Page> allFinishedOrders(long tradedSinceMicros, Cursor from, int limit);
 
     /**
      * Follows a trader's orders through any failover. From {@link Cursor#START} it begins with the open orders and those

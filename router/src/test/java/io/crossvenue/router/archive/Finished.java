@@ -50,11 +50,21 @@ public final class Finished {
         return TRADERS * (n / TRADERS) * (n / TRADERS + 1) / 2;
     }
 
+    /** The nth, with this version, and filled within 2 ms after the time. */
+    static Order filledAt(long n, long version, long micros) {
+        return order(n, version, new OrderKey("T0", "C0", "o" + n), Side.BUY, 1, micros, new Amendment[0]);
+    }
+
     /** With two children, a fill and six levels seen on arrival, like a typical order of the desk. */
     static Order order(long number, long version, OrderKey key, Side side, long size, Amendment... amendments) {
+        return order(number, version, key, side, size, 1_800_000_000_000_000L + number * 1_500, amendments);
+    }
+
+    static Order order(
+            long number, long version, OrderKey key, Side side, long size, long aboutMicros, Amendment[] amendments) {
         SplittableRandom random = new SplittableRandom(number);
         String id = IDS.of(number);
-        long now = 1_800_000_000_000_000L + number * 1_500 + random.nextInt(1_000);
+        long now = aboutMicros + random.nextInt(1_000);
         int price = 100 * random.nextInt(5, 90);
         Terms terms = new Terms(side, Outcome.YES, size, price + 300, TimeInForce.IOC, 0);
         List<Child> children = new ArrayList<>();

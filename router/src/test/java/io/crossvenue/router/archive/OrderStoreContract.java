@@ -16,6 +16,8 @@ import io.crossvenue.core.order.Side;
 import io.crossvenue.platform.Tables;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -38,6 +40,50 @@ abstract class OrderStoreContract {
     @AfterEach
     void close() {
         store.close();
+    }
+
+    @Test
+    void skippingByTimeMissesNoTradeWhateverTheClocksDid() {
+        SplittableRandom random = new SplittableRandom(1);
+        List<Order> orders = LongStream.rangeClosed(1, 200)
+                .mapToObj(n -> Finished.filledAt(n, n * 4_096, 1_000_000 * (100 + n + random.nextInt(-90, 90))))
+                .toList();
+        orders.forEach(order -> store.append(List.of(order)));
+        close();
+        open();
+
+        for (int round = 0; round < 500; round++) {
+            long after = 4_096L * random.nextInt(199) + random.nextInt(2);
+            long since = tradedAt(orders.get(random.nextInt(200))) + random.nextInt(2);
+            long skipped = store.skipTradedBefore(after, since);
+
+            assertThat(skipped).isGreaterThanOrEqualTo(after);
+            assertThat(orders)
+                    .filteredOn(order -> tradedAt(order) >= since || order.number() == 200)
+                    .noneMatch(order -> order.version() > after && order.version() <= skipped)
+                    .as("it stops within a block of such a trade, or of the end")
+                    .anyMatch(order -> Math.abs(order.version() - skipped) <= 16_384);
+        }
+    }
+
+    @Test
+    void ordersThatAnOlderReleaseStoredAreNeverSkippedByTime() {
+        store.append(List.of(Finished.filledAt(1, 100_000, 9_000_000)));
+        close();
+        try (Tables tables = tables(folder.resolve("archive"))) {
+            tables.write(List.of(
+                    new Tables.Change(Tables.Table.GENERAL, Rows.tradeTime(100_000 >> 14), null),
+                    new Tables.Change(Tables.Table.GENERAL, Rows.TIMED_AFTER, null)));
+        }
+        open();
+        store.append(List.of(Finished.filledAt(2, 200_000, 1_000_000), Finished.filledAt(3, 300_000, 9_000_000)));
+
+        assertThat(store.skipTradedBefore(0, 5_000_000)).isZero();
+        assertThat(store.skipTradedBefore(100_000, 5_000_000)).isBetween(200_000L, 299_999L);
+    }
+
+    private static long tradedAt(Order order) {
+        return order.fills().get(0).tradedAtMicros();
     }
 
     @Test

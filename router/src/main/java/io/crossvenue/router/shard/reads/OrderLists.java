@@ -6,6 +6,7 @@ import io.crossvenue.core.order.Order;
 import io.crossvenue.platform.Host;
 import io.crossvenue.replication.peer.Link;
 import io.crossvenue.router.RouterEvent;
+import io.crossvenue.router.archive.FinishedOrders;
 import io.crossvenue.router.archive.OrderPage;
 import io.crossvenue.router.call.Call;
 import io.crossvenue.router.call.Notice;
@@ -23,6 +24,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** A leader's pages and streams of orders, each drawn from the committed ledger and the archive together. */
@@ -65,15 +67,16 @@ public final class OrderLists {
     }
 
     public void finished(Caller caller, Call.Finished call) {
-        term.whenCommitted(() ->
-                lookup.read(caller, orders -> orders.after(call.afterVersion(), call.limit()), (stored, through) -> {
-                    Stream<Order> held = committed.orders().finished().stream()
-                            .filter(order -> order.version() > call.afterVersion());
-                    caller.tell(new Notice.Many(
-                            caller.id(),
-                            merge(held.iterator(), stored, BY_VERSION, call.limit())
-                                    .orders()));
-                }));
+        long since = call.tradedSinceMicros();
+        Function<FinishedOrders, List<Order>> read = orders -> orders.after(
+                since == 0 ? call.afterVersion() : orders.skipTradedBefore(call.afterVersion(), since), call.limit());
+        term.whenCommitted(() -> lookup.read(caller, read, (stored, through) -> {
+            Stream<Order> held =
+                    committed.orders().finished().stream().filter(order -> order.version() > call.afterVersion());
+            caller.tell(new Notice.Many(
+                    caller.id(),
+                    merge(held.iterator(), stored, BY_VERSION, call.limit()).orders()));
+        }));
     }
 
     public void follow(Caller caller, Call.Follow call) {
