@@ -75,6 +75,18 @@ groups:
         annotations:
           summary: "{{ $labels.venue }} has no order session or no live feed, so orders go to the others."
 
+      - alert: VenueSessionUnsteady
+        expr: increase(crossvenue_events_total{event="RouterEvent.VENUE_SESSION_UNSTEADY"}[2m]) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} keeps losing a venue's session, perhaps to a second cluster. 'crossvenue admin health' names the venue."
+
+      - alert: AnotherClustersOrders
+        expr: increase(crossvenue_events_total{event="RouterEvent.FOREIGN_CHILD_LISTED"}[10m]) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "A venue has live orders of another cluster, which no kill switch here reaches. 'crossvenue admin health' names them."
+
       - alert: KillSwitchOn
         expr: max by (scope) (crossvenue_kill_switches) > 0
         labels: {severity: info}

@@ -3,11 +3,13 @@ package io.crossvenue.lab.history;
 import static io.crossvenue.lab.history.Routers.buy;
 import static io.crossvenue.lab.history.Routers.key;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 
 import io.crossvenue.core.RoutingEvent;
 import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildState;
+import io.crossvenue.core.order.Note;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.router.RouterEvent;
 import io.crossvenue.venue.config.Fault;
@@ -59,6 +61,49 @@ class VenueSessionsTest {
         assertThat(routers.venue.stats().orderConnections())
                 .as("after a steady session")
                 .isOne();
+    }
+
+    @Test
+    void aSessionThatKeepsBeingDisplacedRaisesOneAlert() {
+        Routers routers = Routers.trading(1);
+
+        displace(routers, 4);
+        routers.runFor(31_000);
+        displace(routers, 4);
+        assertThat(alerts(routers)).isEmpty();
+
+        displace(routers, 20);
+        assertThat(alerts(routers))
+                .singleElement(STRING)
+                .contains("alder has lost its order session 5 times", "replaced by a newer logon", "Another cluster");
+    }
+
+    @Test
+    void aLiveChildOfAnEarlierClusterRaisesOneAlertAndStopsNothing() {
+        Routers routers = Routers.trading(1);
+        routers.rest("own");
+
+        Stranger.rest(routers, "AAAAAAAA001-1");
+        routers.runFor(35_000);
+
+        assertThat(alerts(routers))
+                .singleElement(STRING)
+                .contains("alder has 1 live order that another cluster placed", "AAAAAAAA001-1 (buy C0, live");
+        assertThat(routers.liveAtVenue()).isEqualTo(2);
+        assertThat(routers.trade("after", 100).filled()).isEqualTo(100);
+    }
+
+    private static void displace(Routers routers, int times) {
+        for (int i = 0; i < times; i++) {
+            Stranger.logOn(routers);
+            routers.runFor(300);
+        }
+    }
+
+    private static List<String> alerts(Routers routers) {
+        return routers.ask(front -> front.health(0)).alerts().stream()
+                .map(Note::text)
+                .toList();
     }
 
     @ParameterizedTest

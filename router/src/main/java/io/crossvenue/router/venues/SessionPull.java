@@ -62,7 +62,7 @@ public final class SessionPull implements MassStatus.Reader {
         gateway = new Gateway(venue, shards, 0, time, new QueryTiming() {}, new QueryPace(), new NoLedger());
         patienceEndsNs = time.nowNs() + LOGON_NS;
         gateway.massStatus().read(this);
-        session = new VenueSession(host, time, gateway, dial, this::redial);
+        session = new VenueSession(host, time, gateway, dial, this::redial, alert -> {});
         watch();
     }
 

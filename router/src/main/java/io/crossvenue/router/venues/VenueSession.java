@@ -8,7 +8,6 @@ import io.crossvenue.core.venue.CorrectionPage;
 import io.crossvenue.core.venue.StatusPage;
 import io.crossvenue.core.venue.VenueReport;
 import io.crossvenue.platform.Host;
-import io.crossvenue.router.RouterEvent;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.slf4j.Logger;
@@ -31,6 +30,7 @@ public final class VenueSession {
     private final Gateway gateway;
     private final Function<OrderSession.Listener, OrderSession> dial;
     private final Consumer<Runnable> ifStillLeading;
+    private final SessionLosses losses;
     private Logon current;
     private long redialNs = REDIAL_FIRST_NS;
     private long afterBriefSessionNs = REDIAL_FIRST_NS;
@@ -41,12 +41,14 @@ public final class VenueSession {
             Time time,
             Gateway gateway,
             Function<OrderSession.Listener, OrderSession> dial,
-            Consumer<Runnable> ifStillLeading) {
+            Consumer<Runnable> ifStillLeading,
+            Consumer<String> alert) {
         this.host = host;
         this.time = time;
         this.gateway = gateway;
         this.dial = dial;
         this.ifStillLeading = ifStillLeading;
+        losses = new SessionLosses(host, time, alert);
         current = new Logon();
     }
 
@@ -130,9 +132,9 @@ public final class VenueSession {
             if (gateway.loggedOn()) {
                 delayNs = time.nowNs() - loggedOnNs < BRIEF_NS ? afterBriefSessionNs : REDIAL_FIRST_NS;
                 afterBriefSessionNs = Math.min(2 * delayNs, AFTER_BRIEF_MAX_NS);
-                host.count(RouterEvent.VENUE_SESSION_LOST);
                 LOG.warn("Lost the order session with {} ({}); its children stay reserved", venue, why);
                 gateway.disconnected();
+                losses.add(why);
             } else if (redialNs == REDIAL_FIRST_NS) {
                 LOG.warn("Cannot log on to {} ({}); trying again", venue, why);
             }

@@ -63,7 +63,11 @@ public final class HistoryCheck {
             String name = venue.terms().name();
             if (committed.desk().venue(name) != null && !audits.containsKey(name)) {
                 VenueAudit audit = new VenueAudit(
-                        term, lookup, name, context.settings().archive().retentionMillis());
+                        context.host(),
+                        term,
+                        lookup,
+                        name,
+                        context.settings().archive().retentionMillis());
                 audits.put(name, audit);
                 audit.start();
             }

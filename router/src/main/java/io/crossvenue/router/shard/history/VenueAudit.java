@@ -52,6 +52,7 @@ final class VenueAudit implements MassStatus.Reader {
     private final long lastNumberBeforeTerm;
     private final UnknownChildren unknown = UnknownChildren.forgotten();
     private final UnknownChildren leftOver = UnknownChildren.leftOver();
+    private final ForeignChildren foreign;
     private Time.Alarm next = Time.Alarm.NONE;
     private boolean reading;
     private boolean hurried;
@@ -66,13 +67,14 @@ final class VenueAudit implements MassStatus.Reader {
         FORGOTTEN
     }
 
-    VenueAudit(LeaderTerm term, ArchiveLookup lookup, String venue, long retentionMillis) {
+    VenueAudit(Host host, LeaderTerm term, ArchiveLookup lookup, String venue, long retentionMillis) {
         this.term = term;
         this.lookup = lookup;
         this.venue = venue;
         gateway = term.leader.gateway(venue);
         keptMicros = retentionMillis * 1_000 - MARGIN_MICROS;
         lastNumberBeforeTerm = ahead().lastNumber();
+        foreign = new ForeignChildren(host, ahead().ids().cluster(), text -> term.alert(venue, text));
     }
 
     /** A new leader that has no reason to doubt its log first gets trading going again. */
@@ -120,6 +122,7 @@ final class VenueAudit implements MassStatus.Reader {
     @Override
     public void page(List<ListedChild> children, Runnable nextPage) {
         pages++;
+        foreign.page(children);
         Runnable goOn = () -> term.after(urgent() ? 0 : BETWEEN_PAGES_NS, nextPage);
         List<ListedChild> absent = new ArrayList<>();
         List<ListedChild> evicted = new ArrayList<>();
@@ -164,6 +167,7 @@ final class VenueAudit implements MassStatus.Reader {
     @Override
     public void ended(long asOfMicros, boolean current) {
         reading = false;
+        foreign.endList();
         boolean anyOpen = unknown.anyOpen() || leftOver.anyOpen();
         for (String news : List.of(unknown.endList(), leftOver.endList())) {
             if (!news.isEmpty()) {

@@ -4,6 +4,7 @@ import io.crossvenue.core.RoutingEvent;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.lead.Leader;
+import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.ledger.CommandBatch;
 import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.market.Market;
@@ -86,9 +87,15 @@ public final class LeaderTerm implements Leader.Listener, Time {
                                 this,
                                 leader.gateway(name),
                                 context.dialer(loop, shard, venue),
-                                task -> replica.confirmLeader(number, whileLeading(task))));
+                                task -> replica.confirmLeader(number, whileLeading(task)),
+                                text -> alert(name, text)));
             }
         }
+    }
+
+    /** Raises an alert that begins with the venue's name. */
+    public void alert(String venue, String text) {
+        leader.propose(new Command.Alert(venue, venue + " " + text));
     }
 
     @Override
