@@ -31,6 +31,9 @@ final class ChildWatch {
     /** Its resting size may have changed without our hearing, so it needs an answer although it was acknowledged. */
     boolean doubted;
 
+    /** Its query waits for a connection or for its turn, so the time until the next one starts only when it has left. */
+    boolean asleep;
+
     long proposedNs;
     long writtenNs = NEVER;
     long firstHeardNs = NEVER;

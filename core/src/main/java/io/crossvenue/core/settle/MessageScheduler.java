@@ -3,18 +3,20 @@ package io.crossvenue.core.settle;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.desk.VenueTerms;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps one shard's messages to a venue within its share of the venue's limits. Cancels go first, then urgent queries,
  * then new children, then sweeps. A page of a mass status is a query of either kind. A child waits in each queue at most
- * once, which bounds them.
+ * once, which bounds them. Whatever the limits, a long queue leaves in turns, and only as fast as the connection drains.
  */
 final class MessageScheduler {
     /** The venue's bucket and ours see a message at different times, so we stay a little inside it. */
@@ -30,11 +32,19 @@ final class MessageScheduler {
     private static final double KEPT_FROM_SWEEPS = 0.3;
     private static final long RETRY_NS = 5 * Time.MILLIS;
 
+    /** Cancels and queries in each {@link #RETRY_NS}, so that the thread reads the replies in between. */
+    private static final int PER_TURN = 1_000;
+
+    /** Children that wait for a slow commit are all written at once when it comes. */
+    private static final int UNWRITTEN_MAX = 4_000;
+
     private final Time time;
     private final VenueHealth health;
+    private final BooleanSupplier backlogged;
     private final TokenBucket trickle;
     private final Consumer<ChildWatch> sendCancel;
     private final Consumer<ChildWatch> sendQuery;
+    private final Set<ChildWatch> unwritten = new HashSet<>();
     private final Set<ChildWatch> cancels = new LinkedHashSet<>();
     private final Set<ChildWatch> urgent = new LinkedHashSet<>();
     private final Set<ChildWatch> sweeps = new LinkedHashSet<>();
@@ -51,16 +61,21 @@ final class MessageScheduler {
     private LearnedLimit messages;
     private LearnedLimit queries;
     private boolean retrying;
+    private long turnStartNs;
+    private int sentInTurn;
 
     MessageScheduler(
             Time time,
             VenueTerms venue,
             int shards,
             VenueHealth health,
+            BooleanSupplier backlogged,
             Consumer<ChildWatch> sendCancel,
             Consumer<ChildWatch> sendQuery) {
         this.time = time;
         this.health = health;
+        this.backlogged = backlogged;
+        turnStartNs = time.nowNs();
         trickle = new TokenBucket(TRICKLE_PER_SEC, 1, 1, time.nowNs());
         this.sendCancel = sendCancel;
         this.sendQuery = sendQuery;
@@ -75,7 +90,11 @@ final class MessageScheduler {
 
     /** Any child may need queries, so none is sent while those already waiting would take over a second to ask. */
     boolean roomForChild() {
-        return cancels.isEmpty() && urgent.size() <= queries.perSec() && messages.has(KEPT_FROM_CHILDREN, time.nowNs());
+        return cancels.isEmpty()
+                && unwritten.size() < UNWRITTEN_MAX
+                && !backlogged.getAsBoolean()
+                && urgent.size() <= queries.perSec()
+                && messages.has(KEPT_FROM_CHILDREN, time.nowNs());
     }
 
     /** Whether queries are so plentiful that some may be spent on a hunch. */
@@ -88,8 +107,13 @@ final class MessageScheduler {
         return (messages.lowered() || queries.lowered()) && !roomToSpare();
     }
 
-    void childProposed() {
+    void childProposed(ChildWatch watch) {
         messages.take();
+        unwritten.add(watch);
+    }
+
+    void childWritten(ChildWatch watch) {
+        unwritten.remove(watch);
     }
 
     void cancel(ChildWatch watch) {
@@ -127,12 +151,17 @@ final class MessageScheduler {
         pump();
     }
 
+    boolean waitsToAsk(ChildWatch watch) {
+        return urgent.contains(watch);
+    }
+
     void sweep(ChildWatch watch) {
         sweeps.add(watch);
         pump();
     }
 
     void forget(ChildWatch watch) {
+        unwritten.remove(watch);
         cancels.remove(watch);
         urgent.remove(watch);
         sweeps.remove(watch);
@@ -153,12 +182,12 @@ final class MessageScheduler {
 
     private void pump() {
         long now = time.nowNs();
-        while (!cancels.isEmpty() && messages.has(0, now)) {
-            messages.take();
+        while (!cancels.isEmpty() && roomForMessage(0, now)) {
+            takeMessage();
             sendCancel.accept(first(cancels));
         }
-        while (!strayCancels.isEmpty() && messages.has(0, now)) {
-            messages.take();
+        while (!strayCancels.isEmpty() && roomForMessage(0, now)) {
+            takeMessage();
             first(strayCancels.values()).run();
         }
         Runnable sendPage = page;
@@ -201,15 +230,28 @@ final class MessageScheduler {
 
     private boolean takeQuery(double kept, long now) {
         boolean behind = health.silent() || health.queriesUnread() > UNREAD_SEC * queries.perSec();
-        boolean room = messages.has(kept, now) && queries.has(kept, now) && (!behind || trickle.has(0, now));
+        boolean room = roomForMessage(kept, now) && queries.has(kept, now) && (!behind || trickle.has(0, now));
         if (room) {
             if (behind) {
                 trickle.take();
             }
-            messages.take();
+            takeMessage();
             queries.take();
         }
         return room;
+    }
+
+    private boolean roomForMessage(double kept, long now) {
+        if (now - turnStartNs >= RETRY_NS) {
+            turnStartNs = now;
+            sentInTurn = 0;
+        }
+        return sentInTurn < PER_TURN && messages.has(kept, now) && !backlogged.getAsBoolean();
+    }
+
+    private void takeMessage() {
+        sentInTurn++;
+        messages.take();
     }
 
     private LearnedLimit bucket(int perSec, int shards) {

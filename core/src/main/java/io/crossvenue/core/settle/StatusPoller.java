@@ -31,6 +31,9 @@ final class StatusPoller {
     private static final int SWEPT_PER_TURN = 500;
     private static final long DOUBT_AGE_NS = 500 * Time.MILLIS;
 
+    /** How seldom the order of a stuck child is looked at while its query cannot leave. */
+    private static final long SLEEP_NS = 5_000 * Time.MILLIS;
+
     final VenueTiming timing = new VenueTiming();
     final VenueHealth health;
     final ChildOutcomes outcomes;
@@ -65,7 +68,14 @@ final class StatusPoller {
         this.listener = listener;
         health = new VenueHealth(time, timing);
         outcomes = new ChildOutcomes(time, timing);
-        scheduler = new MessageScheduler(time, venue, shards, health, this::sendCancel, this::sendQuery);
+        scheduler = new MessageScheduler(
+                time,
+                venue,
+                shards,
+                health,
+                () -> session != null && session.backlogged(),
+                this::sendCancel,
+                this::sendQuery);
         // An answer to an earlier leader's query can then never pass for an answer to ours.
         nextQueryId = (term << 36) + 1;
     }
@@ -97,11 +107,12 @@ final class StatusPoller {
     /** Nothing is said of the child until it has been {@link #written}. */
     void proposed(ChildWatch watch) {
         watches.put(watch.venueOrder.childId(), watch);
-        scheduler.childProposed();
+        scheduler.childProposed(watch);
     }
 
     void written(ChildWatch watch) {
         watch.writtenNs = time.nowNs();
+        scheduler.childWritten(watch);
         health.sent();
         outcomes.written(watch);
         pace.childSent();
@@ -214,13 +225,20 @@ final class StatusPoller {
     }
 
     void askNow(ChildWatch watch) {
+        watch.asleep = false;
         if (session != null) {
             scheduler.ask(watch);
         }
-        if (watch.waitedNs(time.nowNs()) >= Gateway.STUCK_NS) {
+        long untilStuckNs = Gateway.STUCK_NS - Math.max(0, watch.waitedNs(time.nowNs()));
+        if (untilStuckNs <= 0) {
             listener.waitChanged(watch.order);
         }
-        await(watch, session == null ? Gateway.STUCK_NS / 4 : queryTiming.askAgainNs(timing, watch.asked));
+        watch.asleep = session == null || scheduler.waitsToAsk(watch);
+        if (watch.asleep) {
+            await(watch, untilStuckNs > 0 ? untilStuckNs : SLEEP_NS);
+        } else {
+            await(watch, queryTiming.askAgainNs(timing, watch.asked));
+        }
     }
 
     long newQueryId() {
@@ -273,7 +291,10 @@ final class StatusPoller {
         if (watch.waitingSinceNs == ChildWatch.NEVER) {
             watch.doubted = true;
             await(watch, queryTiming.firstAskNs(timing, QueryTiming.NO_HURRY));
+        } else if (watch.asleep) {
+            await(watch, queryTiming.askAgainNs(timing, watch.asked));
         }
+        watch.asleep = false;
     }
 
     /** How long to wait for a report that should come within a round trip. */

@@ -12,6 +12,7 @@ final class ManualTime implements Time {
     private final TreeMap<Long, Deque<Runnable[]>> alarms = new TreeMap<>();
     private long nowNs;
     long skewMicros;
+    int alarmsSet;
 
     @Override
     public long nowNs() {
@@ -29,6 +30,7 @@ final class ManualTime implements Time {
 
     @Override
     public Alarm after(long delayNs, Runnable task) {
+        alarmsSet++;
         Runnable[] slot = {task};
         alarms.computeIfAbsent(nowNs + delayNs, at -> new ArrayDeque<>()).add(slot);
         return () -> slot[0] = () -> {};

@@ -19,6 +19,7 @@ final class ScriptedVenue {
     final String name;
     Guarantees guarantees = Guarantees.ALL;
     String fence = "";
+    boolean backlogged;
     final List<VenueOrder> orders = new ArrayList<>();
     final List<VenueOrder> cancels = new ArrayList<>();
     final List<Long> queries = new ArrayList<>();
@@ -53,6 +54,11 @@ final class ScriptedVenue {
                             @Override
                             public String fence() {
                                 return fence;
+                            }
+
+                            @Override
+                            public boolean backlogged() {
+                                return backlogged;
                             }
 
                             @Override
@@ -115,6 +121,10 @@ final class ScriptedVenue {
     void reports(ChildState state, long filled, Execution... fills) {
         says(new VenueReport.Found(
                 child().childId(), now(), 0, now(), state, filled, List.of(fills), Trouble.NONE, ""));
+    }
+
+    void acknowledges(String childId) {
+        says(new VenueReport.Found(childId, now(), 0, now(), ChildState.WORKING, 0, List.of(), Trouble.NONE, ""));
     }
 
     void answers(ChildState state, long filled, Execution... fills) {

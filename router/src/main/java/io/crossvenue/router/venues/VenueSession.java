@@ -25,7 +25,6 @@ public final class VenueSession {
 
     private static final Logger LOG = LoggerFactory.getLogger(VenueSession.class);
 
-    private final Host host;
     private final Time time;
     private final Gateway gateway;
     private final Function<OrderSession.Listener, OrderSession> dial;
@@ -43,7 +42,6 @@ public final class VenueSession {
             Function<OrderSession.Listener, OrderSession> dial,
             Consumer<Runnable> ifStillLeading,
             Consumer<String> alert) {
-        this.host = host;
         this.time = time;
         this.gateway = gateway;
         this.dial = dial;

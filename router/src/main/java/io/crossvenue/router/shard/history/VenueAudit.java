@@ -11,6 +11,7 @@ import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.core.settle.Gateway;
 import io.crossvenue.core.settle.MassStatus;
 import io.crossvenue.core.venue.ListedChild;
+import io.crossvenue.platform.Host;
 import io.crossvenue.router.archive.FinishedOrders;
 import io.crossvenue.router.shard.leader.ArchiveLookup;
 import io.crossvenue.router.shard.leader.LeaderTerm;
