@@ -61,7 +61,7 @@
  * @property {string | null} averageNetPrice
  * @property {(Level & {fee: string})[]} children
  *
- * @typedef {Split & Comparison} Quote
+ * @typedef {Split & Comparison & {reason?: string}} Quote
  * @typedef {Comparison & {order: Order, seen: Level[], history: Step[]}} Explanation
  * @typedef {{at: string, event: string, childId?: string, text: string}} Step
  *

@@ -7,7 +7,7 @@ import { count, duration, money, price } from "../ui/format.js";
 import { redraw } from "../ui/redraw.js";
 import { figures, table } from "../ui/table.js";
 import { splitBar, venueLabel } from "../ui/venues.js";
-import { passedOverSentence, savingSentence } from "./words.js";
+import { passedOverSentence, savingSentence, shortfallSentence } from "./words.js";
 
 /** @typedef {import("../net/types.js").Quote} Quote */
 /** @typedef {import("../net/types.js").Terms} Terms */
@@ -52,7 +52,7 @@ function describe(quote, terms) {
   const left = terms.size - quote.filled;
   const passedOver = tag("p.faint", passedOverSentence(quote));
   if (quote.filled === 0)
-    return [tag("p.empty", `No venue has free size within this limit. The order would ${fate}.`), passedOver];
+    return [tag("p.empty", `${shortfallSentence(quote)} The order would ${fate}.`), passedOver];
   return [
     figures([
       ["Fills now", count(quote.filled)],

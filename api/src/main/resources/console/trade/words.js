@@ -21,6 +21,12 @@ const REASONS = {
   trader: "A cancel was asked for.",
   operator: "An operator cancelled it.",
   "no-liquidity": "No venue showed more free size within the limit.",
+  "own-order-ahead": "The size within the limit is the desk's own, or behind the desk's own order.",
+  "venues-left-out": "The size within the limit is on venues that the order leaves out.",
+  "venues-halted": "The venues that it needs have halted.",
+  "venue-unavailable": "The size within the limit is on a venue that cannot be used.",
+  "listing-terms": "A fee, tick or least size rules out the size within the limit.",
+  "cancel-awaits-halted-venue": "It is being cancelled, but a child rests on a venue that has halted.",
   "no-venue": "No venue could be reached.",
   "child-cap": "It reached its cap on children.",
   "kill-switch": "A kill switch was turned on.",
@@ -40,6 +46,9 @@ const HOLDS = {
   "venues-rejecting": "its venues keep rejecting its children",
   "below-min-size": "its venues rest nothing this small",
   "no-price": "no price is both within its limit and short of the other side",
+  "venues-busy": "its venues are logging on, or at their message limits",
+  "child-unanswered": "a venue has not answered for a child",
+  "on-halted-venue": "a child rests on a venue that has halted",
 };
 
 /** @type {Record<string, string>} */
@@ -50,6 +59,7 @@ const PASSED_OVER = {
   halted: "halted",
   "no-contact": "out of reach",
   "own-order-ahead": "behind the desk's own order",
+  "own-order": "the desk's own order",
   claimed: "other orders are taking it",
   terms: "its fee, tick or least size rules it out",
 };
@@ -104,13 +114,19 @@ export function standing(order) {
   if (reason && HOLDS[reason] && (status === "working" || status === "paused")) {
     return `Held, because ${HOLDS[reason]}. It goes on by itself when that changes.`;
   }
+  if (reason === "child-cap" && status === "paused") {
+    return "It is at its cap on children. Amend it, or ask an operator to resume it.";
+  }
   if (reason) {
     const pending = ` It has not ended: up to ${count(size - filled)} more may fill until its venues confirm.`;
     return (REASONS[reason] ?? reason) + (isOpen(order) ? pending : "");
   }
-  if (status === "paused") return "A venue has not answered for a child, or the order is at its cap on children.";
   return amending ? `Changing to ${count(amending.size)} at ${amending.limit} once its open children allow.` : "";
 }
+
+/** Why a quote would fill nothing. @param {import("../net/types.js").Quote} quote */
+export const shortfallSentence = ({ reason = "no-liquidity" }) =>
+  reason === "no-liquidity" ? "No venue has free size within this limit." : (REASONS[reason] ?? reason);
 
 /** Size within the limit that an order does not use, and why; else "". @param {import("../net/types.js").Comparison} comparison */
 export function passedOverSentence({ passedOver }) {
@@ -126,7 +142,7 @@ export function passedOverSentence({ passedOver }) {
  * @param {string} worse the verb for a loss
  */
 export function savingSentence({ bestSingleVenue: best, saving }, better, worse) {
-  if (!best) return "No single venue had size within the limit.";
+  if (!best) return "No single venue had size that the order could use.";
   const rival = `${best.venue} alone (${count(best.size)} within the limit).`;
   if (Math.abs(micros(saving)) < 5000) return `Same as ${rival}`;
   const amount = money(saving.replace("-", ""));

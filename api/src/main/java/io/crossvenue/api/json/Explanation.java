@@ -129,6 +129,11 @@ public final class Explanation {
             case TRADER -> "a cancel was asked for";
             case OPERATOR -> "an operator cancelled it";
             case NO_LIQUIDITY -> "no venue showed more free size within the limit";
+            case OWN_ORDER_AHEAD -> "the size within the limit was the desk's own, or behind the desk's own order";
+            case VENUES_LEFT_OUT -> "the size within the limit was on venues that the order leaves out";
+            case VENUES_HALTED -> "the venues that it needed had halted";
+            case VENUE_UNAVAILABLE -> "the size within the limit was on a venue that could not be used";
+            case LISTING_TERMS -> "a fee, tick or least size ruled out the size within the limit";
             case NO_VENUE -> "no venue could be reached";
             case CHILD_CAP -> "it reached its cap on children";
             case TIME_UP -> "it had worked for as long as it may";

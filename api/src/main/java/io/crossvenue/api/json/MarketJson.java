@@ -3,6 +3,7 @@ package io.crossvenue.api.json;
 import io.crossvenue.core.order.Arrival;
 import io.crossvenue.core.order.Level;
 import io.crossvenue.core.order.Outcome;
+import io.crossvenue.core.order.PassedOver;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.plan.MergedBook;
@@ -40,6 +41,9 @@ public final class MarketJson {
                     quote.legs().stream().mapToLong(Quote.Leg::surplusMicros).sum();
             OrderJson.asked(out, contract, terms);
             OrderJson.result(out, filled, fees, average(total, filled));
+            if (filled < terms.size() && !terms.options().postOnly()) {
+                out.word("reason", PassedOver.shortfall(quote.arrival().passedOver()));
+            }
             out.money("total", total)
                     .list(
                             "children",

@@ -77,10 +77,12 @@ public final class OrderJson {
                 .time("enterBy", order.terms().options().enterByMicros())
                 .word("status", order.status());
         Stop stop = order.stop();
-        if (stop != null && order.status() != Status.FILLED) {
-            out.word("reason", stop);
-        } else if (order.hold() != null) {
+        if (order.hold() != null) {
             out.word("reason", order.hold());
+        } else if (stop != null && order.status() != Status.FILLED) {
+            out.word("reason", stop);
+        } else if (order.unanswered()) {
+            out.text("reason", "child-unanswered");
         }
         Terms amending = order.amending();
         if (amending != null) {

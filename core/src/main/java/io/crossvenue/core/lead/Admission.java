@@ -3,9 +3,13 @@ package io.crossvenue.core.lead;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.Refusal.Kind;
 import io.crossvenue.core.Time;
+import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.market.Book;
+import io.crossvenue.core.market.Market;
 import io.crossvenue.core.money.Dollars;
+import io.crossvenue.core.order.Amendment;
+import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Terms;
@@ -29,6 +33,9 @@ final class Admission {
 
     /** Past this many orders waiting for a venue, a lack of messages is no passing thing. */
     static final int WAITING_ORDERS_MAX = 200;
+
+    /** An amendment is refused unless the order has room for this many more children, so that it can be carried out. */
+    private static final int CHILDREN_FOR_AN_AMENDMENT = 100;
 
     private final Ledger ledger;
     private final Liquidity liquidity;
@@ -54,8 +61,11 @@ final class Admission {
         if (ledger.orders().finished().size() >= FINISHED_ORDERS_MAX) {
             throw new Refusal(Kind.UNAVAILABLE, "this shard's archive of finished orders is behind");
         }
-        if (liquidity.closed(key.contract())) {
-            throw new Refusal(Kind.NOT_ALLOWED, "contract " + key.contract() + " is closed");
+        if (Market.closed(books)) {
+            throw new Refusal(
+                    Kind.NOT_ALLOWED,
+                    "contract " + key.contract() + " is closed"
+                            + (terms.options().venues().isEmpty() ? "" : " on the chosen venues"));
         }
         if (books.stream().allMatch(book -> book.state() == Book.State.UNLISTED)) {
             throw new Refusal(
@@ -73,6 +83,19 @@ final class Admission {
         distance(key, terms);
     }
 
+    void amend(Order order, Amendment amendment) {
+        rate(order.key().trader());
+        if (order.children().size() > Limits.CHILDREN_MAX - CHILDREN_FOR_AN_AMENDMENT) {
+            throw new Refusal(
+                    Kind.CONFLICT,
+                    "the order has had nearly " + Limits.CHILDREN_MAX
+                            + " children, which is all that it may; cancel it and send a new one");
+        }
+        if (amendment.setsLimit()) {
+            distance(order.key(), amendment.applyTo(order.terms()));
+        }
+    }
+
     List<Book> booksOf(String contract, Terms terms) {
         if (ledger.desk().contract(contract) == null) {
             throw new Refusal(Kind.INVALID, "unknown contract '" + contract + "'");
@@ -83,7 +106,7 @@ final class Admission {
         return liquidity.books(contract, terms);
     }
 
-    void rate(String trader) {
+    private void rate(String trader) {
         int perSec = ledger.desk().limitsOf(trader).messagesPerSec();
         if (perSec == 0) {
             return;
@@ -118,7 +141,13 @@ final class Admission {
     }
 
     private Stream<Long> costs(OrderKey key, Terms terms, Side taker) {
-        return liquidity.books(key.contract()).stream()
+        List<Book> books = liquidity.books(key.contract());
+        // A halted venue's frozen prices are the market only while no other venue trades the contract.
+        boolean live = books.stream()
+                .anyMatch(
+                        book -> book.state() == Book.State.OPEN && !book.feed().halted());
+        return books.stream()
+                .filter(book -> !live || !book.feed().halted())
                 .map(book -> liquidity.othersBest(book, terms.outcome(), taker, price -> true))
                 .filter(Objects::nonNull)
                 .map(level -> terms.side().cost(level.price()));

@@ -18,7 +18,8 @@ final class ChildEnds {
     private final Proposals proposals;
     private final Liquidity liquidity;
     private final OrderScheduler scheduler;
-    private final RestingPlacement resting;
+    private final Holds holds;
+    private final ReservedPrices reserved;
     private final SteppingAside aside;
     private final Time time;
 
@@ -26,13 +27,15 @@ final class ChildEnds {
             Proposals proposals,
             Liquidity liquidity,
             OrderScheduler scheduler,
-            RestingPlacement resting,
+            Holds holds,
+            ReservedPrices reserved,
             SteppingAside aside,
             Time time) {
         this.proposals = proposals;
         this.liquidity = liquidity;
         this.scheduler = scheduler;
-        this.resting = resting;
+        this.holds = holds;
+        this.reserved = reserved;
         this.aside = aside;
         this.time = time;
     }
@@ -61,7 +64,7 @@ final class ChildEnds {
             work.backoff.failed(child.venue(), time.nowNs());
         } else if (child.state() != ChildState.ABANDONED) {
             work.backoff.taken(child.venue());
-            scheduler.release(order, work);
+            holds.release(order, work);
         }
         if (order.stop() != null) {
             return;
@@ -70,8 +73,8 @@ final class ChildEnds {
         if (OrderWork.patient(order.terms()) && (refused || dropped || child.state() == ChildState.ABANDONED)) {
             proposals.propose(new Command.Spare(order.number(), ""));
         }
-        if (withdrawn) {
-            resting.reserve(order, work, child);
+        if (withdrawn || (asked && child.intent().resting() && child.state() == ChildState.ABANDONED)) {
+            reserved.reserve(order, work, child);
         }
     }
 

@@ -15,6 +15,8 @@ import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.plan.Offer;
 import io.crossvenue.core.plan.Planner;
 import io.crossvenue.core.settle.Availability;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -31,13 +33,15 @@ final class ChildRecalls {
     private static final long DWELL_MICROS = 500_000;
 
     private static final int CHILDREN_PER_DWELL = 20;
+    /** How long free size waits for a child that an amendment has recalled. */
+    static final long REGROUP_MICROS = 100_000;
 
     private final Proposals proposals;
     private final Liquidity liquidity;
     private final OrderScheduler scheduler;
     private final RestingPlacement resting;
+    private final ReservedPrices reserved;
     private final SteppingAside aside;
-    private final Time time;
     private final Consumer<RoutingEvent> events;
 
     ChildRecalls(
@@ -45,40 +49,96 @@ final class ChildRecalls {
             Liquidity liquidity,
             OrderScheduler scheduler,
             RestingPlacement resting,
+            ReservedPrices reserved,
             SteppingAside aside,
-            Time time,
             Consumer<RoutingEvent> events) {
         this.proposals = proposals;
         this.liquidity = liquidity;
         this.scheduler = scheduler;
         this.resting = resting;
+        this.reserved = reserved;
         this.aside = aside;
-        this.time = time;
         this.events = events;
+    }
+
+    /** Puts the order's amendment in force, or else fetches back the children that would break it, and no others. */
+    void amend(Order order, Terms wanted) {
+        List<Child> unsettled =
+                order.children().stream().filter(child -> !child.settled()).toList();
+        boolean timid = wanted.side().cost(wanted.limit() - order.terms().limit()) < 0;
+        List<Child> breaking = unsettled.stream()
+                .filter(child -> timid && !resting.keepsLimit(order, wanted, child))
+                .toList();
+        if (breaking.isEmpty() && proposals.propose(new Command.EnactAmendment(order.number()))) {
+            return;
+        }
+        long excess = order.reserved() - wanted.size();
+        List<Child> staying = new ArrayList<>();
+        for (Child child : unsettled) {
+            // If the size fits and no child seems to break the limit, the ledger has judged otherwise.
+            if (rests(child)
+                    && (breaking.contains(child) || (breaking.isEmpty() && order.reserved() <= wanted.size()))) {
+                liquidity.gateway(child).cancel(child.id());
+            }
+            if (comingBack(child)) {
+                excess -= child.atRisk();
+            } else if (rests(child)) {
+                staying.add(0, child);
+            }
+        }
+        // The newest has the least of a place to lose, but one whose venue cannot cancel now comes last.
+        staying.sort(Comparator.comparing(child -> !reachable(order, child)));
+        for (int i = 0; i < staying.size() && excess > 0; i++) {
+            liquidity.gateway(staying.get(i)).cancel(staying.get(i).id());
+            excess -= staying.get(i).atRisk();
+        }
     }
 
     /** Checks a standing order's children against its own state and the desk's. */
     void tend(Order order, OrderWork work) {
         boolean leaving = false;
         for (Child child : order.children()) {
-            if (child.intent().resting() && !child.state().ended()) {
-                if (order.stop() != null || order.amending() != null || resting.outlawed(order, child)) {
+            if (rests(child) && !comingBack(child)) {
+                if (order.stop() != null) {
                     liquidity.gateway(child).cancel(child.id());
-                } else if (child.state() == ChildState.WORKING && !comingBack(child) && !held(order)) {
+                } else if (resting.outlawed(order, child)) {
+                    recall(order, child, resting.throughMarket(order, child) ? "backs away from the other side" : "");
+                } else if (child.state() == ChildState.WORKING && order.amending() == null && !held(order)) {
                     improve(order, work, child);
                 }
-                leaving |= comingBack(child);
             }
+            leaving |= comingBack(child);
         }
         if (order.free() == 0 && !leaving) {
             endMove(order, work); // A child that was being moved has filled where it was.
         }
-        long reservedNs = RestingPlacement.RESERVED_NS - (time.nowNs() - work.reservedSinceNs);
-        if (work.reserved != null && order.stop() == null && reservedNs > 0) {
-            scheduler.later(order, work, reservedNs);
-        } else {
-            resting.release(order, work);
+        reserved.tend(order, work, leaving);
+    }
+
+    /** Whether an amendment has just recalled a child, whose size is better rested in one piece with the free size. */
+    boolean regrouping(Order order, OrderWork work) {
+        return Math.abs(proposals.atMicros() - work.amendedAtMicros) < REGROUP_MICROS && !noneComingBack(order);
+    }
+
+    boolean noneComingBack(Order order) {
+        return order.children().stream().noneMatch(this::comingBack);
+    }
+
+    /**
+     * Looks at a post-only order after the other side has changed. Returns false if that is short of its limit, and so
+     * of every more timid order's.
+     */
+    boolean guard(Order order) {
+        Side side = order.terms().yesSide();
+        if (side.cost(order.terms().yesLimit())
+                <= liquidity.shortOfMarket(order.key().contract(), side, book -> true)) {
+            return false;
         }
+        if (order.children().stream()
+                .anyMatch(child -> rests(child) && !comingBack(child) && resting.throughMarket(order, child))) {
+            scheduler.now(order);
+        }
+        return true;
     }
 
     /**
@@ -101,7 +161,7 @@ final class ChildRecalls {
         }
         if (order.free() > 0) {
             scheduler.now(order);
-        } else if (order.children().stream().noneMatch(this::comingBack)) {
+        } else if (noneComingBack(order)) {
             move(order, scheduler.workOf(order));
         }
         return true;
@@ -118,9 +178,7 @@ final class ChildRecalls {
 
     private void move(Order order, OrderWork work) {
         for (Child child : order.children()) {
-            if (child.state() != ChildState.WORKING
-                    || !child.intent().resting()
-                    || liquidity.gateway(child).availability() != Availability.READY) {
+            if (child.state() != ChildState.WORKING || !child.intent().resting() || !reachable(order, child)) {
                 continue;
             }
             SteppingAside.Choice choice = aside.choose(
@@ -129,7 +187,7 @@ final class ChildRecalls {
                     child.atRisk(),
                     book -> !reaches(order, child, book) && scheduler.usable(order, work, book));
             List<Offer> legs = Planner.split(choice.offers(), order.terms().side(), child.atRisk());
-            if (!legs.isEmpty() && legs.stream().mapToLong(Offer::size).sum() * MOVE_SHARE_DIVISOR >= child.atRisk()) {
+            if (worthMoving(order, work, child, legs)) {
                 events.accept(RoutingEvent.RESTING_CHILD_MOVED);
                 // Without a claim every standing order would come back for the same size.
                 work.moving = true;
@@ -140,20 +198,52 @@ final class ChildRecalls {
         }
     }
 
+    /** Whether the legs are worth the child's place, and what they leave of it can rest again or is the smaller part. */
+    private boolean worthMoving(Order order, OrderWork work, Child child, List<Offer> legs) {
+        long taken = legs.stream().mapToLong(Offer::size).sum();
+        long left = child.atRisk() - taken;
+        return taken > 0
+                && taken * MOVE_SHARE_DIVISOR >= child.atRisk()
+                && (left == 0 || order.children().size() + legs.size() < order.childrenMax())
+                && (left <= taken || resting.place(order, left, book -> scheduler.usable(order, work, book)) != null);
+    }
+
     private void improve(Order order, OrderWork work, Child child) {
-        RestingPlacement.Price price = resting.price(order, child);
+        RestingPlacement.Price price = resting.price(order, child, book -> scheduler.usable(order, work, book));
         int children = order.children().size();
-        if (price == RestingPlacement.Price.AT_LIMIT || order.atChildCap() || children >= Limits.CHILDREN_MAX / 2) {
+        boolean amended = child.createdAtMicros() <= work.amendedAtMicros && work.amendmentChildren > 0;
+        int ownDoing = Math.max(0, children - order.amendments().size());
+        if (price == RestingPlacement.Price.AT_LIMIT
+                || !RestingPlacement.hasChildToSpare(order)
+                || (!amended && ownDoing >= Limits.CHILDREN_MAX / 2)) {
             return;
         }
         long ageMicros = Math.abs(proposals.atMicros() - child.createdAtMicros());
-        if (price == RestingPlacement.Price.CAN_IMPROVE
-                && ageMicros >= DWELL_MICROS * (1 + children / CHILDREN_PER_DWELL)) {
-            proposals.propose(new Command.Spare(order.number(), child.id() + " comes back to rest nearer the limit"));
+        if (price == RestingPlacement.Price.HELD_BACK) {
+            scheduler.later(order, work, LOOK_NS);
+        } else if (amended) {
             liquidity.gateway(child).cancel(child.id());
+        } else if (ageMicros >= DWELL_MICROS * (1 + ownDoing / CHILDREN_PER_DWELL)
+                || reserved.shortOfReserved(order, work, child)) {
+            recall(order, child, "comes back to rest nearer the limit");
         } else {
             scheduler.later(order, work, LOOK_NS);
         }
+    }
+
+    /** The order has not asked for this, so the child that takes its place spends none of the cap. */
+    private void recall(Order order, Child child, String why) {
+        proposals.propose(new Command.Spare(order.number(), why.isEmpty() ? "" : child.id() + " " + why));
+        liquidity.gateway(child).cancel(child.id());
+    }
+
+    private boolean reachable(Order order, Child child) {
+        Book book = liquidity.bookOf(order, child);
+        return book != null && !book.feed().halted() && liquidity.gateway(child).availability() == Availability.READY;
+    }
+
+    private static boolean rests(Child child) {
+        return child.intent().resting() && !child.state().ended();
     }
 
     /** What a child's own venue shows within the child's price has traded with it, or soon will. */

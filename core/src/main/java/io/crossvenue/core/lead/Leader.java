@@ -194,12 +194,13 @@ public final class Leader {
 
     public boolean amend(Order order, Amendment amendment, Command.Checked checked, String by) {
         if (!order.amendments().contains(amendment)) {
-            admission.rate(order.key().trader());
-            if (amendment.setsLimit()) {
-                admission.distance(order.key(), amendment.applyTo(order.terms()));
-            }
+            admission.amend(order, amendment);
         }
-        return propose(new Command.Amend(order.number(), amendment, checked, by));
+        boolean amended = propose(new Command.Amend(order.number(), amendment, checked, by));
+        if (amended) {
+            routing.amended(proposals.order(order.number()));
+        }
+        return amended;
     }
 
     /** Asks the child's venue first, and then gives the refusal, or null if the settlement has been proposed. */
@@ -294,6 +295,7 @@ public final class Leader {
     }
 
     private void watchChildren(Order order) {
+        routing.inherit(order);
         for (Child child : order.children()) {
             if (!child.settled()) {
                 gateway(child.venue()).inherit(order, child);

@@ -92,8 +92,24 @@ final class Liquidity {
         return market.feed(venue).unlisted().stream();
     }
 
-    boolean closed(String contract) {
-        return market.closed(contract);
+    /** Whether the book's venue says that it has halted, on its feed or by refusing messages. */
+    boolean halted(Book book) {
+        return book.feed().halted() || gateway(book).refusesAsHalted();
+    }
+
+    /**
+     * The furthest price of YES, as a cost, that is short of the other side on every book that passes the test. A halted
+     * venue's prices are frozen, and nobody can trade on them.
+     */
+    long shortOfMarket(String contract, Side side, Predicate<Book> counts) {
+        long reach = Long.MAX_VALUE;
+        for (Book book : books(contract)) {
+            Ladder ladder = book.side(side.opposite());
+            if (ladder.depth() > 0 && !book.feed().halted() && counts.test(book)) {
+                reach = Math.min(reach, side.cost(ladder.price(0)) - 1);
+            }
+        }
+        return reach;
     }
 
     Claims claims(String contract) {
@@ -182,12 +198,6 @@ final class Liquidity {
     /** What a displayed level holds besides the desk's own children. */
     long othersSize(Book book, Side maker, int price, long shown) {
         return Math.max(0, shown - ownSizes(book.contract()).total(book.venue(), maker, price));
-    }
-
-    /** What may yet fill of one of the desk's open children. */
-    long sizeOf(Own own) {
-        Child child = proposals.order(own.order()).child(own.id());
-        return child == null ? 0 : child.atRisk();
     }
 
     /** Other firms' best level for a taker of this outcome, among the prices of YES that pass the test. */
@@ -295,6 +305,13 @@ final class Liquidity {
             shortfalls.add();
             inPlay.markGone(child.venue(), ours.side(), ours.price(), venueMicros);
         }
+    }
+
+    /** Whether the child's price reaches the desk's best on the other side, on any venue. */
+    boolean crossesDesk(Order order, Child child) {
+        Own ours = ownChild(order, child);
+        return ours.side().cost(ours.price())
+                > ours.side().cost(own(order.key().contract()).uncrossedReach(ours.side()));
     }
 
     static Own ownChild(Order order, Child child) {

@@ -3,13 +3,16 @@ package io.crossvenue.core.lead;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.ListingRules;
 import io.crossvenue.core.market.Book;
+import io.crossvenue.core.market.Ladder;
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.order.Arrival;
 import io.crossvenue.core.order.Level;
+import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.PassedOver;
 import io.crossvenue.core.order.PassedOver.Why;
 import io.crossvenue.core.order.Side;
+import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.plan.ListingState;
 import io.crossvenue.core.plan.Offer;
@@ -19,6 +22,9 @@ import io.crossvenue.core.settle.Availability;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Describes the market that an order meets, for its quote and its explanation. It changes nothing. */
 final class MarketSurvey {
@@ -46,6 +52,21 @@ final class MarketSurvey {
         return arrival(contract, terms, choose(contract, terms));
     }
 
+    /** Why an immediate order gets no more, when its choice among the usable books has no offer. */
+    Stop shortfall(Order order, SteppingAside.Choice choice, Predicate<Book> usable) {
+        List<Book> chosen = liquidity.books(order);
+        if (chosen.stream().noneMatch(liquidity::ready)) {
+            return chosen.stream().anyMatch(book -> book.state() == Book.State.OPEN && liquidity.halted(book))
+                    ? Stop.VENUES_HALTED
+                    : Stop.NO_VENUE;
+        }
+        Terms terms = order.terms();
+        return PassedOver.shortfall(liquidity.books(order.key().contract()).stream()
+                .map(book -> passedOver(book, best(book, terms), terms, choice, usable))
+                .filter(Objects::nonNull)
+                .toList());
+    }
+
     /** A contract with no symbols of its own is expected to be unknown on some venues, but not on all. */
     ListingState state(Book book) {
         Contract contract = proposals.ledger().desk().contract(book.contract());
@@ -67,33 +88,20 @@ final class MarketSurvey {
 
     private SteppingAside.Choice choose(String contract, Terms terms) {
         return aside.choose(
-                contract,
-                terms,
-                terms.size(),
-                book -> liquidity.availability(book) != Availability.AWAY,
-                book -> aside.hasTime(book, OrderWork.workForNs(terms)));
+                contract, terms, terms.size(), this::inReach, book -> aside.hasTime(book, OrderWork.workForNs(terms)));
     }
 
     private Arrival arrival(String contract, Terms terms, SteppingAside.Choice choice) {
-        List<Book> books = liquidity.books(contract);
         List<Level> seen = new ArrayList<>();
         List<PassedOver> passedOver = new ArrayList<>(0);
-        for (Book book : books) {
-            Level top = liquidity.othersBest(book, terms.outcome(), terms.side(), price -> true);
+        for (Book book : liquidity.books(contract)) {
+            Level top = best(book, terms);
             if (top != null) {
                 seen.add(top);
             }
-            boolean hidden = choice.hidden().contains(book);
-            Level passed = hidden
-                    ? liquidity.othersBest(
-                            book, terms.outcome(), terms.side(), price -> behindOwn(book, terms.yesSide(), price))
-                    : top;
-            if (passed != null
-                    && withinLimit(passed, terms)
-                    && (hidden
-                            || choice.offers().stream()
-                                    .noneMatch(offer -> offer.book().equals(book)))) {
-                passedOver.add(new PassedOver(book.venue(), passed.price(), passed.size(), why(book, terms, passed)));
+            PassedOver passed = passedOver(book, top, terms, choice, this::inReach);
+            if (passed != null) {
+                passedOver.add(passed);
             }
         }
         seen.sort(Comparator.comparingLong(level -> terms.side().cost(level.netMicros())));
@@ -109,6 +117,38 @@ final class MarketSurvey {
                         choice.savingMicros());
     }
 
+    private boolean inReach(Book book) {
+        return liquidity.availability(book) != Availability.AWAY;
+    }
+
+    private @Nullable Level best(Book book, Terms terms) {
+        return liquidity.othersBest(book, terms.outcome(), terms.side(), price -> true);
+    }
+
+    /** @param top other firms' best level on the book */
+    private @Nullable PassedOver passedOver(
+            Book book, @Nullable Level top, Terms terms, SteppingAside.Choice choice, Predicate<Book> usable) {
+        boolean hidden = choice.hidden().contains(book);
+        if (!hidden && choice.offers().stream().anyMatch(offer -> offer.book().equals(book))) {
+            return null;
+        }
+        Level passed = hidden
+                ? liquidity.othersBest(
+                        book, terms.outcome(), terms.side(), price -> behindOwn(book, terms.yesSide(), price))
+                : top;
+        if (passed != null && withinLimit(passed, terms)) {
+            return new PassedOver(book.venue(), passed.price(), passed.size(), why(book, terms, passed, usable));
+        }
+        Ladder ladder = book.side(terms.yesSide().opposite());
+        Level front = ladder.depth() == 0 || !behindOwn(book, terms.yesSide(), ladder.price(0))
+                ? null
+                : Offer.level(
+                        book, liquidity.rules(book), terms.outcome(), terms.side(), ladder.price(0), ladder.size(0));
+        return front != null && withinLimit(front, terms)
+                ? new PassedOver(book.venue(), front.price(), front.size(), Why.OWN_ORDER)
+                : null;
+    }
+
     private boolean behindOwn(Book book, Side taker, int yesPrice) {
         return taker.cost(yesPrice) > taker.cost(liquidity.own(book.contract()).takingReach(book.venue(), taker));
     }
@@ -117,7 +157,7 @@ final class MarketSurvey {
         return terms.side().cost(level.netMicros() - terms.limit() * Dollars.MICROS_PER_PRICE_UNIT) <= 0;
     }
 
-    private Why why(Book book, Terms terms, Level level) {
+    private Why why(Book book, Terms terms, Level level, Predicate<Book> usable) {
         int yesPrice = terms.outcome().price(level.price(), Outcome.YES);
         if (!terms.options().allows(book.venue())) {
             return Why.NOT_CHOSEN;
@@ -125,13 +165,15 @@ final class MarketSurvey {
             return Why.POST_ONLY;
         } else if (!proposals.ledger().mayRouteTo(book.venue())) {
             return Why.SWITCHED_OFF;
-        } else if (book.feed().halted()) {
+        } else if (book.feed().halted() || (!usable.test(book) && liquidity.halted(book))) {
             return Why.HALTED;
-        } else if (liquidity.availability(book) == Availability.AWAY) {
+        } else if (!inReach(book)) {
             return Why.NO_CONTACT;
         } else if (liquidity.claims(book.contract()).unclaimed(book.venue(), terms.yesSide(), yesPrice, level.size())
                 == 0) {
             return Why.CLAIMED;
+        } else if (!usable.test(book)) {
+            return Why.NO_CONTACT;
         }
         return behindOwn(book, terms.yesSide(), yesPrice) ? Why.OWN_ORDER_AHEAD : Why.TERMS;
     }

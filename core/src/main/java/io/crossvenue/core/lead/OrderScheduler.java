@@ -1,7 +1,6 @@
 package io.crossvenue.core.lead;
 
 import io.crossvenue.core.Time;
-import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.order.Order;
 import java.util.HashMap;
@@ -44,14 +43,6 @@ final class OrderScheduler {
                         ? work.backoff.allows(venue, time.nowNs())
                         : !work.backoff.givenUp(venue))
                 && work.waits.stream().noneMatch(wait -> wait.way().venue().equals(venue));
-    }
-
-    /** The order is no longer held. */
-    void release(Order order, OrderWork work) {
-        work.unplacedSinceNs = OrderWork.NEVER;
-        if (order.hold() != null) {
-            proposals.propose(new Command.MarkHeld(order.number(), null));
-        }
     }
 
     void now(Order order) {

@@ -31,13 +31,21 @@ final class OrderWork {
     boolean arriving;
     /** Whether it has claimed size that it will take once its resting child is back. */
     boolean moving;
-    /** The price at which it last rested, which the desk's other side may not cross while it rests nowhere. */
+    /** The price at which it last rested, which the desk's other side may not cross until it is back. */
     @Nullable
     Own reserved;
     /** The venue where it last rested. */
     String reservedVenue = "";
 
-    long reservedSinceNs = NEVER;
+    /** When its child left that venue. */
+    long leftNs = NEVER;
+
+    long reservedUntilNs = NEVER;
+    /** When this leader last took an amendment of it, by the log's stamps. */
+    long amendedAtMicros;
+    /** How many more children that amendment may cause without spending the order's cap. */
+    int amendmentChildren;
+
     long waitingForVenueSinceNs = NEVER;
     long unplacedSinceNs = NEVER;
     long dueNs = NEVER;

@@ -59,6 +59,13 @@ final class RestingOrders {
         /** Runs to its end, so that a long queue's last orders get their turn however often the books change. */
         final OrderWalk<Place> reviewAll = new OrderWalk<>(jobs, List.of(buys, sells), RestingOrders.this::review);
 
+        /** Those that never take, and must stay short of the other side. */
+        final NavigableSet<Place> postedBuys = queue();
+
+        final NavigableSet<Place> postedSells = queue();
+        final OrderWalk<Place> guardPosted =
+                new OrderWalk<>(jobs, List.of(postedBuys, postedSells), RestingOrders.this::guard);
+
         final OwnSizes ownSizes;
         Time.Alarm round = Time.Alarm.NONE;
         boolean roundDue;
@@ -89,6 +96,10 @@ final class RestingOrders {
 
         NavigableSet<Place> free(Side side) {
             return side == Side.BUY ? freeBuys : freeSells;
+        }
+
+        NavigableSet<Place> posted(Side side) {
+            return side == Side.BUY ? postedBuys : postedSells;
         }
 
         NavigableSet<Place> side(Side side) {
@@ -151,6 +162,10 @@ final class RestingOrders {
             expiries.add(order.number(), order.terms().expireAtMicros());
         } else {
             contract.free(side).remove(old);
+            contract.posted(side).remove(old);
+        }
+        if (place != null && order.terms().options().postOnly()) {
+            contract.posted(side).add(place);
         }
         if (place != null && order.free() > 0) {
             contract.free(side).add(place);
@@ -206,6 +221,9 @@ final class RestingOrders {
 
     private void reviewChanged() {
         for (OnContract contract : changed) {
+            if (!contract.postedBuys.isEmpty() || !contract.postedSells.isEmpty()) {
+                contract.guardPosted.start();
+            }
             if (contract.roundDue) {
                 contract.reviewAll.start();
             }
@@ -219,6 +237,10 @@ final class RestingOrders {
 
     private boolean review(Place place) {
         return routing.recalls.review(proposals.order(place.order));
+    }
+
+    private boolean guard(Place place) {
+        return routing.recalls.guard(proposals.order(place.order));
     }
 
     private boolean attend(Place place) {

@@ -1,6 +1,6 @@
 package io.crossvenue.core.lead;
 
-import io.crossvenue.core.Time;
+import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.desk.WorstFill;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.market.Ladder;
@@ -26,16 +26,11 @@ import org.jspecify.annotations.Nullable;
 final class RestingPlacement {
     /** The desk's takers must get past a resting child. A venue where that is already so is worth this much more. */
     private static final long ALREADY_BLOCKED_MICROS = 30_000;
-    /** An order keeps its price from the desk's other side for this long after its child has left. */
-    static final long RESERVED_NS = 2_000 * Time.MILLIS;
-    /** For this long, it waits for the desk's takers to pass instead of resting somewhere else. */
-    private static final long ASIDE_NS = 250 * Time.MILLIS;
 
     private static final int CENT = Dollars.ONE / 100;
 
     private final Liquidity liquidity;
     private final Proposals proposals;
-    private final Time time;
 
     /** A price at a venue, in the order's outcome. */
     record Place(Book book, int price) {}
@@ -48,10 +43,9 @@ final class RestingPlacement {
         CAN_IMPROVE
     }
 
-    RestingPlacement(Liquidity liquidity, Proposals proposals, Time time) {
+    RestingPlacement(Liquidity liquidity, Proposals proposals) {
         this.liquidity = liquidity;
         this.proposals = proposals;
-        this.time = time;
     }
 
     /** The venue where the order stands furthest ahead of the others on its side, if it can rest anywhere. */
@@ -72,8 +66,7 @@ final class RestingPlacement {
         return best;
     }
 
-    /** Why {@link #place} found none. Null if a venue will be ready in a moment. */
-    @Nullable
+    /** Why {@link #place} found none. */
     Hold whyUnplaced(Order order, Predicate<Book> usable) {
         List<Book> listed = liquidity.books(order).stream()
                 .filter(book -> book.state() != Book.State.UNLISTED)
@@ -83,7 +76,7 @@ final class RestingPlacement {
         } else if (listed.stream()
                 .anyMatch(
                         book -> liquidity.availability(book) == Availability.SOON && book.state() == Book.State.OPEN)) {
-            return null;
+            return Hold.VENUES_BUSY;
         } else if (listed.stream().anyMatch(book -> liquidity.ready(book) && !usable.test(book))) {
             return Hold.VENUES_REJECTING;
         } else if (listed.stream().anyMatch(usable)) {
@@ -94,19 +87,37 @@ final class RestingPlacement {
                     ? Hold.BELOW_MIN_SIZE
                     : Hold.NO_PRICE;
         }
-        return listed.stream().anyMatch(book -> book.feed().halted()) ? Hold.VENUES_HALTED : Hold.NO_VENUE;
+        return listed.stream().anyMatch(book -> book.state() == Book.State.OPEN && liquidity.halted(book))
+                ? Hold.VENUES_HALTED
+                : Hold.NO_VENUE;
     }
 
-    /** Whether a kill switch, a halt, new terms or the desk's other side rules this child out. */
+    /** Whether a kill switch, a halt, new terms or the other side rules this child out. */
     boolean outlawed(Order order, Child child) {
-        Book book = liquidity.bookOf(order, child);
-        return book == null
-                || !proposals.ledger().mayRouteTo(child.venue())
-                || crosses(order, child)
-                || !new WorstFill(liquidity.rules(book), book.listing(), order.terms()).admits(child.intent());
+        return !proposals.ledger().mayRouteTo(child.venue())
+                || liquidity.crossesDesk(order, child)
+                || throughMarket(order, child)
+                || !keepsLimit(order, order.terms(), child);
     }
 
-    Price price(Order order, Child child) {
+    /** Whether the child's worst fill is within the limit of these terms, and on its listing's ticks. */
+    boolean keepsLimit(Order order, Terms terms, Child child) {
+        Book book = liquidity.bookOf(order, child);
+        return book != null && new WorstFill(liquidity.rules(book), book.listing(), terms).admits(child.intent());
+    }
+
+    /** Whether another venue's other side has reached a post-only child. On its own venue, that would be a trade. */
+    boolean throughMarket(Order order, Child child) {
+        Side side = order.terms().yesSide();
+        return order.terms().options().postOnly()
+                && side.cost(Liquidity.ownChild(order, child).price())
+                        > liquidity.shortOfMarket(
+                                order.key().contract(),
+                                side,
+                                book -> !book.venue().equals(child.venue()));
+    }
+
+    Price price(Order order, Child child, Predicate<Book> usable) {
         Terms terms = order.terms();
         Book book = liquidity.bookOf(order, child);
         if (book == null) {
@@ -122,47 +133,31 @@ final class RestingPlacement {
         // A child gives up its place in the queue for a cent, or for the last step to its limit.
         boolean better = best != 0 && (best == atLimit || terms.side().cost(best) - now >= CENT);
         return better
-                        && liquidity.ready(book)
-                        && child.atRisk() >= liquidity.rules(book).minRestingSize()
+                        && usable.test(book)
+                        && child.atRisk() + order.free()
+                                >= liquidity.rules(book).minRestingSize()
                 ? Price.CAN_IMPROVE
                 : Price.HELD_BACK;
     }
 
-    /** Keeps the price of a child that has just left for its order. */
-    void reserve(Order order, OrderWork work, Child child) {
-        release(order, work);
-        if (!crosses(order, child)) {
-            Own left = Liquidity.ownChild(order, child);
-            work.reserved = new Own(order.number(), order.id(), OwnOrders.RESERVED, left.side(), left.price(), true);
-            work.reservedVenue = child.venue();
-            work.reservedSinceNs = time.nowNs();
-            liquidity.own(order.key().contract()).add(work.reserved);
-        }
-    }
-
-    void release(Order order, OrderWork work) {
-        if (work.reserved != null) {
-            liquidity.own(order.key().contract()).remove(work.reserved);
-            work.reserved = null;
-        }
-    }
-
-    /** Whether the order has just left a place that one of the desk's takers has yet to pass. */
-    boolean standsAside(Order order, OrderWork work) {
-        Own reserved = work.reserved;
-        if (reserved == null || time.nowNs() - work.reservedSinceNs > ASIDE_NS) {
-            return false;
-        }
-        Side side = reserved.side();
-        return side.cost(reserved.price())
-                > side.cost(liquidity.own(order.key().contract()).reachClearOfTakers(work.reservedVenue, side));
-    }
-
-    /** Only a release that had no such rule can have left a child that does. */
-    private boolean crosses(Order order, Child child) {
+    /** Whether the child, were it withdrawn, could rest again at its price, on its own venue or another. */
+    boolean couldReturn(Order order, Child child) {
+        Terms terms = order.terms();
         Own ours = Liquidity.ownChild(order, child);
-        return ours.side().cost(ours.price())
-                > ours.side().cost(liquidity.own(order.key().contract()).uncrossedReach(ours.side()));
+        long size = child.atRisk() + order.free();
+        return order.amending() == null
+                && hasChildToSpare(order)
+                && liquidity.books(order).stream()
+                        .anyMatch(book -> size >= liquidity.rules(book).minRestingSize()
+                                && (book.venue().equals(child.venue())
+                                        || (liquidity.ready(book)
+                                                && liquidity.boldestPrice(terms, book, ours.price(), true, size)
+                                                        == child.intent().price())));
+    }
+
+    /** Whether one more child, were it granted, would go to a withdrawn child's size and not to size that waits. */
+    static boolean hasChildToSpare(Order order) {
+        return order.children().size() < Limits.CHILDREN_MAX && !(order.atChildCap() && order.free() > 0);
     }
 
     private int boldestPrice(Order order, Book book, long size) {
@@ -173,10 +168,7 @@ final class RestingPlacement {
                 Math.min(side.cost(own.uncrossedReach(side)), side.cost(own.reachClearOfTakers(book.venue(), side)));
         if (terms.options().postOnly()) {
             // Short of every venue's other side, since a price through another venue's is a gift to whoever sees both.
-            for (Book other : liquidity.books(book.contract())) {
-                Ladder ladder = other.side(side.opposite());
-                reach = ladder.depth() == 0 ? reach : Math.min(reach, side.cost(ladder.price(0)) - 1);
-            }
+            reach = Math.min(reach, liquidity.shortOfMarket(book.contract(), side, other -> true));
         }
         return liquidity.boldestPrice(terms, book, (int) side.cost(reach), true, size);
     }

@@ -5,6 +5,7 @@ import io.crossvenue.core.RoutingEvent;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.market.Book;
+import io.crossvenue.core.market.Market;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Hold;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Decides what an order does next: take, rest, fetch its size back, wait or stop. It may be asked at any time. */
@@ -31,8 +33,6 @@ final class Routing {
     private static final int WAITING_PER_RETRY = 100;
     /** A remainder does not rest while children this young may still add to it. */
     private static final long TAKER_AGE_MICROS = 100_000;
-    /** An order shows why it rests nowhere once that has lasted this long. */
-    private static final long HOLD_AFTER_NS = 200 * Time.MILLIS;
 
     final MarketSurvey survey;
     final ChildRecalls recalls;
@@ -42,6 +42,8 @@ final class Routing {
     private final Liquidity liquidity;
     private final OrderScheduler scheduler;
     private final RestingPlacement resting;
+    private final ReservedPrices reserved;
+    private final Holds holds;
     private final ChildPlanner childPlanner;
     private final SickVenues sickVenues;
     private final SteppingAside aside;
@@ -64,13 +66,15 @@ final class Routing {
         this.time = time;
         this.events = events;
         scheduler = new OrderScheduler(proposals, liquidity, tactics, time, again);
-        resting = new RestingPlacement(liquidity, proposals, time);
+        resting = new RestingPlacement(liquidity, proposals);
+        reserved = new ReservedPrices(liquidity, scheduler, time);
+        holds = new Holds(proposals, liquidity, time);
         childPlanner = new ChildPlanner(liquidity, tactics);
         sickVenues = new SickVenues(proposals, liquidity, childPlanner);
-        aside = new SteppingAside(proposals, liquidity, childPlanner, time, events, again);
+        aside = new SteppingAside(proposals, liquidity, resting, childPlanner, time, events, again);
         survey = new MarketSurvey(proposals, liquidity, aside, tactics);
-        recalls = new ChildRecalls(proposals, liquidity, scheduler, resting, aside, time, events);
-        ends = new ChildEnds(proposals, liquidity, scheduler, resting, aside, time);
+        recalls = new ChildRecalls(proposals, liquidity, scheduler, resting, reserved, aside, events);
+        ends = new ChildEnds(proposals, liquidity, scheduler, holds, reserved, aside, time);
     }
 
     void committed(long tookNs) {
@@ -90,6 +94,23 @@ final class Routing {
         work.arriving = false;
     }
 
+    /** A trader's amendment spends none of the order's cap: it may take once on each venue, and rest again. */
+    void amended(Order order) {
+        if (!order.isFinal()) {
+            OrderWork work = scheduler.workOf(order);
+            work.amendedAtMicros = proposals.atMicros();
+            work.amendmentChildren = liquidity.books(order).size() + 1;
+            if (order.atChildCap()) {
+                proposals.propose(new Command.Spare(order.number(), ""));
+            }
+        }
+    }
+
+    /** Takes over an open order, once every open child of the desk is known. */
+    void inherit(Order order) {
+        reserved.inherit(order);
+    }
+
     void decide(long number) {
         Order order = proposals.ledger().orders().byNumber(number);
         if (order == null) {
@@ -97,10 +118,15 @@ final class Routing {
         }
         if (order.terms().expiredAt(time.wallMicros())) {
             stop(order, Stop.EXPIRY);
-        } else if (liquidity.closed(order.key().contract())) {
+        } else if (Market.closed(liquidity.books(order))) {
             stop(order, Stop.CONTRACT_CLOSED);
         }
         order = proposals.order(number);
+        Terms wanted = order.amending();
+        if (wanted != null && order.stop() == null && !order.isFinal()) {
+            recalls.amend(order, wanted);
+            order = proposals.order(number);
+        }
         if (!order.isFinal()) {
             tend(order, scheduler.workOf(order));
         }
@@ -109,7 +135,7 @@ final class Routing {
             waiting -= finished.waitingForVenueSinceNs == OrderWork.NEVER ? 0 : 1;
             aside.endWaits(order, finished, true);
             recalls.endMove(order, finished);
-            resting.release(order, finished);
+            reserved.release(order, finished);
         }
     }
 
@@ -120,15 +146,16 @@ final class Routing {
         aside.endWaits(order, work, !routes || !inTime);
         if (!order.terms().immediate()) {
             recalls.tend(order, work);
+            holds.followHalts(order);
         }
         if (routes && inTime && proposals.ledger().history().holds(order)) {
             awaitLists(order, work);
         } else if (routes && inTime) {
-            route(order, work);
+            route(proposals.order(order.number()), work);
         } else if (routes && !hasOpenChild(order)) {
             stop(order, Stop.TIME_UP);
         } else if (order.hold() != null && !hasPendingChild(order)) {
-            scheduler.release(order, work);
+            holds.release(order, work);
         }
     }
 
@@ -143,21 +170,26 @@ final class Routing {
         if (order.atChildCap()) {
             if (terms.immediate()) {
                 stop(order, Stop.CHILD_CAP);
+            } else {
+                holds.capped(order);
             }
             return;
         }
         Predicate<Book> usable = book -> scheduler.usable(order, work, book);
         List<Book> avoided = sickVenues.avoided(order, work, wanted, usable);
-        SteppingAside.Choice choice = aside.choose(order, work, wanted, usable.and(book -> !avoided.contains(book)));
+        Predicate<Book> well = usable.and(book -> !avoided.contains(book));
+        SteppingAside.Choice choice = aside.choose(order, work, wanted, well);
         if (!choice.offers().isEmpty()) {
             take(order, work, wanted, choice);
         } else if (!work.waits.isEmpty()) {
             return;
         } else if (terms.immediate()) {
-            giveUpOrWait(order, work, avoided);
+            giveUpOrWait(order, work, avoided, () -> survey.shortfall(order, choice, well));
         } else if (order.children().stream().anyMatch(this::youngTaker)) {
             scheduler.later(order, work, TAKER_AGE_MICROS * 1_000);
-        } else if (resting.standsAside(order, work)) {
+        } else if (recalls.regrouping(order, work)) {
+            scheduler.later(order, work, ChildRecalls.REGROUP_MICROS * 1_000);
+        } else if (reserved.standsAside(order, work)) {
             scheduler.later(order, work, RETRY_NS);
         } else {
             rest(order, work);
@@ -185,12 +217,17 @@ final class Routing {
     private void rest(Order order, OrderWork work) {
         Predicate<Book> usable = book -> scheduler.usable(order, work, book);
         RestingPlacement.Place place = resting.place(order, order.free(), usable);
-        if (place != null) {
-            resting.release(order, work);
-            send(order, work, place.book(), place.price(), order.free(), true);
+        if (place == null) {
+            holds.unplaced(order, work, resting.whyUnplaced(order, usable));
             return;
         }
-        unplaced(order, work, resting.whyUnplaced(order, usable));
+        Child child = send(order, work, place.book(), place.price(), order.free(), true);
+        if (child != null) {
+            reserved.rested(order, work, child);
+            if (recalls.noneComingBack(order)) {
+                work.amendmentChildren = 0;
+            }
+        }
     }
 
     /** The order is from before a start with no witness, and a venue has yet to say that the log knows all its children. */
@@ -198,19 +235,11 @@ final class Routing {
         if (order.terms().immediate()) {
             scheduler.later(order, work, work.timeLeftNs(order.terms(), time.nowNs()));
         } else {
-            unplaced(order, work, Hold.NO_VENUE);
+            holds.unplaced(order, work, Hold.NO_VENUE);
         }
     }
 
-    private void unplaced(Order order, OrderWork work, @Nullable Hold why) {
-        if (work.unplacedSinceNs == OrderWork.NEVER) {
-            work.unplacedSinceNs = time.nowNs();
-        } else if (why != null && time.nowNs() - work.unplacedSinceNs >= HOLD_AFTER_NS) {
-            proposals.propose(new Command.MarkHeld(order.number(), why));
-        }
-    }
-
-    private void giveUpOrWait(Order order, OrderWork work, List<Book> avoided) {
+    private void giveUpOrWait(Order order, OrderWork work, List<Book> avoided, Supplier<Stop> why) {
         long leftNs = work.timeLeftNs(order.terms(), time.nowNs());
         if (OrderWork.patient(order.terms())) {
             // New size wakes it, but a claim that runs out changes no book.
@@ -223,7 +252,7 @@ final class Routing {
             events.accept(RoutingEvent.ORDER_WAITED_FOR_VENUE);
             scheduler.later(order, work, RETRY_NS * (1 + waiting / WAITING_PER_RETRY));
         } else {
-            stop(order, liquidity.books(order).stream().anyMatch(liquidity::ready) ? Stop.NO_LIQUIDITY : Stop.NO_VENUE);
+            stop(order, why.get());
         }
     }
 
@@ -285,9 +314,13 @@ final class Routing {
         gateway.proposed(routed, child);
         liquidity.opened(routed, child);
         work.backoff.sending(book.venue(), time.nowNs());
+        if (work.amendmentChildren > 0) {
+            work.amendmentChildren--;
+            proposals.propose(new Command.Spare(order.number(), ""));
+        }
         // Another try proves nothing, so that hold lasts until a venue has taken a child.
         if (routed.hold() != Hold.VENUES_REJECTING) {
-            scheduler.release(routed, work);
+            holds.release(routed, work);
         }
         return child;
     }

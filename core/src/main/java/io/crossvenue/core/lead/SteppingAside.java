@@ -7,6 +7,7 @@ import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.market.OwnOrders.Own;
 import io.crossvenue.core.money.Dollars;
+import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
@@ -18,6 +19,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -41,8 +43,6 @@ final class SteppingAside {
     private static final int CHILDREN_PER_RISE = 20;
     /** What a resting contract loses by going behind another firm's contract at its price. */
     private static final long QUEUE_EACH_MICROS = 1_000;
-    /** A remainder under the least size cannot rest there again, which may cost it all that a contract pays. */
-    private static final long STRANDED_EACH_MICROS = 1_000_000;
 
     /** A child that has waited this long for its venue's answer is not worth waiting for. */
     private static final long UNANSWERED_NS = 250 * Time.MILLIS;
@@ -52,6 +52,7 @@ final class SteppingAside {
 
     private final Proposals proposals;
     private final Liquidity liquidity;
+    private final RestingPlacement placement;
     private final ChildPlanner childPlanner;
     private final Time time;
     private final Consumer<RoutingEvent> events;
@@ -80,12 +81,14 @@ final class SteppingAside {
     SteppingAside(
             Proposals proposals,
             Liquidity liquidity,
+            RestingPlacement placement,
             ChildPlanner childPlanner,
             Time time,
             Consumer<RoutingEvent> events,
             LongConsumer attend) {
         this.proposals = proposals;
         this.liquidity = liquidity;
+        this.placement = placement;
         this.childPlanner = childPlanner;
         this.time = time;
         this.events = events;
@@ -277,10 +280,11 @@ final class SteppingAside {
                     return -1;
                 }
                 if (!leaving.containsKey(child.id())) {
-                    long size = liquidity.sizeOf(child);
-                    micros += (size < offer.rules().minRestingSize()
-                                    ? STRANDED_EACH_MICROS * size
-                                    : QUEUE_EACH_MICROS * Math.min(others, size))
+                    Child open = Objects.requireNonNull(resting.child(child.id()));
+                    if (!liquidity.gateway(book).cancelling(child.id()) && !placement.couldReturn(resting, open)) {
+                        return -1;
+                    }
+                    micros += QUEUE_EACH_MICROS * Math.min(others, open.atRisk())
                             + CHILD_MICROS
                                     * ((fillsMore && children <= FEW_CHILDREN ? 0 : 1)
                                             + resting.children().size() / CHILDREN_PER_RISE);

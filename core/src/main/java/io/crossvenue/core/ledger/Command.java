@@ -56,6 +56,9 @@ public sealed interface Command {
     /** New terms, to take effect when they safely can. */
     record Amend(long order, Amendment amendment, Checked checked, String by) implements Command {}
 
+    /** The terms that an order is changing to take effect, if none of its unsettled children could break them. */
+    record EnactAmendment(long order) implements Command {}
+
     /** Shows or stops showing an order as paused. */
     record MarkUnanswered(long order, boolean unanswered) implements Command {}
 

@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 final class Interventions {
     private static final int AMENDMENTS_MAX = 1_000;
 
+    /** An order that has used up its amendments can still be made smaller or more timid this many times. */
+    private static final int RETREATS_MAX = 100;
+
     private static final int ROUTER_NOTES_MAX = 100;
 
     private Interventions() {}
@@ -50,12 +53,17 @@ final class Interventions {
     static void amend(Ledger ledger, OrderDraft draft, Command.Amend amend) {
         Order order = draft.old;
         Amendment amendment = amend.amendment();
-        Terms wanted = amendment.applyTo(draft.amending == null ? order.terms() : draft.amending);
+        Terms latest = draft.amending == null ? order.terms() : draft.amending;
+        Terms wanted = amendment.applyTo(latest);
         conflictIf(ledger.orders().byKey(order.keyOf(amendment)) != null, "amendId is already in use");
         conflictIf(order.terms().immediate(), "an ioc order cannot be amended");
         conflictIf(order.isFinal() || order.stop() != null, "the order has ended or is being cancelled");
         conflictIf(wanted.size() < order.filled(), "size is below the " + order.filled() + " already filled");
-        conflictIf(order.amendments().size() >= AMENDMENTS_MAX, "an order may be amended " + AMENDMENTS_MAX + " times");
+        boolean retreats = wanted.size() <= latest.size() && !bolder(wanted, latest);
+        conflictIf(
+                order.amendments().size() >= AMENDMENTS_MAX + (retreats ? RETREATS_MAX : 0),
+                "an order may be amended " + AMENDMENTS_MAX + " times, and " + RETREATS_MAX
+                        + " more to a smaller size or a more timid limit; cancel it and send a new one");
         // Only taking less of the same is sure to lower the risk.
         if (wanted.limit() != order.terms().limit()
                 || wanted.size() > order.terms().size()) {
@@ -64,6 +72,29 @@ final class Interventions {
         draft.amendments = OrderDraft.plus(draft.amendments, amendment);
         draft.amending = wanted;
         draft.note(amend.by(), "amended to " + wanted.size() + " at " + Dollars.priceText(wanted.limit()));
+    }
+
+    /** Returns whether the terms that the order was changing to are now in force. */
+    static boolean enact(Desk desk, OrderDraft draft) {
+        Order order = draft.old;
+        Terms wanted = order.amending();
+        if (wanted == null || order.reserved() > wanted.size()) {
+            return false;
+        }
+        if (bolder(order.terms(), wanted)
+                && !order.children().stream()
+                        .allMatch(child -> child.settled()
+                                || RiskCheck.keepsLimit(
+                                        desk, order.key().contract(), wanted, child.intent(), draft.atMicros))) {
+            return false;
+        }
+        draft.terms = wanted;
+        draft.amending = null;
+        return true;
+    }
+
+    private static boolean bolder(Terms terms, Terms than) {
+        return terms.side().cost(terms.limit() - than.limit()) > 0;
     }
 
     /** Returns what was done, for the alerts. */

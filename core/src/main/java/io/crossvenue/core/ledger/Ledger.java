@@ -236,6 +236,9 @@ public final class Ledger {
             return true;
         } else if (command instanceof Command.Amend amend) {
             return amend(draft(amend.order(), atMicros), amend);
+        } else if (command instanceof Command.EnactAmendment enact) {
+            OrderDraft draft = draft(enact.order(), atMicros);
+            return Interventions.enact(desk, draft) && save(draft);
         } else if (command instanceof Command.Settle settle) {
             OrderDraft draft = draft(settle.order(), atMicros);
             alert(Interventions.settle(draft, settle));

@@ -25,6 +25,7 @@ final class OrderDraft {
     final Order old;
     final long atMicros;
     final long version;
+    Terms terms;
     List<Amendment> amendments;
 
     @Nullable
@@ -49,6 +50,7 @@ final class OrderDraft {
         this.old = old;
         this.atMicros = atMicros;
         this.version = version;
+        terms = old.terms();
         amendments = old.amendments();
         amending = old.amending();
         stop = old.stop();
@@ -130,14 +132,13 @@ final class OrderDraft {
             settled &= child.settled();
             reserved += child.reserved();
         }
-        Terms terms = old.terms();
         if (amending != null && (settled || (amending.limit() == terms.limit() && reserved <= amending.size()))) {
             // Fills that beat the amendment stand, so the size comes down no further than to them.
             terms = amending.with(Math.max(amending.size(), Math.min(reserved, terms.size())), amending.limit());
             amending = null;
         }
         unanswered &= !settled;
-        hold = stop != null || (settled && reserved >= terms.size()) ? null : hold;
+        hold = stop != old.stop() || (settled && (stop != null || reserved >= terms.size())) ? null : hold;
         return Timeline.extend(new Order(
                 old.id(),
                 old.number(),

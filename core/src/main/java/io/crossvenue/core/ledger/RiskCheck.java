@@ -78,14 +78,21 @@ public final class RiskCheck {
         OrderOptions options = order.terms().options();
         Refusal.require(options.allows(name), "the trader has not chosen the venue");
         Refusal.require(intent.resting() || !options.postOnly(), "a post-only order cannot take");
-        ListingRules rules = ListingRules.of(venue, contract.termsOn(name), atMicros);
         Refusal.require(
-                new WorstFill(
-                                intent.tick() == 0 ? rules : rules.withTick(intent.tick()),
-                                intent.listing(),
-                                order.terms())
-                        .admits(intent),
+                keepsLimit(ledger.desk(), contract.name(), order.terms(), intent, atMicros),
                 "a fill could break the limit");
+    }
+
+    /** Whether the child's worst fill is within the limit of these terms. */
+    static boolean keepsLimit(Desk desk, String contractName, Terms terms, Intent intent, long atMicros) {
+        VenueTerms venue = desk.venue(intent.listing().venue());
+        Contract contract = desk.contract(contractName);
+        if (venue == null || contract == null) {
+            return false;
+        }
+        ListingRules rules = ListingRules.of(venue, contract.termsOn(venue.name()), atMicros);
+        return new WorstFill(intent.tick() == 0 ? rules : rules.withTick(intent.tick()), intent.listing(), terms)
+                .admits(intent);
     }
 
     /** How far the trader could get in this order's direction. Open orders count whole, unknown children included. */

@@ -89,6 +89,10 @@ public final class Book {
         shownTick = 0;
         bids.clear();
         asks.clear();
+        stateChanged();
+    }
+
+    void stateChanged() {
         if (watcher != null) {
             watcher.stateChanged();
         }
@@ -97,9 +101,7 @@ public final class Book {
     void publish(ListingTerms terms) {
         if (!terms.equals(published)) {
             published = terms;
-            if (watcher != null) {
-                watcher.stateChanged();
-            }
+            stateChanged();
         }
     }
 

@@ -33,16 +33,16 @@ public final class Market {
         return byContract.getOrDefault(contract, List.of());
     }
 
-    /** Whether its venues have closed it: one at least says so, and none trades it. */
-    public boolean closed(String contract) {
+    /** Whether these books' venues have closed their contract: one at least says so, and none may yet trade it. */
+    public static boolean closed(List<Book> books) {
         boolean closed = false;
-        for (Book book : books(contract)) {
-            if (book.state() == Book.State.OPEN) {
+        for (Book book : books) {
+            if (book.state() == Book.State.OPEN || book.state() == Book.State.AWAITED) {
                 return false;
             }
             closed |= book.state() == Book.State.CLOSED;
         }
-        return closed && books(contract).stream().noneMatch(book -> book.state() == Book.State.AWAITED);
+        return closed;
     }
 
     /** Adds a book for each new listing, and drops those of listings that are gone. */

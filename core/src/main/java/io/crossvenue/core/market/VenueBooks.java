@@ -57,7 +57,10 @@ public final class VenueBooks {
     }
 
     public void halt(boolean now) {
-        halted = now;
+        if (halted != now) {
+            halted = now;
+            books.stream().filter(Objects::nonNull).forEach(Book::stateChanged);
+        }
     }
 
     public Set<Book> unlisted() {

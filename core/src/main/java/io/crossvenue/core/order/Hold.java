@@ -1,6 +1,6 @@
 package io.crossvenue.core.order;
 
-/** Why a standing order's remainder is at no venue. The router goes on trying, and nobody needs to resume it. */
+/** Why an open order cannot work. It goes on by itself when the cause ends, unless that is {@link #CHILD_CAP}. */
 public enum Hold {
     /** No venue that the order may use knows the contract's symbol. */
     NOT_LISTED,
@@ -12,5 +12,13 @@ public enum Hold {
     /** Its venues rest nothing this small. */
     BELOW_MIN_SIZE,
     /** No price on a venue's ticks is both within its limit and short of the other side. */
-    NO_PRICE
+    NO_PRICE,
+    /** Its venues have been logging on, or out of messages, for seconds. */
+    VENUES_BUSY,
+    /** It takes no more children until an operator resumes it or its trader amends it. */
+    CHILD_CAP,
+    /** One of its children rests on a venue that has halted, where it can neither trade nor be cancelled. */
+    ON_HALTED_VENUE,
+    /** As {@link #ON_HALTED_VENUE}, for an order that has been stopped. */
+    CANCEL_AWAITS_HALTED_VENUE
 }

@@ -1,11 +1,23 @@
 package io.crossvenue.core.order;
 
+import java.util.Comparator;
+import java.util.List;
+
 /**
  * Size that a venue showed within an order's limit, and that the order could not plan on.
  *
  * @param price of the best such level, in the order's outcome
  */
 public record PassedOver(String venue, int price, long size, Why why) {
+
+    /** Why an order that takes all it can gets no more, with these levels passed over. */
+    public static Stop shortfall(List<PassedOver> levels) {
+        return levels.stream()
+                .map(level -> level.why.stop())
+                .filter(stop -> stop != Stop.NO_LIQUIDITY)
+                .min(Comparator.naturalOrder())
+                .orElse(Stop.NO_LIQUIDITY);
+    }
 
     /** The first cause that applies. */
     public enum Why {
@@ -19,6 +31,19 @@ public record PassedOver(String venue, int price, long size, Why why) {
         /** Other orders' children were already aimed at it. */
         CLAIMED,
         /** A small fill's rounded fee could break the limit, or the venue would refuse the child's price or size. */
-        TERMS
+        TERMS,
+        /** The size is the desk's own, and traders are never crossed in house. */
+        OWN_ORDER;
+
+        private Stop stop() {
+            return switch (this) {
+                case OWN_ORDER_AHEAD, OWN_ORDER -> Stop.OWN_ORDER_AHEAD;
+                case NOT_CHOSEN -> Stop.VENUES_LEFT_OUT;
+                case HALTED -> Stop.VENUES_HALTED;
+                case SWITCHED_OFF, NO_CONTACT -> Stop.VENUE_UNAVAILABLE;
+                case TERMS -> Stop.LISTING_TERMS;
+                case POST_ONLY, CLAIMED -> Stop.NO_LIQUIDITY;
+            };
+        }
     }
 }

@@ -21,7 +21,17 @@ public enum Stop {
     EXPIRY(Status.EXPIRED),
     CONTRACT_CLOSED(Status.EXPIRED),
     /** An operator cancelled another trader's order. */
-    OPERATOR(Status.CANCELLED);
+    OPERATOR(Status.CANCELLED),
+    /** An immediate order found size within its limit that is the desk's own, or behind the desk's own. */
+    OWN_ORDER_AHEAD(Status.CANCELLED),
+    /** An immediate order found size within its limit on a venue that its trader left out. */
+    VENUES_LEFT_OUT(Status.CANCELLED),
+    /** An immediate order found its venues halted, or those that show size within its limit. */
+    VENUES_HALTED(Status.CANCELLED),
+    /** An immediate order found size within its limit on a venue that is off, away, busy, slow or rejecting. */
+    VENUE_UNAVAILABLE(Status.CANCELLED),
+    /** An immediate order found size within its limit that a fee, a tick or a least size rules out. */
+    LISTING_TERMS(Status.CANCELLED);
 
     private final Status unlessFilled;
 

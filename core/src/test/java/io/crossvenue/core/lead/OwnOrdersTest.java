@@ -197,7 +197,7 @@ class OwnOrdersTest {
         long buy = shard.submit(terms(BUY, 100, 7_500, IOC));
 
         assertThat(shard.a.cancels).isEmpty();
-        assertThat(shard.order(buy).stop()).isEqualTo(Stop.NO_LIQUIDITY);
+        assertThat(shard.order(buy).stop()).isEqualTo(Stop.OWN_ORDER_AHEAD);
     }
 
     @ParameterizedTest

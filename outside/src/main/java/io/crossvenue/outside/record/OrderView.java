@@ -37,7 +37,8 @@ public record OrderView(
 
     /** Whether the order may still send children. One whose cancel waits for a silent venue is paused, with the reason. */
     public boolean routing() {
-        boolean stopped = "trader".equals(reason) || "kill-switch".equals(reason);
+        boolean stopped =
+                "trader".equals(reason) || "kill-switch".equals(reason) || "cancel-awaits-halted-venue".equals(reason);
         return !ended() && !status.equals("cancelling") && !(status.equals("paused") && stopped);
     }
 }

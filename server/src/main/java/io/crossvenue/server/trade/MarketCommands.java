@@ -26,8 +26,13 @@ public final class MarketCommands {
         @Override
         protected void run(ApiClient api) throws IOException, InterruptedException {
             show(api.call("POST", "/v1/quotes", arguments.body(side)), (out, quote) -> {
+                String why = quote.has("reason") ? " ({reason})" : "";
                 if (quote.path("filled").asLong() == 0) {
-                    out.line(quote, "No venue shows free size in {contract} within {limit}.");
+                    out.line(
+                            quote,
+                            quote.path("reason").asText().equals("no-liquidity")
+                                    ? "No venue shows free size in {contract} within {limit}."
+                                    : "Would {side} none of {size}" + why + ".");
                     OrderView.saving(out, quote);
                     return;
                 }
@@ -35,7 +40,8 @@ public final class MarketCommands {
                         .gap()
                         .line(
                                 quote,
-                                "Would {side} {filled} of {size} at {averageNetPrice} net: total {total}, fees {fees}");
+                                "Would {side} {filled} of {size} at {averageNetPrice} net: total {total}, fees {fees}"
+                                        + why);
                 OrderView.saving(out, quote);
             });
         }

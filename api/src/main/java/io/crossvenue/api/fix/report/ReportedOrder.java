@@ -229,10 +229,10 @@ public final class ReportedOrder {
 
     private @Nullable String cause() {
         Hold hold = order.hold();
-        if (order.status() == Status.PAUSED && order.unanswered()) {
-            return "paused: a venue has not said what became of a child order";
-        } else if (hold != null) {
+        if (hold != null) {
             return "held: " + words(hold);
+        } else if (order.status() == Status.PAUSED && order.unanswered()) {
+            return "paused: a venue has not said what became of a child order";
         } else if (order.status() == Status.PAUSED) {
             return "paused until an operator resumes it";
         }
@@ -243,6 +243,11 @@ public final class ReportedOrder {
             case TRADER -> "cancelled on request";
             case OPERATOR -> "cancelled by an operator";
             case NO_LIQUIDITY -> "no more size within the limit";
+            case OWN_ORDER_AHEAD -> "the size within the limit is the desk's own, or behind it";
+            case VENUES_LEFT_OUT -> "the size within the limit is on venues that the order leaves out";
+            case VENUES_HALTED -> "the venues that it needed have halted trading";
+            case VENUE_UNAVAILABLE -> "the size within the limit is on a venue that cannot be used";
+            case LISTING_TERMS -> "a fee, tick or minimum size rules out the size within the limit";
             case NO_VENUE -> "no venue could be reached";
             case CHILD_CAP -> "reached the cap on child orders";
             case TIME_UP -> "worked for as long as it may";
@@ -263,6 +268,10 @@ public final class ReportedOrder {
             case VENUES_REJECTING -> "its venues keep rejecting its child orders";
             case BELOW_MIN_SIZE -> "what is left is below its venues' minimum size";
             case NO_PRICE -> "no price is both within its limit and short of the other side";
+            case VENUES_BUSY -> "its venues are logging on, or at their message limits";
+            case CHILD_CAP -> "it is at its cap on child orders, until an operator resumes it";
+            case ON_HALTED_VENUE -> "a child order rests on a venue that has halted trading";
+            case CANCEL_AWAITS_HALTED_VENUE -> "its cancel waits for a venue that has halted trading";
         };
     }
 

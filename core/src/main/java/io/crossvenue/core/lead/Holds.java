@@ -1,0 +1,81 @@
+package io.crossvenue.core.lead;
+
+import io.crossvenue.core.Time;
+import io.crossvenue.core.ledger.Command;
+import io.crossvenue.core.market.Book;
+import io.crossvenue.core.order.Child;
+import io.crossvenue.core.order.Hold;
+import io.crossvenue.core.order.Order;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps the reason that an open order shows true. */
+final class Holds {
+    /** An order shows why it rests nowhere once that has lasted this long. */
+    private static final long HOLD_AFTER_NS = 200 * Time.MILLIS;
+    /** A venue that is only busy is given longer, so that a burst of orders adds no commands to the log. */
+    private static final long BUSY_AFTER_NS = 2_000 * Time.MILLIS;
+
+    private final Proposals proposals;
+    private final Liquidity liquidity;
+    private final Time time;
+
+    Holds(Proposals proposals, Liquidity liquidity, Time time) {
+        this.proposals = proposals;
+        this.liquidity = liquidity;
+        this.time = time;
+    }
+
+    /** Some of the order has found no place. */
+    void unplaced(Order order, OrderWork work, Hold why) {
+        if (work.unplacedSinceNs == OrderWork.NEVER) {
+            work.unplacedSinceNs = time.nowNs();
+        } else if (time.nowNs() - work.unplacedSinceNs >= (why == Hold.VENUES_BUSY ? BUSY_AFTER_NS : HOLD_AFTER_NS)) {
+            show(order, why);
+        }
+    }
+
+    /** The order has size to place, and may have no more children. */
+    void capped(Order order) {
+        if (show(order, Hold.CHILD_CAP)) {
+            proposals.propose(new Command.Alert(
+                    "router",
+                    "%s: is paused at its cap of %d children. See why with 'explain', then cancel it or use 'admin resume'."
+                            .formatted(order.id(), order.childrenMax())));
+        }
+    }
+
+    /** Nothing of the order waits for a place any more. */
+    void release(Order order, OrderWork work) {
+        work.unplacedSinceNs = OrderWork.NEVER;
+        show(order, halt(order));
+    }
+
+    /** Shows that a child rests on a halted venue, unless the order shows why some of it rests nowhere. */
+    void followHalts(Order order) {
+        Hold shown = order.hold();
+        if (shown == null
+                || shown == Hold.ON_HALTED_VENUE
+                || shown == Hold.CANCEL_AWAITS_HALTED_VENUE
+                || (shown == Hold.CHILD_CAP && !order.atChildCap())) {
+            show(order, halt(order));
+        }
+    }
+
+    private @Nullable Hold halt(Order order) {
+        for (Child child : order.children()) {
+            Book book = child.intent().resting() && !child.state().ended() ? liquidity.bookOf(order, child) : null;
+            if (book != null && order.stop() != null && liquidity.halted(book)) {
+                return Hold.CANCEL_AWAITS_HALTED_VENUE;
+            } else if (book != null && book.feed().halted()) {
+                // Only the feed tells when a halt ends, and nothing else would wake an order that rests quietly.
+                return Hold.ON_HALTED_VENUE;
+            }
+        }
+        return null;
+    }
+
+    private boolean show(Order order, @Nullable Hold why) {
+        return proposals.order(order.number()).hold() != why
+                && proposals.propose(new Command.MarkHeld(order.number(), why));
+    }
+}

@@ -1,0 +1,123 @@
+package io.crossvenue.core.lead;
+
+import static io.crossvenue.core.lead.TestOrders.on;
+import static io.crossvenue.core.lead.TestOrders.terms;
+import static io.crossvenue.core.order.ChildState.CANCELLED;
+import static io.crossvenue.core.order.ChildState.WORKING;
+import static io.crossvenue.core.order.Side.BUY;
+import static io.crossvenue.core.order.Side.SELL;
+import static io.crossvenue.core.order.TimeInForce.GTC;
+import static io.crossvenue.core.order.TimeInForce.IOC;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.Finality;
+import io.crossvenue.core.desk.Kill;
+import io.crossvenue.core.desk.Limits;
+import io.crossvenue.core.market.Book;
+import io.crossvenue.core.order.Amendment;
+import io.crossvenue.core.order.Hold;
+import io.crossvenue.core.order.Note;
+import io.crossvenue.core.order.PassedOver;
+import io.crossvenue.core.order.Status;
+import io.crossvenue.core.order.Stop;
+import io.crossvenue.core.order.Terms;
+import org.junit.jupiter.api.Test;
+
+/** An order that stops short, or cannot work, gives the true cause. */
+class ReasonsTest {
+    private final TestShard shard = new TestShard(Finality.ORDERED);
+    private final Terms buy = terms(BUY, 10, 5_500, IOC);
+
+    private void assertQuoteAndOrderSay(Terms terms, Stop why) {
+        assertThat(PassedOver.shortfall(shard.leader.quote("C", terms).arrival().passedOver()))
+                .isEqualTo(why);
+        assertThat(shard.order(shard.submit(terms)).stop()).isEqualTo(why);
+    }
+
+    @Test
+    void sizeBehindAColleaguesQuote() {
+        shard.submit(on("A", terms(SELL, 10_000, 5_500, GTC)));
+        shard.a.reports(WORKING, 0);
+        shard.a.asks(5_500, 15_000);
+
+        assertQuoteAndOrderSay(buy, Stop.OWN_ORDER_AHEAD);
+    }
+
+    @Test
+    void sizeThatIsAColleaguesQuote() {
+        shard.submit(on("A", terms(SELL, 5_000, 5_500, GTC)));
+        shard.a.reports(WORKING, 0);
+        shard.a.asks(5_500, 5_000);
+
+        assertQuoteAndOrderSay(buy, Stop.OWN_ORDER_AHEAD);
+    }
+
+    @Test
+    void sizeOnAVenueThatWasLeftOutOrIsHaltedOrSwitchedOff() {
+        shard.a.asks(5_600, 5_000);
+        assertQuoteAndOrderSay(buy, Stop.NO_LIQUIDITY);
+        shard.b.asks(5_000, 5_000);
+        assertQuoteAndOrderSay(on("A", buy), Stop.VENUES_LEFT_OUT);
+        shard.market.feed("B").halt(true);
+        assertQuoteAndOrderSay(buy, Stop.VENUES_HALTED);
+        assertQuoteAndOrderSay(on("B", buy), Stop.VENUES_HALTED);
+        shard.change(new DeskChange.SetKill(new Kill(Kill.Scope.VENUE, "B"), true));
+        assertQuoteAndOrderSay(buy, Stop.VENUE_UNAVAILABLE);
+    }
+
+    @Test
+    void anOrderEndsWhenItsOwnVenuesCloseTheContract() {
+        Terms onlyA = on("A", terms(BUY, 100, 5_000, GTC));
+        long order = shard.submit(onlyA);
+        shard.a.reports(WORKING, 0);
+
+        shard.market.feed("A").reset(0, Book.State.CLOSED);
+        shard.a.reports(CANCELLED, 0);
+
+        assertThat(shard.order(order).status()).isEqualTo(Status.EXPIRED);
+        assertThat(shard.order(order).stop()).isEqualTo(Stop.CONTRACT_CLOSED);
+        assertThatThrownBy(() -> shard.submit(onlyA)).hasMessage("contract C is closed on the chosen venues");
+    }
+
+    @Test
+    void aHaltIsNamedWhileAChildRestsThereAndWhileItsCancelWaits() {
+        long order = shard.restOnA();
+        shard.market.feed("A").halt(true);
+        shard.commit();
+        assertThat(shard.order(order).hold()).isEqualTo(Hold.ON_HALTED_VENUE);
+        shard.market.feed("A").halt(false);
+        shard.commit();
+        assertThat(shard.order(order).hold()).isNull();
+
+        shard.market.feed("A").halt(true);
+        shard.cancel(order);
+        shard.waitMillis(3_000);
+        assertThat(shard.order(order).hold()).isEqualTo(Hold.CANCEL_AWAITS_HALTED_VENUE);
+        shard.a.reports(CANCELLED, 0);
+
+        assertThat(shard.order(order).status()).isEqualTo(Status.CANCELLED);
+        assertThat(shard.order(order).hold()).isNull();
+    }
+
+    @Test
+    void anOrderAtItsCapSaysSoAndAlertsOnceAndAnAmendmentGetsItResting() {
+        shard.change(new DeskChange.SetLimits("", new Limits(0, 0, 0, 0, 0, 1)));
+        shard.a.asks(5_000, 100);
+        long order = shard.buy(GTC);
+        shard.a.reports(CANCELLED, 0);
+        shard.waitMillis(2_000);
+        assertThat(shard.order(order).hold()).isEqualTo(Hold.CHILD_CAP);
+        assertThat(shard.ledger.alerts())
+                .extracting(Note::text)
+                .singleElement()
+                .asString()
+                .contains(shard.order(order).id(), "cap of 1 children");
+
+        shard.amend(order, new Amendment("r1", 0, 4_000));
+
+        assertThat(shard.order(order).children()).hasSize(2);
+        assertThat(shard.order(order).hold()).isNull();
+    }
+}
