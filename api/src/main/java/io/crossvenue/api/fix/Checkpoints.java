@@ -1,5 +1,6 @@
 package io.crossvenue.api.fix;
 
+import io.crossvenue.api.fix.request.Origin;
 import io.crossvenue.api.fix.session.AcceptorSession;
 import io.crossvenue.api.fix.session.Logon;
 import io.crossvenue.core.session.FixSession;
@@ -44,6 +45,7 @@ final class Checkpoints {
     private long serial;
     private long askedNs;
     private boolean confirming;
+    private @Nullable Runnable onceRead;
     /** What the trader may have been told on an earlier connection. */
     private RefusedNumbers refusedEarlier = RefusedNumbers.through(0);
     /** Those, and what it has been told on this one. */
@@ -153,6 +155,9 @@ final class Checkpoints {
             refused.mergeBefore(confirmed.nextIn());
             asked = null;
             saver.saveSoon(this);
+            if (onceRead != null) {
+                onceRead.run();
+            }
         }
     }
 
@@ -169,6 +174,28 @@ final class Checkpoints {
     /** Whether the trader may have been told, on an earlier connection, that this message was refused. */
     boolean mayHaveRefused(long sequence) {
         return refusedEarlier.contains(sequence);
+    }
+
+    /** Whether an earlier connection is known to have refused this message. */
+    boolean refused(long sequence) {
+        return refusedEarlier.lists(sequence);
+    }
+
+    /** Whether nothing rules out that this replayed message was refused, not even the lack of any record. */
+    boolean inDoubt(Origin origin) {
+        return mayHaveRefused(origin.sequence()) || (origin.replayed() && firstWanted == 1);
+    }
+
+    /** Runs the task once the trader has confirmed what it needs to, and that has been saved or has failed to be. */
+    void finish(Runnable then) {
+        Runnable save = () -> saver.saveNow(this, saved -> tasks.run(then));
+        // A Logon that resets the numbers does not show how far the trader had read.
+        if (recoversItself && session.lastReport() >= confirmed.nextOut()) {
+            onceRead = save;
+            ask();
+        } else {
+            save.run();
+        }
     }
 
     /** Refuses a message once every router will know not to act on its replay. If that cannot be saved, it may not. */
@@ -210,14 +237,17 @@ final class Checkpoints {
     }
 
     private void confirm() {
-        long nowNs = tasks.loop().nowNs();
-        if (asked != null && nowNs - askedNs < CONFIRM_WAIT_NS) {
+        if (asked != null && tasks.loop().nowNs() - askedNs < CONFIRM_WAIT_NS) {
             tasks.later(CONFIRM_AFTER_NS, this::confirm);
             return;
         }
         confirming = false;
+        ask();
+    }
+
+    private void ask() {
         asked = now();
-        askedNs = nowNs;
+        askedNs = tasks.loop().nowNs();
         session.askIfRead();
     }
 

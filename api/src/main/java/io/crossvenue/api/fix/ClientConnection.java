@@ -122,6 +122,15 @@ final class ClientConnection implements AcceptorSession.Application {
     }
 
     @Override
+    public void finish(Runnable then) {
+        if (Objects.requireNonNull(trading).idle()) {
+            Objects.requireNonNull(checkpoints).finish(then);
+        } else {
+            tasks.later(TradingSession.WAIT_NS, () -> finish(then));
+        }
+    }
+
+    @Override
     public void logonRefused(String why) {
         host.count(FixEvent.LOGON_REFUSED);
         LOG.debug("A FIX logon was refused: {}", why);

@@ -43,6 +43,10 @@ final class RefusedNumbers {
         return sequence <= through || listed.contains(sequence);
     }
 
+    boolean lists(long sequence) {
+        return listed.contains(sequence);
+    }
+
     void add(long sequence) {
         if (sequence > through && listed.add(sequence) && listed.size() > LISTED_MAX) {
             mergeBefore(listed.first() + 1);

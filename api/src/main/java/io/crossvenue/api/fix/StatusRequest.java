@@ -25,11 +25,14 @@ record StatusRequest(SessionContext sessionContext, Runnable done) {
         sessionContext
                 .calls()
                 .call(
-                        () -> sessionContext.front().order(sessionContext.trader(), ref),
+                        () -> sessionContext.find(ref),
                         order -> {
                             sessionContext
                                     .answers()
-                                    .status(sessionContext.reporter().answered(order), reference(request));
+                                    .status(
+                                            sessionContext.reporter().answered(order),
+                                            request.origin().id(),
+                                            reference(request));
                             done.run();
                         },
                         refusal -> {
@@ -56,7 +59,7 @@ record StatusRequest(SessionContext sessionContext, Runnable done) {
         Consumer<Order> report = order -> {
             if (request.filter().wants(order)) {
                 ReportedOrder reported = sessionContext.reporter().answered(order);
-                listing.add(last -> sessionContext.answers().status(reported, reference(request, last)));
+                listing.add(last -> sessionContext.answers().status(reported, "", reference(request, last)));
             }
         };
         Runnable end = () -> {

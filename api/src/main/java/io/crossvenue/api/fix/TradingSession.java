@@ -29,7 +29,7 @@ final class TradingSession implements Front.StreamListener {
     /** Far longer than any call takes. */
     private static final long LONG_AGO_MICROS = TimeUnit.MINUTES.toMicros(1);
 
-    private static final long WAIT_NS = TimeUnit.MILLISECONDS.toNanos(10);
+    static final long WAIT_NS = TimeUnit.MILLISECONDS.toNanos(10);
     /** The name under which long answers take turns. */
     private static final String LISTING = "listing";
 
@@ -110,6 +110,11 @@ final class TradingSession implements Front.StreamListener {
         }
     }
 
+    /** Whether every request has been answered. */
+    boolean idle() {
+        return sequencer.unfinished() == 0;
+    }
+
     void close() {
         subscription.close();
     }
@@ -139,9 +144,11 @@ final class TradingSession implements Front.StreamListener {
             take(request, List.of(key), done -> new OrderEntry(sessionContext, order, key, ++lastToken, done).start());
         } else if (request instanceof ApplicationRequest.Cancel cancel) {
             OrderRef ref = cancel.target().ref(trader);
+            OrderKey own = new OrderKey(
+                    trader, cancel.target().symbol(), cancel.origin().id());
             take(
                     request,
-                    namesOf(cancel.target()),
+                    List.of(cancel.target().key(trader), own),
                     done -> new CancelReplace(sessionContext, ref, done).cancel(cancel));
         } else if (request instanceof ApplicationRequest.Replace replace) {
             OrderRef ref = replace.target().ref(trader);

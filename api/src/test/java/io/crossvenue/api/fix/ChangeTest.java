@@ -39,6 +39,35 @@ class ChangeTest {
     }
 
     @Test
+    void aCancelsClOrdIdNamesItsOrderInEverySession() {
+        alice.send("F", CANCEL);
+        cluster.report("a", ChildState.CANCELLED, 30, 0);
+        RawTrader later = bench.logOn("alice", alice.cursor);
+        later.take();
+
+        later.send("H", "11=c|55=RAIN|54=1");
+        later.send("F", "97=Y|" + CANCEL);
+        later.send("F", "11=d|41=c|55=RAIN|54=1");
+        later.send("G", "11=r|41=c|" + BUY_100);
+
+        assertThat(later.heard(35, 11, 41, 150, 39, 14, 102))
+                .containsExactly(
+                        "35=8 11=c 41=a 150=I 39=4 14=30",
+                        "35=8 11=c 41=a 150=I 39=4 14=30",
+                        "35=9 11=d 41=a 39=4 102=0",
+                        "35=9 11=r 41=a 39=4 102=0");
+    }
+
+    @Test
+    void aCancelTakesNoClOrdIdFromAnOrder() {
+        alice.send("F", CANCEL);
+        alice.send("D", "11=c|" + BUY_100);
+        alice.send("H", "11=c|55=RAIN|54=1");
+
+        assertThat(alice.heard(37, 150)).containsExactly("37=K001 150=6", "37=K002 150=0", "37=K002 150=I");
+    }
+
+    @Test
     void aCancelThatLosesToAFillIsTooLate() {
         alice.send("F", CANCEL);
         cluster.report("a", ChildState.FILLED, 100, 0);

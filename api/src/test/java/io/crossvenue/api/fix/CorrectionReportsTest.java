@@ -35,8 +35,45 @@ class CorrectionReportsTest {
 
         assertThat(alice.heard(SHOWN))
                 .containsExactly(
-                        "150=H 17=K001-1:c1 19=K001-1:e1 39=1 32=40 31=0.50 14=0 151=60 6=0.00",
+                        "150=H 17=K001-1:c1 19=K001-1:e1 39=0 32=40 31=0.50 14=0 151=60 6=0.00",
+                        "150=D 17=K001:resized:1 39=0 14=0 151=60 6=0.00",
                         "150=F 17=K001-2:e2 39=2 32=60 31=0.52 14=60 151=0 6=0.52");
+    }
+
+    @Test
+    void aBustRestatesOrderQtySoThatTheSumsHold() {
+        cluster.fill("a", "birch", 5_200, 60, 0);
+        alice.take();
+
+        restate("c1", true, 5_000);
+
+        assertThat(alice.heard(150, 378, 39, 38, 14, 151))
+                .containsExactly("150=H 39=2 38=60 14=60 151=0", "150=D 378=5 39=2 38=60 14=60 151=0");
+    }
+
+    @Test
+    void aReplacementAfterABustGetsTheOrderQtyThatItAsksFor() {
+        String replace = "11=r|41=a|" + BUY_100.replace("38=100", "38=30");
+        restate("c1", true, 5_000);
+        alice.take();
+
+        alice.send("G", replace);
+        cluster.fill("a", "birch", 5_200, 10, 0);
+        correct(
+                "K001-2",
+                10,
+                new Execution("e2", 5_200, 10, 0, 0, LiquidityFlag.UNKNOWN, new Restatement("c2", true, 0)));
+        bench.settle();
+        alice.send("G", "97=Y|" + replace);
+
+        assertThat(alice.heard(150, 38, 14, 151))
+                .containsExactly(
+                        "150=5 38=30 14=0 151=30",
+                        "150=F 38=30 14=10 151=20",
+                        "150=H 38=20 14=0 151=20",
+                        "150=D 38=20 14=0 151=20",
+                        "150=I 38=20 14=0 151=20");
+        assertThat(cluster.named("a").free()).isEqualTo(20);
     }
 
     @Test
@@ -93,11 +130,25 @@ class CorrectionReportsTest {
         cluster.apply(new Command.MarkHeld(1, Hold.NO_VENUE));
         cluster.apply(new Command.MarkHeld(1, null));
 
-        assertThat(alice.heard(150, 39, 58))
+        assertThat(alice.heard(150, 378, 39, 58))
                 .containsExactly(
                         "150=9 39=9 58=held: its venues have halted trading",
                         "150=9 39=9 58=held: its venues are out of reach, or switched off",
-                        "150=D 39=1 58=resumed");
+                        "150=D 378=99 39=1 58=resumed");
+    }
+
+    @Test
+    void anOrderThatWentOnWhileItsTraderWasAwayIsSaidToHaveResumed() {
+        cluster.apply(new Command.MarkHeld(1, Hold.VENUES_HALTED));
+        bench.settle();
+        alice.hangUp();
+        for (int i = 0; i < 100; i++) {
+            cluster.apply(new Command.MarkHeld(1, Hold.NO_VENUE));
+            cluster.apply(new Command.MarkHeld(1, null));
+        }
+
+        assertThat(bench.logOn("alice", alice.cursor).heard(150, 39, 58)).containsExactly("150=D 39=1 58=resumed");
+        assertThat(cluster.named("a").timeline().steps()).hasSize(1);
     }
 
     private void restate(String id, boolean bust, int price) {

@@ -39,8 +39,7 @@ class FixRecoveryTest {
         RawTrader alice = bench.logOn("alice", cursor);
 
         assertThat(alice.heard(97, 17, 39, 14))
-                .containsExactly(
-                        "97=Y 17=K001-2:e2 39=1 14=30", "97=Y 17=K002:new 39=0 14=0", "97=Y 17=K002-1:e3 39=2 14=100");
+                .containsExactly("97=Y 17=K001-2:e2 39=1 14=30", "97=Y 17=K002-1:e3 39=2 14=100");
         assertThat(bench.logOn("alice", alice.cursor).take()).isEmpty();
     }
 

@@ -4,9 +4,15 @@ import static io.crossvenue.api.fix.Bench.BUY_100;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.core.Refusal;
+import io.crossvenue.core.ledger.Command;
+import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildState;
+import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.Fill;
+import io.crossvenue.core.order.Hold;
+import io.crossvenue.core.order.LiquidityFlag;
 import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.Restatement;
 import io.crossvenue.core.order.Stop;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -136,6 +142,92 @@ class FuzzTest {
         }
         assertThat(cluster.all()).anyMatch(order -> order.filled() > 0);
         assertThat(bench.count(FixEvent.SESSION_FAILED)).isZero();
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aReportIsTheSameWhicheverStatesItsSessionSawAndComesOnce(long seed) {
+        Random random = new Random(seed);
+        RawTrader present = bench.logOn("alice");
+        String start = present.cursor;
+        List<Map<Integer, String>> visits = new ArrayList<>();
+        String cursor = start;
+        for (int step = 0; step < 300; step++) {
+            String id = "o" + (step / 40 + random.nextInt(2));
+            switch (random.nextInt(14)) {
+                case 0 -> present.send("D", "97=Y|11=" + id + "|" + BUY_100);
+                case 1, 2 ->
+                    present.send(
+                            "G",
+                            "11=r%d|41=%s|55=RAIN|54=1|40=2|38=%d|44=0.5%d"
+                                    .formatted(step, id, 50 + random.nextInt(150), random.nextInt(3)));
+                case 3 ->
+                    present.send(random.nextInt(4) == 0 ? "F" : "H", "11=c" + step + "|41=" + id + "|55=RAIN|54=1");
+                case 4 ->
+                    cluster.all()
+                            .forEach(order -> cluster.apply(new Command.MarkHeld(
+                                    order.number(),
+                                    random.nextBoolean() ? null : pick(random, List.of(Hold.values())))));
+                case 5 -> bust(random, "b" + step);
+                case 6 -> {
+                    RawTrader visitor = bench.logOn("alice", cursor);
+                    visits.addAll(events(visitor));
+                    cursor = visitor.cursor;
+                    visitor.hangUp();
+                }
+                default -> trade(random);
+            }
+            bench.settle();
+        }
+        visits.addAll(events(bench.logOn("alice", cursor)));
+        List<Map<Integer, String>> all = events(present);
+
+        for (List<Map<Integer, String>> told : List.of(visits, events(bench.logOn("alice", start)))) {
+            assertThat(told).doesNotHaveDuplicates().isSubsetOf(all);
+            // Only a pause or its end can be overtaken.
+            assertThat(told)
+                    .containsAll(all.stream()
+                            .filter(report -> !report.get(17).contains(":v"))
+                            .toList());
+        }
+        assertThat(all).anyMatch(report -> report.containsKey(32)).allSatisfy(report -> {
+            assertThat(report.containsKey(378)).isEqualTo(report.get(150).equals("D"));
+            if (!"4C".contains(report.get(39))) {
+                assertThat(Long.parseLong(report.get(14)) + Long.parseLong(report.get(151)))
+                        .isEqualTo(Long.parseLong(report.get(38)));
+            }
+        });
+    }
+
+    /** The reports of orders' lives, without the fields that belong to the session. */
+    private static List<Map<Integer, String>> events(RawTrader session) {
+        List<Map<Integer, String>> events = session.take().stream()
+                .filter(message ->
+                        message.get(35).equals("8") && !message.get(150).equals("I"))
+                .toList();
+        events.forEach(report -> report.keySet().removeAll(List.of(9, 10, 34, 52, 97, 527)));
+        return events;
+    }
+
+    private void bust(Random random, String id) {
+        List<Order> traded =
+                cluster.all().stream().filter(order -> order.netFilled() > 0).toList();
+        if (!traded.isEmpty()) {
+            Order order = pick(random, traded);
+            Fill fill = pick(random, order.netFills());
+            Child child = order.child(fill.childId());
+            Execution bust = new Execution(
+                    fill.execId(),
+                    fill.price(),
+                    fill.size(),
+                    0,
+                    0,
+                    LiquidityFlag.UNKNOWN,
+                    new Restatement(id, true, 0));
+            Command.Report report =
+                    new Command.Report(order.number(), child.id(), child.state(), child.filled(), List.of(bust), 0, "");
+            cluster.apply(order.isFinal() ? new Command.Correct(report, null, 0) : report);
+        }
     }
 
     private void trade(Random random) {

@@ -8,7 +8,14 @@ import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.ledger.Command;
+import io.crossvenue.core.order.Amendment;
+import io.crossvenue.core.order.Arrival;
+import io.crossvenue.core.order.ChildState;
+import io.crossvenue.core.order.Holding;
+import io.crossvenue.core.order.OrderKey;
+import io.crossvenue.core.order.OrderOptions;
 import io.crossvenue.core.order.Status;
+import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.session.FixSession;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +24,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A trader who keeps its sequence numbers from one connection to the next, and knows nothing of cursors. */
@@ -50,6 +58,123 @@ class StockEngineTest {
         logOnAgain();
 
         assertThat(reports(97, 17, 39, 14)).containsExactly("97=Y 17=K001-2:e2 39=2 14=100");
+    }
+
+    @Test
+    void nothingThatWasReadBeforeALogoutComesAgain() {
+        alice.send("D", "11=b|" + BUY_100);
+        alice.send("G", "11=r1|41=b|" + BUY_100.replace("38=100", "38=90"));
+        alice.send("G", "11=r2|41=r1|" + BUY_100.replace("38=100", "38=80"));
+        alice.send("5", "");
+        remember();
+        cluster.fill("b", "alder", 5_000, 30, 0);
+
+        logOnAgain();
+
+        assertThat(reports(11, 150, 38, 14)).containsExactly("11=r2 150=F 38=80 14=30");
+    }
+
+    @Test
+    void anEndingThatWasReadBeforeALogoutDoesNotComeAgainAfterAReset() {
+        alice.hangUp();
+        alice = bench.logOn("alice");
+        alice.send("F", "11=c|41=a|55=RAIN|54=1");
+        alice.send("5", "");
+
+        assertThat(bench.logOn("alice").take()).isEmpty();
+    }
+
+    @Test
+    void anOrderFromALogWithoutTimelinesIsStillToldWhole() {
+        Terms terms = cluster.named("a").submitted();
+        Command.Checked checked = new Command.Checked(0, Holding.NONE);
+        disconnect(false);
+        cluster.apply(new Command.Submit(new OrderKey("alice", "RAIN", "old"), terms, checked, Arrival.UNSEEN, false));
+        cluster.apply(new Command.Amend(2, new Amendment("r", 200, 0), checked, ""));
+        cluster.fill("old", "alder", 5_000, 150, 0);
+        cluster.route("old", "alder", 5_000, 50);
+
+        logOnAgain();
+        alice.send("F", "11=c|41=r|55=RAIN|54=1");
+        cluster.report("old", ChildState.CANCELLED, 0, 0);
+
+        assertThat(reports(11, 150, 38, 14))
+                .containsExactly(
+                        "11=old 150=0 38=100 14=0",
+                        "11=r 150=5 38=200 14=0",
+                        "11=r 150=F 38=200 14=150",
+                        "11=c 150=6 38=200 14=150",
+                        "11=c 150=4 38=200 14=150");
+        assertThat(cluster.named("old").timeline().steps()).isEmpty();
+    }
+
+    @Test
+    void aLogoutWaitsForALostCancelAndItsAnswer() {
+        long cancel = alice.nextOut++;
+        alice.take();
+        alice.send("5", "");
+        assertThat(alice.heard(35, 7)).containsExactly("35=2 7=" + cancel);
+
+        bench.failNext(1, Refusal.Kind.OUTCOME_UNKNOWN, false);
+        replay(cancel, 0, "F", "11=c|41=a|55=RAIN|54=1");
+        bench.pass(1);
+
+        assertThat(alice.heard(35, 150)).containsExactly("35=8 150=4", "35=5");
+    }
+
+    @Test
+    void aLogoutIsAnsweredEvenIfARequestCannotBe() {
+        cluster.answers.shut();
+        alice.send("H", "11=a|55=RAIN|54=1");
+        alice.take();
+
+        alice.send("5", "");
+        bench.pass(2);
+
+        assertThat(alice.heard(35, 58)).containsExactly("35=5 58=logged out");
+    }
+
+    @Test
+    void aRefusedCancelIsRefusedAgainWhenALaterOrderHasItsOrigClOrdId() {
+        long cancel = alice.nextOut;
+        alice.send("F", "11=c|41=b|55=RAIN|54=1");
+        cluster.enter("b", cluster.named("a").submitted());
+        disconnect(true);
+
+        logOnAgain();
+        replay(cancel, 0, "F", "11=c|41=b|55=RAIN|54=1");
+
+        assertThat(reports(35, 11, 39)).endsWith("35=9 11=c 39=0");
+        assertThat(cluster.named("b").stop()).isNull();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 0", "false, 0", "false, 60", "false, -60"})
+    void withNoCheckpointAReplayChangesOnlyOrdersThatAreOlderThanIt(boolean overFix, int skewSec) {
+        alice.clockOffsetSec = skewSec;
+        for (String id : List.of("older", "later")) {
+            if (overFix) {
+                alice.send("D", "11=" + id + "|" + BUY_100);
+            } else {
+                cluster.enter(id, cluster.named("a").submitted().with(OrderOptions.NONE));
+            }
+            bench.pass(10);
+        }
+        disconnect(false);
+        alice = bench.connect("an-engine-of-the-first-release");
+        alice.clockOffsetSec = skewSec;
+        alice.nextOut = nextOut;
+        alice.send("A", LOGON + "|553=alice");
+        bench.pass(2);
+        alice.take();
+
+        alice.nextOut = 1;
+        String then = "43=Y|122=" + alice.time(skewSec - 17);
+        alice.send("G", then + "|11=r|41=later|" + BUY_100.replace("38=100", "38=50"));
+        alice.send("F", then + "|11=c|41=later|55=RAIN|54=1");
+        alice.send("F", then + "|11=d|41=older|55=RAIN|54=1");
+
+        assertThat(reports(35, 11, 39)).containsExactly("35=9 11=r 39=0", "35=9 11=c 39=0", "35=8 11=d 39=4");
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.crossvenue.lab.load;
 
+import io.crossvenue.api.fix.report.ExecutionReport;
 import io.crossvenue.api.fix.report.Trade;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.Status;
@@ -36,6 +37,9 @@ final class FixBlotter {
     @Nullable
     OrderUpdate book(FixFields report) {
         String orderId = report.text(Tag.ORDER_ID);
+        if (report.text(Tag.EXEC_ID).startsWith(orderId + ":" + ExecutionReport.RESIZED)) {
+            return null; // The correction before it has said all that is booked here.
+        }
         if (report.has(Tag.EXEC_REF_ID)
                 || (report.has(Tag.TEXT) && report.text(Tag.TEXT).equals(Trade.LATE_FILL))) {
             return correctionIds.add(report.text(Tag.EXEC_ID)) ? correct(orderId, report) : null;

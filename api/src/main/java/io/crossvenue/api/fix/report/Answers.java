@@ -88,13 +88,14 @@ public final class Answers {
         });
     }
 
-    public void status(ReportedOrder reported, Consumer<FixWriter> reference) {
-        Consumer<FixWriter> report = reported.status()::writeTo;
+    /** {@code askedId} is the ClOrdID by which the order was asked about, or "". */
+    public void status(ReportedOrder reported, String askedId, Consumer<FixWriter> reference) {
+        Consumer<FixWriter> report = reported.status(askedId)::writeTo;
         sink.send("8", report.andThen(reference));
     }
 
     public void status(ReportedOrder reported) {
-        sink.send("8", reported.status()::writeTo);
+        status(reported, "", out -> {});
     }
 
     public void unknownOrder(ApplicationRequest.Status request, Consumer<FixWriter> reference, String text) {

@@ -13,14 +13,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * One execution report about an order that exists.
  *
- * @param terms those in force at this point of the order's life
+ * @param terms those in force at this point of the order's life, with OrderQty as corrections have left it
  * @param filled net of busts, which are not routed again and so do not add to {@code leaves}
  * @param grossMicros what the {@code filled} contracts cost or brought, before fees
+ * @param restatementReason sent only with a restatement
  */
 public record ExecutionReport(
         Order order,
         ExecType type,
         String execId,
+        long atMicros,
         OrdStatus status,
         String clOrdId,
         @Nullable String origClOrdId,
@@ -29,7 +31,32 @@ public record ExecutionReport(
         long leaves,
         long grossMicros,
         @Nullable Trade trade,
-        @Nullable String text) {
+        @Nullable String text,
+        int restatementReason) {
+    /** Follows the order's id in the ExecID of a report that only restates OrderQty. */
+    public static final String RESIZED = "resized:";
+
+    // ExecRestatementReasons.
+    static final int PARTIAL_DECLINE = 5;
+    static final int OTHER_REASON = 99;
+
+    ExecutionReport withReason(int reason) {
+        return new ExecutionReport(
+                order,
+                type,
+                execId,
+                atMicros,
+                status,
+                clOrdId,
+                origClOrdId,
+                terms,
+                filled,
+                leaves,
+                grossMicros,
+                trade,
+                text,
+                reason);
+    }
 
     public void writeTo(FixWriter out) {
         writeBody(ReturnAddress.of(terms).writeTo(out));
@@ -41,6 +68,9 @@ public record ExecutionReport(
             out.text(Tag.ORIG_CL_ORD_ID, origClOrdId);
         }
         out.text(Tag.EXEC_ID, execId).character(Tag.EXEC_TYPE, type.code).character(Tag.ORD_STATUS, status.code);
+        if (type == ExecType.RESTATED) {
+            out.number(Tag.EXEC_RESTATEMENT_REASON, restatementReason);
+        }
         writeTerms(out, order.key().contract(), terms);
         if (trade != null) {
             Trade corrected = trade.corrected();
@@ -53,17 +83,10 @@ public record ExecutionReport(
         out.number(Tag.LEAVES_QTY, leaves)
                 .number(Tag.CUM_QTY, filled)
                 .text(Tag.AVG_PX, Dollars.moneyText(filled == 0 ? 0 : (grossMicros + filled / 2) / filled))
-                .micros(Tag.TRANSACT_TIME, atMicros());
+                .micros(Tag.TRANSACT_TIME, atMicros);
         if (text != null) {
             out.text(Tag.TEXT, text);
         }
-    }
-
-    private long atMicros() {
-        if (trade != null) {
-            return trade.figures().tradedAtMicros();
-        }
-        return type == ExecType.NEW ? order.createdAtMicros() : order.updatedAtMicros();
     }
 
     static void writeTerms(FixWriter out, String contract, Terms terms) {

@@ -1,43 +1,50 @@
 package io.crossvenue.api.fix.report;
 
-import io.crossvenue.core.order.Amendment;
-import io.crossvenue.core.order.Hold;
+import io.crossvenue.core.order.Fill;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Status;
-import io.crossvenue.core.order.Stop;
+import io.crossvenue.core.order.Step;
 import io.crossvenue.core.order.Terms;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How much of one order's life a session has told. The cluster gives states, in any order and with gaps; FIX wants
- * events. This turns each newer state into the reports that lead to it.
+ * How much of one order's life a session has told. The cluster gives states, with gaps; FIX wants events. This goes through
+ * the order's versions one by one, so a report is the same whichever states a session happened to see.
  */
 public final class ReportedOrder {
     private Order order;
+    /** The last step that has been told whole. */
+    private Step step;
+
     private Terms terms;
     private int fills;
     private int corrections;
-    /** All that has traded, busted or not. */
+    /** CumQty, which is net of corrections. */
     private long filled;
+    /** What corrections have added to {@link #filled}. */
+    private long corrected;
+    /** What busts have taken off OrderQty. */
+    private long declined;
 
-    private long busted;
     private long grossMicros;
     /** How many amendments have been told as pending or better, and how many of those as done. */
     private int requested;
 
     private int replaced;
-    /** Why it is paused, as last told; null if it is not. */
-    private @Nullable String paused;
-
+    private boolean paused;
     private boolean cancelling;
     private boolean ended;
+    private boolean cancelAnswered;
 
     ReportedOrder(Order order) {
         this.order = order;
+        this.step = Step.first(order);
         this.terms = order.submitted();
     }
 
@@ -50,61 +57,57 @@ public final class ReportedOrder {
         return order;
     }
 
-    /**
-     * The reports up to the first state seen.
-     *
-     * @param known whether the trader has had this version of the order in an earlier session
-     * @param cancelId the ClOrdID of a cancel that awaits its answer
-     */
-    List<ExecutionReport> begin(LongPredicate known, @Nullable String cancelId) {
-        while (fills < order.fills().size()
-                && known.test(order.fills().get(fills).version())) {
-            countNextFill();
-        }
-        for (Trade correction : Trade.correctionsOf(order)) {
-            if (known.test(correction.figures().version())) {
-                count(correction);
-                corrections++;
-            }
-        }
+    /** @param known whether the trader has had this version of the order in an earlier session */
+    List<ExecutionReport> begin(LongPredicate known) {
         List<ExecutionReport> reports = new ArrayList<>();
-        if (order.isFinal() && known.test(order.ended().version())) {
-            // Only corrections can be news.
-            tellReplaced(new ArrayList<>(), order.amendments().size());
-            ended = true;
-        } else if (fills == 0) {
-            reports.add(event(ExecType.NEW, "new", clOrdId(0), null, null));
+        long firstVersion = order.timeline().kept()
+                ? step.version()
+                : order.fills().isEmpty()
+                        ? order.ended().version()
+                        : order.fills().get(0).version();
+        if (!known.test(firstVersion)) {
+            reports.add(event(ExecType.NEW, "new", step.atMicros(), clOrdId(), null, null));
         }
-        catchUp(reports, cancelId);
-        return known.test(order.version()) ? List.of() : reports;
+        return catchUp(reports, known);
     }
 
     /** The reports from the last state seen to this newer one. */
-    List<ExecutionReport> advance(Order newer, @Nullable String cancelId) {
-        List<ExecutionReport> reports = new ArrayList<>();
+    List<ExecutionReport> advance(Order newer) {
         order = newer;
-        catchUp(reports, cancelId);
-        return reports;
+        return catchUp(new ArrayList<>(), version -> false);
     }
 
-    /** Where the order stands. FIX gives such a report the ExecID 0. */
-    ExecutionReport status() {
-        return report(ExecType.STATUS, "0", clOrdId(replaced), null, null, cause());
+    /** Where the order stands, under its cancel's ClOrdID if that was asked about. FIX gives it the ExecID 0. */
+    ExecutionReport status(String askedId) {
+        boolean ofCancel = askedId.equals(cancelId()) && !askedId.isEmpty();
+        return report(
+                ExecType.STATUS,
+                "0",
+                order.updatedAtMicros(),
+                ofCancel ? askedId : clOrdId(),
+                ofCancel ? clOrdId() : null,
+                null,
+                Causes.of(order));
     }
 
     /** Refuses another order with one of this order's ClOrdIDs, and says where this one stands. */
     ExecutionReport duplicate(String execId, String clOrdId) {
         String text = "duplicate: ClOrdID(11) already names order " + order.id() + ", which is unchanged";
-        return report(ExecType.REJECTED, execId, clOrdId, null, null, text);
-    }
-
-    ExecutionReport pendingCancel(String cancelId) {
-        cancelling = true;
-        return event(ExecType.PENDING_CANCEL, "cancelling:" + cancelId, cancelId, clOrdId(replaced), null);
+        return report(ExecType.REJECTED, execId, order.updatedAtMicros(), clOrdId, null, null, text);
     }
 
     String clOrdId() {
         return clOrdId(replaced);
+    }
+
+    /** The ClOrdID of the cancel that the order has taken, or "". */
+    String cancelId() {
+        return order.timeline().cancelId();
+    }
+
+    /** Whether this session has sent a report under {@link #cancelId}. */
+    boolean cancelAnswered() {
+        return cancelAnswered;
     }
 
     OrdStatus ordStatus() {
@@ -121,158 +124,176 @@ public final class ReportedOrder {
         if (requested > replaced) {
             return OrdStatus.PENDING_REPLACE;
         }
-        if (paused != null) {
+        if (paused) {
             return OrdStatus.SUSPENDED;
         }
         return filled > 0 ? OrdStatus.PARTIALLY_FILLED : OrdStatus.NEW;
     }
 
-    private void catchUp(List<ExecutionReport> reports, @Nullable String cancelId) {
-        int effective = effectiveAmendments();
-        // No fill may seem to break the terms that it is reported under, so wider terms go first and tighter ones last.
-        if (widens(terms, order.terms())) {
-            tellReplaced(reports, effective);
-        }
-        while (fills < order.fills().size()) {
-            Trade fill = countNextFill();
-            endIfFilled(effective);
-            reports.add(report(fill, null));
-        }
-        tellReplaced(reports, effective);
-        if (!order.isFinal()) {
-            tellOpen(reports);
-        } else if (!ended) {
-            tellEnd(reports, cancelId);
-        }
-        List<Trade> all = Trade.correctionsOf(order);
-        while (corrections < all.size()) {
-            Trade correction = count(all.get(corrections++));
-            reports.add(report(correction, correction.type() == ExecType.TRADE ? Trade.LATE_FILL : null));
+    private List<ExecutionReport> catchUp(List<ExecutionReport> reports, LongPredicate known) {
+        Deque<Step> steps = newSteps(known);
+        List<Trade> allCorrections = Trade.correctionsOf(order);
+        while (true) {
+            long stepAt = steps.isEmpty() ? Long.MAX_VALUE : steps.getFirst().version();
+            long endAt = order.isFinal() && !ended ? order.ended().version() : Long.MAX_VALUE;
+            long version = Math.min(Math.min(stepAt, endAt), Math.min(nextFillAt(), nextCorrectionAt(allCorrections)));
+            if (version == Long.MAX_VALUE) {
+                cancelAnswered |=
+                        reports.stream().anyMatch(report -> report.clOrdId().equals(cancelId()));
+                return reports;
+            }
+            List<ExecutionReport> into = known.test(version) ? new ArrayList<>() : reports;
+            tellVersion(into, version, stepAt == version ? steps.removeFirst() : step, endAt == version);
+            while (nextCorrectionAt(allCorrections) == version) {
+                tellCorrection(into, allCorrections.get(corrections++));
+            }
         }
     }
 
-    private Trade countNextFill() {
-        return count(Trade.of(order.fills().get(fills++)));
+    private Deque<Step> newSteps(LongPredicate known) {
+        Deque<Step> news = new ArrayDeque<>();
+        List<Step> all = order.timeline().steps();
+        for (int i = all.size() - 1; i >= 0 && all.get(i).version() > step.version(); i--) {
+            news.addFirst(all.get(i));
+        }
+        Step undated = order.timeline().kept() ? null : step.towards(order, guessVersion(known));
+        if (undated != null) {
+            news.add(undated);
+        }
+        return news;
+    }
+
+    /** When an order with no timeline changed. Wider terms go before the fills to be told, and tighter ones after. */
+    private long guessVersion(LongPredicate known) {
+        return order.fills().stream()
+                .skip(fills)
+                .mapToLong(Fill::version)
+                .filter(version -> widens(terms, order.terms()) && !known.test(version))
+                .findFirst()
+                .orElse(order.ended().version());
+    }
+
+    private long nextFillAt() {
+        return fills < order.fills().size() ? order.fills().get(fills).version() : Long.MAX_VALUE;
+    }
+
+    private long nextCorrectionAt(List<Trade> all) {
+        return corrections < all.size() ? all.get(corrections).figures().version() : Long.MAX_VALUE;
+    }
+
+    private void tellVersion(List<ExecutionReport> reports, long version, Step next, boolean ends) {
+        // No fill may seem to break the terms that it is reported under, so wider terms go first and tighter ones last.
+        if (widens(terms, terms.with(next.size(), next.limit()))) {
+            tellTerms(reports, next, ends);
+        }
+        while (nextFillAt() == version) {
+            Trade fill = count(Trade.of(order.fills().get(fills++)));
+            endIfFilled(next, ends);
+            reports.add(report(fill, null));
+        }
+        tellTerms(reports, next, ends);
+        if (ends && !ended) {
+            tellEnd(reports);
+        } else if (!ends && next.version() != step.version()) {
+            tellOpen(reports, next);
+        }
+        step = next;
     }
 
     private Trade count(Trade trade) {
-        if (trade.type() == ExecType.TRADE) {
-            filled += trade.sizeChange();
-        } else {
-            busted -= trade.sizeChange();
-        }
+        filled += trade.sizeChange();
         grossMicros += trade.grossChangeMicros();
         return trade;
     }
 
-    private int effectiveAmendments() {
-        List<Amendment> all = order.amendments();
-        if (order.amending() == null) {
-            return all.size();
-        }
-        // Several may be waiting, so look for the one that led to the terms in force.
-        int effective = replaced;
-        Terms after = terms;
-        for (int i = replaced; i < all.size() - 1; i++) {
-            after = all.get(i).applyTo(after);
-            effective = after.equals(order.terms()) ? i + 1 : effective;
-        }
-        return effective;
-    }
-
-    private void tellReplaced(List<ExecutionReport> reports, int effective) {
-        while (replaced < effective) {
-            Amendment amendment = order.amendments().get(replaced++);
+    private void tellTerms(List<ExecutionReport> reports, Step next, boolean ends) {
+        while (replaced < next.replaced()) {
+            Terms asked = order.amendments().get(replaced++).applyTo(terms);
             // Fills that beat a smaller size stand, so what is in force can be more than was asked for.
-            Terms asked = amendment.applyTo(terms);
-            terms = replaced == effective ? order.terms() : asked.with(Math.max(asked.size(), filled), asked.limit());
+            terms = replaced == next.replaced()
+                    ? terms.with(next.size(), next.limit())
+                    : asked.with(Math.max(asked.size(), filled - corrected), asked.limit());
             requested = Math.max(requested, replaced);
-            endIfFilled(effective);
-            reports.add(
-                    event(ExecType.REPLACED, "replaced:" + replaced, clOrdId(replaced), clOrdId(replaced - 1), null));
-        }
-    }
-
-    private void endIfFilled(int effective) {
-        ended |= order.status() == Status.FILLED && fills == order.fills().size() && replaced == effective;
-    }
-
-    private void tellOpen(List<ExecutionReport> reports) {
-        while (requested < order.amendments().size()) {
-            requested++;
+            endIfFilled(next, ends);
             reports.add(event(
-                    ExecType.PENDING_REPLACE, "replacing:" + requested, clOrdId(requested), clOrdId(replaced), null));
-        }
-        cancelling |= order.stop() == Stop.TRADER || order.stop() == Stop.OPERATOR;
-        String why = order.status() == Status.PAUSED ? cause() : null;
-        if (!Objects.equals(paused, why)) {
-            paused = why;
-            ExecType type = why != null ? ExecType.SUSPENDED : ExecType.RESTATED;
-            reports.add(event(type, "v" + order.version(), clOrdId(replaced), null, why != null ? why : "resumed"));
+                    ExecType.REPLACED,
+                    "replaced:" + replaced,
+                    next.atMicros(),
+                    clOrdId(),
+                    clOrdId(replaced - 1),
+                    null));
         }
     }
 
-    private void tellEnd(List<ExecutionReport> reports, @Nullable String cancelId) {
-        ended = true;
-        if (order.status() == Status.CANCELLED && cancelId != null) {
-            reports.add(event(ExecType.CANCELLED, "end", cancelId, clOrdId(replaced), cause()));
-            return;
+    private void endIfFilled(Step next, boolean ends) {
+        ended |= ends
+                && order.status() == Status.FILLED
+                && fills == order.fills().size()
+                && replaced == next.replaced();
+    }
+
+    private void tellOpen(List<ExecutionReport> reports, Step next) {
+        long at = next.atMicros();
+        while (requested < next.requested()) {
+            requested++;
+            reports.add(
+                    event(ExecType.PENDING_REPLACE, "replacing:" + requested, at, clOrdId(requested), clOrdId(), null));
         }
+        cancelling = next.cancelling();
+        if (next.cancelNamed() && !step.cancelNamed()) {
+            reports.add(event(ExecType.PENDING_CANCEL, "cancelling:" + cancelId(), at, cancelId(), clOrdId(), null));
+        }
+        // A step that changes nothing has overtaken a pause or its end, which the trader may have been told of.
+        Step.Pause pause = next.pause();
+        if (!Objects.equals(pause, step.pause()) || next.sameButForPause(step)) {
+            paused = pause != null;
+            ExecType type = paused ? ExecType.SUSPENDED : ExecType.RESTATED;
+            reports.add(event(
+                    type, "v" + next.version(), at, clOrdId(), null, pause != null ? Causes.of(pause) : "resumed"));
+        }
+    }
+
+    private void tellEnd(List<ExecutionReport> reports) {
+        ended = true;
         ExecType type = switch (ordStatus()) {
             case CANCELLED -> ExecType.CANCELLED;
             case EXPIRED -> ExecType.EXPIRED;
             // Its last fill was told while a venue still had to confirm that nothing more could come.
             default -> ExecType.RESTATED;
         };
-        reports.add(event(type, "end", clOrdId(replaced), null, cause()));
+        boolean asked = type == ExecType.CANCELLED && !cancelId().isEmpty();
+        reports.add(event(
+                type,
+                "end",
+                order.ended().atMicros(),
+                asked ? cancelId() : clOrdId(),
+                asked ? clOrdId() : null,
+                Causes.of(order)));
     }
 
-    private @Nullable String cause() {
-        Hold hold = order.hold();
-        if (hold != null) {
-            return "held: " + words(hold);
-        } else if (order.status() == Status.PAUSED && order.unanswered()) {
-            return "paused: a venue has not said what became of a child order";
-        } else if (order.status() == Status.PAUSED) {
-            return "paused until an operator resumes it";
+    private void tellCorrection(List<ExecutionReport> reports, Trade correction) {
+        long before = orderQty();
+        corrected += count(correction).sizeChange();
+        // Busted size is not routed again, so only a smaller OrderQty keeps it equal to CumQty plus LeavesQty.
+        if (!ended || order.status() == Status.FILLED) {
+            declined = Math.max(0, -corrected);
         }
-        if (order.stop() == null || order.status() == Status.FILLED) {
-            return null;
+        reports.add(report(correction, correction.type() == ExecType.TRADE ? Trade.LATE_FILL : null));
+        if (orderQty() != before) {
+            String why = orderQty() < before ? "busted size is not routed again" : "a correction added size";
+            reports.add(event(
+                            ExecType.RESTATED,
+                            ExecutionReport.RESIZED + corrections,
+                            correction.figures().atMicros(),
+                            clOrdId(),
+                            null,
+                            why)
+                    .withReason(orderQty() < before ? ExecutionReport.PARTIAL_DECLINE : ExecutionReport.OTHER_REASON));
         }
-        return switch (order.stop()) {
-            case TRADER -> "cancelled on request";
-            case OPERATOR -> "cancelled by an operator";
-            case NO_LIQUIDITY -> "no more size within the limit";
-            case OWN_ORDER_AHEAD -> "the size within the limit is the desk's own, or behind it";
-            case VENUES_LEFT_OUT -> "the size within the limit is on venues that the order leaves out";
-            case VENUES_HALTED -> "the venues that it needed have halted trading";
-            case VENUE_UNAVAILABLE -> "the size within the limit is on a venue that cannot be used";
-            case LISTING_TERMS -> "a fee, tick or minimum size rules out the size within the limit";
-            case NO_VENUE -> "no venue could be reached";
-            case CHILD_CAP -> "reached the cap on child orders";
-            case TIME_UP -> "worked for as long as it may";
-            case SETTLED -> "a child order was settled by hand";
-            case FILL_CAP -> "reached the cap on fills";
-            case KILL_SWITCH -> "kill switch";
-            case EXPIRY -> "reached its ExpireTime";
-            case RELISTED -> "the contract's symbols have changed";
-            case CONTRACT_CLOSED -> "the contract has closed";
-        };
     }
 
-    private static String words(Hold hold) {
-        return switch (hold) {
-            case NOT_LISTED -> "no venue knows the contract's symbol";
-            case NO_VENUE -> "its venues are out of reach, or switched off";
-            case VENUES_HALTED -> "its venues have halted trading";
-            case VENUES_REJECTING -> "its venues keep rejecting its child orders";
-            case BELOW_MIN_SIZE -> "what is left is below its venues' minimum size";
-            case NO_PRICE -> "no price is both within its limit and short of the other side";
-            case VENUES_BUSY -> "its venues are logging on, or at their message limits";
-            case CHILD_CAP -> "it is at its cap on child orders, until an operator resumes it";
-            case ON_HALTED_VENUE -> "a child order rests on a venue that has halted trading";
-            case CANCEL_AWAITS_HALTED_VENUE -> "its cancel waits for a venue that has halted trading";
-        };
+    private long orderQty() {
+        return Math.max(filled, terms.size() - declined);
     }
 
     /** The order's ClOrdID after this many amendments. */
@@ -283,23 +304,38 @@ public final class ReportedOrder {
     }
 
     private ExecutionReport event(
-            ExecType type, String name, String id, @Nullable String origId, @Nullable String text) {
-        return report(type, order.id() + ":" + name, id, origId, null, text);
+            ExecType type, String name, long atMicros, String id, @Nullable String origId, @Nullable String text) {
+        return report(type, order.id() + ":" + name, atMicros, id, origId, null, text);
     }
 
     private ExecutionReport report(Trade trade, @Nullable String text) {
-        return report(trade.type(), trade.execId(), clOrdId(replaced), null, trade, text);
+        return report(trade.type(), trade.execId(), trade.figures().tradedAtMicros(), clOrdId(), null, trade, text);
     }
 
     private ExecutionReport report(
             ExecType type,
             String execId,
+            long atMicros,
             String id,
             @Nullable String origId,
             @Nullable Trade trade,
             @Nullable String text) {
-        long leaves = ended ? 0 : Math.max(0, terms.size() - filled);
+        Terms shown = terms.with(orderQty(), terms.limit());
+        long leaves = ended ? 0 : shown.size() - filled;
         return new ExecutionReport(
-                order, type, execId, ordStatus(), id, origId, terms, filled - busted, leaves, grossMicros, trade, text);
+                order,
+                type,
+                execId,
+                atMicros,
+                ordStatus(),
+                id,
+                origId,
+                shown,
+                filled,
+                leaves,
+                grossMicros,
+                trade,
+                text,
+                ExecutionReport.OTHER_REASON);
     }
 }

@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.ToIntFunction;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Tells one session of its trader's orders. Every state, from the stream or from an answer, passes through here, so
@@ -114,32 +113,23 @@ public final class Reporter {
 
     /**
      * Notes a cancel before it is sent, because the stream may tell of the order's end before the answer does. Returns
-     * false, having answered it, if another is already pending.
+     * false, having answered it, if the order has a cancel already.
      */
     public boolean expectCancel(OrderRef ref, ApplicationRequest.Cancel cancel) {
         ReportedOrder reported = reportedOrders.get(ref);
-        ApplicationRequest.Cancel earlier = reported == null ? null : firstCancelOf(reported.order());
-        if (reported == null || earlier == null) {
+        if (reported == null || reported.cancelId().isEmpty()) {
             cancels.put(ref, cancel);
             return true;
         }
-        if (earlier.origin().id().equals(cancel.origin().id())) {
-            answers.status(reported);
-        } else {
-            answers.rejectChange(cancel, reported, Answers.ALREADY_PENDING, "the order is already being cancelled");
+        if (answerCancel(cancel, reported, false)) {
+            cancels.put(ref, cancel);
         }
         return false;
     }
 
     public void cancelSaved(OrderRef ref, Order order) {
         ReportedOrder reported = answered(order);
-        ApplicationRequest.Cancel cancel = cancels.get(ref);
-        if (cancel != null && reported.order().isFinal()) {
-            cancels.remove(ref);
-            tooLate(cancel, reported);
-        } else if (cancel != null) {
-            send(reported.pendingCancel(cancel.origin().id()), false, "");
-        }
+        answerExpected(ref, reported);
     }
 
     /** Returns false if the order's end has answered the cancel already. */
@@ -157,8 +147,6 @@ public final class Reporter {
     }
 
     private ReportedOrder tell(Order order, boolean mayBeKnown, String cursor, Cursor known) {
-        ApplicationRequest.Cancel cancel = firstCancelOf(order);
-        String cancelId = cancel == null ? null : cancel.origin().id();
         ReportedOrder reported = reportedOrders.get(new OrderRef.ById(order.id()));
         boolean first = reported == null;
         if (reported != null && order.version() <= reported.order().version()) {
@@ -168,44 +156,42 @@ public final class Reporter {
         if (reported == null) {
             int shard = shardOf.applyAsInt(order.key().contract());
             reported = new ReportedOrder(order);
-            reports = reported.begin(version -> known.covers(shard, version), cancelId);
+            reports = reported.begin(version -> known.covers(shard, version));
         } else {
-            reports = reported.advance(order, cancelId);
+            reports = reported.advance(order);
         }
         reportedOrders.put(reported);
         for (int i = 0; i < reports.size(); i++) {
             // The cursor stands for the whole state, so it may reach the trader only with the last of its reports.
             send(reports.get(i), mayBeKnown && (first || !live), i == reports.size() - 1 ? cursor : "");
         }
-        if (order.isFinal() && cancel != null) {
-            closeCancels(reported, order.status() == Status.CANCELLED && !reports.isEmpty() ? cancel : null);
+        if (order.isFinal() && !cancels.isEmpty()) {
+            for (OrderRef ref : ReportedOrders.refsOf(order)) {
+                answerExpected(ref, reported);
+            }
         }
         return reported;
     }
 
-    private void closeCancels(ReportedOrder reported, ApplicationRequest.@Nullable Cancel answered) {
-        for (OrderRef ref : ReportedOrders.refsOf(reported.order())) {
-            ApplicationRequest.Cancel cancel = cancels.remove(ref);
-            if (cancel != null && !cancel.equals(answered)) {
-                tooLate(cancel, reported);
-            }
+    private void answerExpected(OrderRef ref, ReportedOrder reported) {
+        ApplicationRequest.Cancel cancel = cancels.get(ref);
+        if (cancel != null && !answerCancel(cancel, reported, reported.cancelAnswered())) {
+            cancels.remove(ref);
         }
     }
 
-    private void tooLate(ApplicationRequest.Cancel cancel, ReportedOrder reported) {
-        answers.rejectChange(cancel, reported, Answers.TOO_LATE, "the order has already ended");
-    }
-
-    private ApplicationRequest.@Nullable Cancel firstCancelOf(Order order) {
-        if (!cancels.isEmpty()) {
-            for (OrderRef ref : ReportedOrders.refsOf(order)) {
-                ApplicationRequest.Cancel cancel = cancels.get(ref);
-                if (cancel != null) {
-                    return cancel;
-                }
-            }
+    /** Returns whether the cancel is pending, so that a fill may yet beat it. */
+    private boolean answerCancel(ApplicationRequest.Cancel cancel, ReportedOrder reported, boolean reportedUnderItsId) {
+        Order order = reported.order();
+        boolean taken = cancel.origin().id().equals(reported.cancelId());
+        if (order.isFinal() && !(taken && order.status() == Status.CANCELLED)) {
+            answers.rejectChange(cancel, reported, Answers.TOO_LATE, "the order has already ended");
+        } else if (!taken) {
+            answers.rejectChange(cancel, reported, Answers.ALREADY_PENDING, "the order is already being cancelled");
+        } else if (!reportedUnderItsId) {
+            answers.status(reported, reported.cancelId(), out -> {});
         }
-        return null;
+        return taken && !order.isFinal();
     }
 
     private void send(ExecutionReport report, boolean possResend, String cursor) {

@@ -8,14 +8,17 @@ import io.crossvenue.fix.FixWriter;
 import io.crossvenue.fix.Tag;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A fill or a correction, in FIX's terms. A trade cancel takes back the whole of the report that it refers to, and a trade
- * correct replaces it, so a bust of part of a fill is a correction to what is left.
+ * correct replaces it, so a bust of part of a fill is a correction to what is left, and more of a fill that stands is a
+ * correction to the sum.
  *
  * @param execId the same on every router and in every session, and made of ids that the HTTP API shows too
  * @param corrected the last report about the same fill, for a correction
@@ -46,12 +49,15 @@ public record Trade(
         }
         Map<String, Trade> standing = new HashMap<>();
         order.fills().stream().map(Trade::of).forEach(trade -> standing.put(trade.execId, trade));
+        Set<String> execIds = new HashSet<>(standing.keySet());
         List<Trade> trades = new ArrayList<>();
         for (Correction correction : order.corrections()) {
             String fillId = execId(correction.trade(), correction.trade().execId());
             Trade before = standing.get(fillId);
             if (correction.kind() == Correction.Kind.LATE_FILL || (before != null && before.size() > 0)) {
-                Trade trade = after(before, correction);
+                String id = execId(correction.trade(), correction.id());
+                // A late fill has its execution's id, which an operator's fill may have had before it.
+                Trade trade = after(before, correction, execIds.add(id) ? id : id + "#" + (trades.size() + 1));
                 standing.put(fillId, trade);
                 trades.add(trade);
             }
@@ -59,10 +65,9 @@ public record Trade(
         return trades;
     }
 
-    private static Trade after(@Nullable Trade before, Correction correction) {
+    private static Trade after(@Nullable Trade before, Correction correction, String id) {
         Fill dated = correction.trade();
-        String id = execId(dated, correction.id());
-        if (before == null || correction.kind() == Correction.Kind.LATE_FILL) {
+        if (before == null || before.size() == 0) {
             return new Trade(ExecType.TRADE, id, dated, null);
         }
         List<Fill> left = Correction.net(List.of(before.figures), List.of(correction));

@@ -116,6 +116,7 @@ public sealed interface ApplicationRequest {
                     && (side == 0 || side == Codes.of(order.terms().side()))
                     && (orderId == null || orderId.equals(order.id()))
                     && (clOrdId == null
+                            || clOrdId.equals(order.timeline().cancelId())
                             || order.keys().stream()
                                     .anyMatch(key -> key.clientOrderId().equals(clOrdId)));
         }

@@ -4,6 +4,7 @@ import io.crossvenue.api.fix.session.Inbound;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.order.Amendment;
+import io.crossvenue.core.order.Correction;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderOptions;
 import io.crossvenue.core.order.Outcome;
@@ -95,7 +96,21 @@ public record OrderFields(
         keep("ExecInst(18)", stated.postOnly() == options.postOnly());
         keep("ExDestination(100)", stated.venues().equals(options.venues()));
         keep("WorkForMs(" + Tag.WORK_FOR_MS + ")", stated.workForMillis() == options.workForMillis());
-        return new Amendment(id, wholeSize(), limitPrice(), limit != null).checked();
+        // OrderQty is net of busts, and an order's size is not. A repeat may be from before the latest of them.
+        Amendment amendment = amendment(id, 0);
+        long corrected = 0;
+        for (Correction correction : order.corrections()) {
+            if (order.amendments().contains(amendment)) {
+                break;
+            }
+            corrected += correction.sizeChange();
+            amendment = amendment(id, Math.max(0, -corrected));
+        }
+        return amendment.checked();
+    }
+
+    private Amendment amendment(String id, long busted) {
+        return new Amendment(id, size == null ? 0 : wholeSize() + busted, limitPrice(), limit != null);
     }
 
     private static void keep(String field, boolean same) {

@@ -24,6 +24,9 @@ public final class AcceptorSession extends FixLink implements MessageSink {
     private static final int CROWDED_BYTES = 256 << 10;
     private static final long LINGER_NS = TimeUnit.SECONDS.toNanos(5);
     private static final long ASK_WAIT_NS = TimeUnit.SECONDS.toNanos(1);
+    /** QuickFIX/J waits 2 s for the answer to its Logout. */
+    private static final long LOGOUT_WAIT_NS = TimeUnit.MILLISECONDS.toNanos(1_500);
+
     private static final int RESEND_WAIT_SEC = 10;
     private static final String READ_THROUGH = "read:";
 
@@ -40,6 +43,7 @@ public final class AcceptorSession extends FixLink implements MessageSink {
     private long readThrough;
 
     private long askedIfRead;
+    private boolean loggingOut;
     private boolean ending;
     private boolean paused;
     private Loop.Timer gapTimer = () -> {};
@@ -297,7 +301,7 @@ public final class AcceptorSession extends FixLink implements MessageSink {
 
     private void sequence(Inbound message, long sequence, boolean unnumbered) {
         String type = message.type();
-        if (unnumbered || type.equals("A") || passIfNext(sequence) || type.equals("5")) {
+        if (unnumbered || type.equals("A") || passIfNext(sequence) || (type.equals("5") && sequence < inbound.next())) {
             handle(message);
         } else if (sequence < inbound.next()) {
             Refusal.require(
@@ -372,11 +376,20 @@ public final class AcceptorSession extends FixLink implements MessageSink {
                 }
                 case "3" -> {}
                 case "4" -> skipTo(message);
-                case "5" -> end("logged out");
+                case "5" -> logout();
                 case "A" -> reset(message);
                 default -> application.message(message);
             }
         });
+    }
+
+    /** A Logout waits behind a gap like any message, and its answer then waits a little for those to earlier requests. */
+    private void logout() {
+        if (!loggingOut) {
+            loggingOut = true;
+            loop.schedule(LOGOUT_WAIT_NS, () -> end("logged out"));
+            application.finish(() -> end("logged out"));
+        }
     }
 
     private void orReject(Inbound message, Runnable step) {
@@ -486,6 +499,9 @@ public final class AcceptorSession extends FixLink implements MessageSink {
 
         /** Both ends' numbers have begun again from 1. */
         void renumbered();
+
+        /** The trader is logging out. Runs the task once its requests are answered and the session is saved. */
+        void finish(Runnable then);
 
         void closed(String why);
     }
