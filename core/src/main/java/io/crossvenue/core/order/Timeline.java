@@ -9,10 +9,10 @@ import java.util.List;
  * any later state shows what happened in which order. It is stored, so components are only ever added, at the end.
  *
  * @param firstVersion 0 for an order that was entered before timelines were kept, which has no steps
- * @param steps oldest first, without {@link Step#first}
+ * @param steps oldest first, without {@link OrderStep#first}
  * @param cancelId the trader's id for its request to cancel; empty if it gave none
  */
-public record Timeline(long firstVersion, List<Step> steps, String cancelId) {
+public record Timeline(long firstVersion, List<OrderStep> steps, String cancelId) {
     public static final Timeline NONE = from(0);
 
     public static Timeline from(long firstVersion) {
@@ -31,11 +31,11 @@ public record Timeline(long firstVersion, List<Step> steps, String cancelId) {
     public static Order extend(Order order) {
         Timeline old = order.timeline();
         int count = old.steps.size();
-        Step next = old.kept() ? stepAfter(order, count).towards(order, order.version()) : null;
+        OrderStep next = old.kept() ? stepAfter(order, count).towards(order, order.version()) : null;
         if (next == null) {
             return order;
         }
-        List<Step> steps = new ArrayList<>(old.steps);
+        List<OrderStep> steps = new ArrayList<>(old.steps);
         if (count > 0 && overtakes(next, stepAfter(order, count), stepAfter(order, count - 1), order)) {
             steps.remove(count - 1);
         }
@@ -44,14 +44,14 @@ public record Timeline(long firstVersion, List<Step> steps, String cancelId) {
     }
 
     /** An order can pause and go on any number of times, so only the last of a run with no trade in it is kept. */
-    private static boolean overtakes(Step next, Step last, Step before, Order order) {
+    private static boolean overtakes(OrderStep next, OrderStep last, OrderStep before, Order order) {
         return next.sameButForPause(last)
                 && last.sameButForPause(before)
                 && order.fills().stream().allMatch(fill -> fill.version() < last.version())
                 && order.corrections().stream().allMatch(each -> each.trade().version() < last.version());
     }
 
-    private static Step stepAfter(Order order, int steps) {
-        return steps == 0 ? Step.first(order) : order.timeline().steps.get(steps - 1);
+    private static OrderStep stepAfter(Order order, int steps) {
+        return steps == 0 ? OrderStep.first(order) : order.timeline().steps.get(steps - 1);
     }
 }

@@ -2,23 +2,25 @@ package io.crossvenue.api.fix.report;
 
 import io.crossvenue.core.order.Hold;
 import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderStep;
 import io.crossvenue.core.order.Status;
-import io.crossvenue.core.order.Step;
 import org.jspecify.annotations.Nullable;
 
 /** Why an order is paused or stopped, as a report's Text. */
 final class Causes {
     private Causes() {}
 
-    static String of(Step.Pause pause) {
+    static String of(OrderStep.Pause pause) {
         if (pause.hold() != null) {
             return "held: " + words(pause.hold());
         }
-        return pause.unanswered() ? "paused: a venue has not said what became of a child order" : "paused until an operator resumes it";
+        return pause.unanswered()
+                ? "paused: a venue has not said what became of a child order"
+                : "paused until an operator resumes it";
     }
 
     static @Nullable String of(Order order) {
-        Step.Pause pause = Step.Pause.of(order);
+        OrderStep.Pause pause = OrderStep.Pause.of(order);
         if (pause != null) {
             return of(pause);
         } else if (order.hold() != null) {

@@ -2,8 +2,8 @@ package io.crossvenue.api.fix.report;
 
 import io.crossvenue.core.order.Fill;
 import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderStep;
 import io.crossvenue.core.order.Status;
-import io.crossvenue.core.order.Step;
 import io.crossvenue.core.order.Terms;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 public final class ReportedOrder {
     private Order order;
     /** The last step that has been told whole. */
-    private Step step;
+    private OrderStep step;
 
     private Terms terms;
     private int fills;
@@ -44,7 +44,7 @@ public final class ReportedOrder {
 
     ReportedOrder(Order order) {
         this.order = order;
-        this.step = Step.first(order);
+        this.step = OrderStep.first(order);
         this.terms = order.submitted();
     }
 
@@ -131,7 +131,7 @@ public final class ReportedOrder {
     }
 
     private List<ExecutionReport> catchUp(List<ExecutionReport> reports, LongPredicate known) {
-        Deque<Step> steps = newSteps(known);
+        Deque<OrderStep> steps = newSteps(known);
         List<Trade> allCorrections = Trade.correctionsOf(order);
         while (true) {
             long stepAt = steps.isEmpty() ? Long.MAX_VALUE : steps.getFirst().version();
@@ -150,13 +150,13 @@ public final class ReportedOrder {
         }
     }
 
-    private Deque<Step> newSteps(LongPredicate known) {
-        Deque<Step> news = new ArrayDeque<>();
-        List<Step> all = order.timeline().steps();
+    private Deque<OrderStep> newSteps(LongPredicate known) {
+        Deque<OrderStep> news = new ArrayDeque<>();
+        List<OrderStep> all = order.timeline().steps();
         for (int i = all.size() - 1; i >= 0 && all.get(i).version() > step.version(); i--) {
             news.addFirst(all.get(i));
         }
-        Step undated = order.timeline().kept() ? null : step.towards(order, guessVersion(known));
+        OrderStep undated = order.timeline().kept() ? null : step.towards(order, guessVersion(known));
         if (undated != null) {
             news.add(undated);
         }
@@ -181,7 +181,7 @@ public final class ReportedOrder {
         return corrections < all.size() ? all.get(corrections).figures().version() : Long.MAX_VALUE;
     }
 
-    private void tellVersion(List<ExecutionReport> reports, long version, Step next, boolean ends) {
+    private void tellVersion(List<ExecutionReport> reports, long version, OrderStep next, boolean ends) {
         // No fill may seem to break the terms that it is reported under, so wider terms go first and tighter ones last.
         if (widens(terms, terms.with(next.size(), next.limit()))) {
             tellTerms(reports, next, ends);
@@ -206,7 +206,7 @@ public final class ReportedOrder {
         return trade;
     }
 
-    private void tellTerms(List<ExecutionReport> reports, Step next, boolean ends) {
+    private void tellTerms(List<ExecutionReport> reports, OrderStep next, boolean ends) {
         while (replaced < next.replaced()) {
             Terms asked = order.amendments().get(replaced++).applyTo(terms);
             // Fills that beat a smaller size stand, so what is in force can be more than was asked for.
@@ -225,14 +225,14 @@ public final class ReportedOrder {
         }
     }
 
-    private void endIfFilled(Step next, boolean ends) {
+    private void endIfFilled(OrderStep next, boolean ends) {
         ended |= ends
                 && order.status() == Status.FILLED
                 && fills == order.fills().size()
                 && replaced == next.replaced();
     }
 
-    private void tellOpen(List<ExecutionReport> reports, Step next) {
+    private void tellOpen(List<ExecutionReport> reports, OrderStep next) {
         long at = next.atMicros();
         while (requested < next.requested()) {
             requested++;
@@ -244,7 +244,7 @@ public final class ReportedOrder {
             reports.add(event(ExecType.PENDING_CANCEL, "cancelling:" + cancelId(), at, cancelId(), clOrdId(), null));
         }
         // A step that changes nothing has overtaken a pause or its end, which the trader may have been told of.
-        Step.Pause pause = next.pause();
+        OrderStep.Pause pause = next.pause();
         if (!Objects.equals(pause, step.pause()) || next.sameButForPause(step)) {
             paused = pause != null;
             ExecType type = paused ? ExecType.SUSPENDED : ExecType.RESTATED;

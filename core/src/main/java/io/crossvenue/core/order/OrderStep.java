@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param cancelNamed {@link Timeline#cancelId} had been given
  * @param pause null unless it was paused
  */
-public record Step(
+public record OrderStep(
         long version,
         long atMicros,
         int requested,
@@ -33,17 +33,17 @@ public record Step(
     }
 
     /** Where the order stood when it was entered. */
-    public static Step first(Order order) {
+    public static OrderStep first(Order order) {
         Terms terms = order.submitted();
         long version = order.timeline().firstVersion();
-        return new Step(version, order.createdAtMicros(), 0, 0, terms.size(), terms.limit(), false, false, null);
+        return new OrderStep(version, order.createdAtMicros(), 0, 0, terms.size(), terms.limit(), false, false, null);
     }
 
     /** The step from this one to a later state of the order, dated at this version. Null if that stands the same. */
-    public @Nullable Step towards(Order order, long atVersion) {
+    public @Nullable OrderStep towards(Order order, long atVersion) {
         boolean open = !order.isFinal();
         boolean named = open && !order.timeline().cancelId().isEmpty();
-        Step next = new Step(
+        OrderStep next = new OrderStep(
                 atVersion,
                 order.ended().atMicros(),
                 order.amendments().size(),
@@ -56,7 +56,7 @@ public record Step(
         return next.sameButForPause(this) && Objects.equals(next.pause, pause) ? null : next;
     }
 
-    public boolean sameButForPause(Step other) {
+    public boolean sameButForPause(OrderStep other) {
         return requested == other.requested
                 && replaced == other.replaced
                 && size == other.size
