@@ -37,7 +37,8 @@ public record VenueEntry(
         @Nullable String selfTrade,
         @Nullable String adapter,
         @Nullable String jar,
-        @Nullable Map<String, String> settings) {
+        @Nullable Map<String, String> settings,
+        @Nullable String logonName) {
     private static final String DEFAULT_ADAPTER = "fix";
     private static final int UNLIMITED_PER_SEC = 1_000_000;
 
@@ -63,6 +64,7 @@ public record VenueEntry(
                         Objects.requireNonNullElse(messagesPerSec, UNLIMITED_PER_SEC),
                         Objects.requireNonNullElse(queriesPerSec, 0),
                         fee.schedule())
+                .loggingOnAs(Objects.requireNonNullElse(logonName, VenueTerms.DEFAULT_LOGON_NAME))
                 .checked()
                 .with(handling(selfTrade));
     }

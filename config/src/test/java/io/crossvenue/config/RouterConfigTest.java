@@ -51,6 +51,16 @@ class RouterConfigTest {
     Path folder;
 
     @Test
+    void aVenueTakesALogonNameThatIsSafeInAFixField() throws IOException {
+        RouterConfig config = read(LOCAL.replace("finality:", "logonName: DESK-2\n    finality:"));
+
+        assertThat(config.settings(config.self(0)).venues().get(0).terms().logonName())
+                .isEqualTo("DESK-2");
+        assertThatThrownBy(() -> read(LOCAL.replace("finality:", "logonName: a=b\n    finality:")))
+                .hasMessageContainingAll("venues.alder", "logonName must be 1 to 32");
+    }
+
+    @Test
     void aShortFileGivesSafeSettings() throws IOException {
         RouterConfig config = read(LOCAL);
         RouterSettings settings = config.settings(config.self(1));

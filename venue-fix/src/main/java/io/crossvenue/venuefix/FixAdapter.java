@@ -32,7 +32,7 @@ public final class FixAdapter implements VenueAdapter {
 
     @Override
     public OrderSession openOrders(VenueAccess venue, int shard, OrderSession.Listener listener) {
-        return new FixOrderSession(venue, "CROSSVENUE-" + shard, listener);
+        return new FixOrderSession(venue, venue.logonName() + "-" + shard, listener);
     }
 
     @Override

@@ -9,6 +9,7 @@ import io.crossvenue.adapter.FeedSession;
 import io.crossvenue.adapter.OrderSession;
 import io.crossvenue.adapter.VenueAccess;
 import io.crossvenue.adapter.VenueAdapter;
+import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.Side;
@@ -55,7 +56,8 @@ public abstract class AdapterContract {
         venue = startVenue();
         adapter = newAdapter();
         adapter.check(venue.address());
-        access = new VenueAccess(venue.address(), host.newLoop("router"), host.network(null));
+        access = new VenueAccess(
+                venue.address(), host.newLoop("router"), host.network(null), VenueTerms.DEFAULT_LOGON_NAME);
     }
 
     @AfterEach

@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param fee the oldest schedule that is kept; {@link #feeAt} gives the one in force
  * @param nextFee the first schedule announced after it, for {@code nextFeeFromMicros}
  * @param laterFees the other announced schedules, earliest first
+ * @param logonName what the venue knows this cluster by. It never changes, because a venue finds a child only in the
+ *     session that sent it, and ends an old leader's connection only for a logon to the same session.
  */
 public record VenueTerms(
         String name,
@@ -31,7 +33,9 @@ public record VenueTerms(
         @Nullable FeeSchedule nextFee,
         long nextFeeFromMicros,
         List<AnnouncedFee> laterFees,
-        SelfTrade selfTrade) {
+        SelfTrade selfTrade,
+        String logonName) {
+    public static final String DEFAULT_LOGON_NAME = "CROSSVENUE";
 
     /** The old schedule stays in the checks for this long after a change, in case our clock runs ahead. */
     private static final long CHANGEOVER_MICROS = 60_000_000;
@@ -44,11 +48,23 @@ public record VenueTerms(
     public VenueTerms {
         laterFees = Objects.requireNonNullElse(laterFees, List.of());
         selfTrade = Objects.requireNonNullElse(selfTrade, SelfTrade.CANCEL_NEW);
+        logonName = Objects.requireNonNullElse(logonName, DEFAULT_LOGON_NAME);
     }
 
     public VenueTerms(
             String name, Finality finality, int tick, int messagesPerSec, int queriesPerSec, FeeSchedule fee) {
-        this(name, finality, tick, messagesPerSec, queriesPerSec, fee, null, 0, List.of(), SelfTrade.CANCEL_NEW);
+        this(
+                name,
+                finality,
+                tick,
+                messagesPerSec,
+                queriesPerSec,
+                fee,
+                null,
+                0,
+                List.of(),
+                SelfTrade.CANCEL_NEW,
+                DEFAULT_LOGON_NAME);
     }
 
     /** Throws a {@link Refusal} unless it is valid as input. Stored data is never checked. */
@@ -57,6 +73,8 @@ public record VenueTerms(
         Refusal.require(tick >= 1 && tick <= Dollars.ONE / 2, "tick must be from 0.0001 to 0.5");
         Refusal.require(messagesPerSec >= 1, "messagesPerSec must be at least 1");
         Refusal.require(queriesPerSec >= 0, "queriesPerSec must not be negative");
+        Refusal.require(
+                logonName.matches("[\\w.-]{1,32}"), "logonName must be 1 to 32 ASCII letters, digits, '.', '_' or '-'");
         return this;
     }
 
@@ -102,7 +120,8 @@ public record VenueTerms(
                 nextFee,
                 nextFeeFromMicros,
                 laterFees,
-                selfTrade);
+                selfTrade,
+                logonName);
     }
 
     public VenueTerms with(SelfTrade handling) {
@@ -116,7 +135,23 @@ public record VenueTerms(
                 nextFee,
                 nextFeeFromMicros,
                 laterFees,
-                handling);
+                handling,
+                logonName);
+    }
+
+    public VenueTerms loggingOnAs(String logon) {
+        return new VenueTerms(
+                name,
+                finality,
+                tick,
+                messagesPerSec,
+                queriesPerSec,
+                fee,
+                nextFee,
+                nextFeeFromMicros,
+                laterFees,
+                selfTrade,
+                logon);
     }
 
     /** See {@link DeskChange.SetFee}. */
@@ -158,7 +193,9 @@ public record VenueTerms(
 
     private VenueTerms withFees(FeeSchedule first, List<AnnouncedFee> announced) {
         return announced.isEmpty()
-                ? new VenueTerms(name, finality, tick, messagesPerSec, queriesPerSec, first).with(selfTrade)
+                ? new VenueTerms(name, finality, tick, messagesPerSec, queriesPerSec, first)
+                        .with(selfTrade)
+                        .loggingOnAs(logonName)
                 : new VenueTerms(
                         name,
                         finality,
@@ -169,6 +206,7 @@ public record VenueTerms(
                         announced.get(0).fee(),
                         announced.get(0).fromMicros(),
                         List.copyOf(announced.subList(1, announced.size())),
-                        selfTrade);
+                        selfTrade,
+                        logonName);
     }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.crossvenue.core.money.FeeRates;
 import io.crossvenue.core.money.FeeSchedule;
 import io.crossvenue.core.money.Rounding;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class VenueTermsTest {
@@ -16,6 +17,20 @@ class VenueTermsTest {
     private final VenueTerms venue = new VenueTerms("A", Finality.ORDERED, 100, 100, 0, flat(1))
             .withFee(flat(3), NOW + 7 * DAY, NOW)
             .withFee(flat(2), NOW + DAY, NOW);
+
+    @Test
+    void noEditChangesTheLogonName() {
+        VenueTerms named = venue.loggingOnAs("DESK2");
+
+        assertThat(List.of(
+                        named.with(Finality.NONE, 10, 5, 5),
+                        named.with(SelfTrade.CANCEL_RESTING),
+                        named.withFee(flat(9), 0, NOW),
+                        named.withOnlyFee(flat(9), 0, NOW),
+                        named.withoutFee(NOW + DAY, NOW)))
+                .extracting(VenueTerms::logonName)
+                .containsOnly("DESK2");
+    }
 
     @Test
     void correctingTodaysScheduleKeepsEveryAnnouncedOne() {

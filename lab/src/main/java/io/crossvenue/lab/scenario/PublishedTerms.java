@@ -28,6 +28,7 @@ public final class PublishedTerms {
                 JSON.convertValue(venue.selfTrade(), String.class),
                 null,
                 null,
+                null,
                 null);
     }
 

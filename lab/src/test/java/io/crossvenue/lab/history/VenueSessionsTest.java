@@ -2,11 +2,14 @@ package io.crossvenue.lab.history;
 
 import static io.crossvenue.lab.history.Routers.buy;
 import static io.crossvenue.lab.history.Routers.key;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 
 import io.crossvenue.core.RoutingEvent;
+import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Finality;
+import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Note;
@@ -91,6 +94,23 @@ class VenueSessionsTest {
                 .contains("alder has 1 live order that another cluster placed", "AAAAAAAA001-1 (buy C0, live");
         assertThat(routers.liveAtVenue()).isEqualTo(2);
         assertThat(routers.trade("after", 100).filled()).isEqualTo(100);
+    }
+
+    @Test
+    void aClusterLogsOnUnderItsStoredNameWhateverItsFileSays() {
+        Routers routers = Routers.trading(1);
+        VenueTerms alder = routers.ask(front -> completedFuture(front.desk())).venue("alder");
+        routers.ask(front -> front.change("", new DeskChange.PutVenues(List.of(alder.loggingOnAs("DESK2")))));
+        routers.leader().router.handOver();
+        routers.runFor(1_000);
+
+        displace(routers, 10);
+
+        assertThat(routers.count(RouterEvent.VENUE_SESSION_LOST)).isZero();
+        assertThat(routers.trade("after", 100).filled()).isEqualTo(100);
+        assertThat(alerts(routers))
+                .isNotEmpty()
+                .allMatch(text -> text.contains("keeps the logonName DESK2") && text.contains("file says CROSSVENUE"));
     }
 
     private static void displace(Routers routers, int times) {

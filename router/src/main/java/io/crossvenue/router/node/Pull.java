@@ -75,6 +75,6 @@ final class Pull implements Time {
                 cluster,
                 shard,
                 context.settings().membership().shards(),
-                context.dialer(loop, shard, venue));
+                context.dialer(loop, shard, venue, terms.logonName()));
     }
 }

@@ -3,6 +3,7 @@ package io.crossvenue.router.shard.leader;
 import io.crossvenue.core.RoutingEvent;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.desk.Desk;
+import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.lead.Leader;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.ledger.CommandBatch;
@@ -78,7 +79,15 @@ public final class LeaderTerm implements Leader.Listener, Time {
     public void logOn(Desk desk) {
         for (RouterSettings.VenueEndpoint venue : context.settings().venues()) {
             String name = venue.terms().name();
-            if (desk.venue(name) != null && !sessions.containsKey(name)) {
+            VenueTerms terms = desk.venue(name);
+            if (terms != null && !sessions.containsKey(name)) {
+                if (!terms.logonName().equals(venue.terms().logonName())) {
+                    alert(
+                            name,
+                            "keeps the logonName " + terms.logonName() + " that it was added with, and the file says "
+                                    + venue.terms().logonName()
+                                    + ". Correct the file: only a new cluster can take another name");
+                }
 
                 sessions.put(
                         name,
@@ -86,7 +95,7 @@ public final class LeaderTerm implements Leader.Listener, Time {
                                 context.host(),
                                 this,
                                 leader.gateway(name),
-                                context.dialer(loop, shard, venue),
+                                context.dialer(loop, shard, venue, terms.logonName()),
                                 task -> replica.confirmLeader(number, whileLeading(task)),
                                 text -> alert(name, text)));
             }

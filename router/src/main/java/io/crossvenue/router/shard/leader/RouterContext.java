@@ -57,20 +57,21 @@ public record RouterContext(
 
     /** Opens connections for a shard's order session at a venue. */
     public Function<OrderSession.Listener, OrderSession> dialer(
-            Loop loop, int shard, RouterSettings.VenueEndpoint venue) {
-        return listener -> venue.adapter().openOrders(access(loop, venue), shard, listener);
+            Loop loop, int shard, RouterSettings.VenueEndpoint venue, String logonName) {
+        return listener -> venue.adapter().openOrders(access(loop, venue, logonName), shard, listener);
     }
 
     public Function<FeedSession.Listener, FeedSession> feedDialer(Loop loop, RouterSettings.VenueEndpoint venue) {
-        return listener -> venue.adapter().openFeed(access(loop, venue), listener);
+        return listener -> venue.adapter().openFeed(access(loop, venue, ""), listener);
     }
 
-    private VenueAccess access(Loop loop, RouterSettings.VenueEndpoint venue) {
+    private VenueAccess access(Loop loop, RouterSettings.VenueEndpoint venue, String logonName) {
         return new VenueAccess(
                 venue.address(),
                 loop,
                 new SeverableNetwork(
-                        Objects.requireNonNull(venueNetworks.get(venue.terms().name())), venuesCut::get));
+                        Objects.requireNonNull(venueNetworks.get(venue.terms().name())), venuesCut::get),
+                logonName);
     }
 
     /** Asks another shard's leader, from any thread. The answer comes on any thread, and is null if there is none. */
