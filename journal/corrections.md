@@ -39,6 +39,29 @@ arrival, so pages that also overtake each other can still swap those.
 Reconciliation paired fills by id, and so failed for good on an operator's id. Recording the venue's id on the order would change a
 final order with no correction to show. The export now marks the child, and both sides are compared by size, value and fees.
 
+## Keeping the venue's words
+
+Matching by cumulative size, above, was the wrong choice. It kept only its conclusions, and each report was judged against those. A child
+filled 30 at 0.40 and 20 at 0.50, an operator gave the first, and the venue busted the second: the bust came off the operator's fill, and the cost
+was 14.00 for good, not 12.00. Of 3,492 orderings of such reports, 514 ended wrong. The tests had compared only sizes. An operator's wrong price also
+stayed whenever the venue had several fills.
+
+| Option | Why not, or why |
+|---|---|
+| Book every fill of the venue's whole, and bust as much of the operator's | Exact, with no new state. But an operator who was right would cause a bust, an alert and a trade cancel over FIX. |
+| Keep the words with the stray, until the venue has ended the child | A later bust or new price could not tell which of the operator's fills it concerns, or what fee that had. |
+| Keep them in the ledger, beside the orders | They would outlive the order, or need a retention of their own. |
+| **Keep them on the order, and derive what stands** | They last as long as the order. The cost is a new version of a final order with no correction to show, which the first design had refused to pay. |
+
+`VenueFills` reads the words as sets, `FillMatching` derives what should stand, and `OperatorFills` books the difference from what stood. The totals
+cannot depend on the order of reports, since no correction is an input. The list of corrections can: reports that come out of order may
+move size from an operator's id to the venue's and back. A child that no operator gave fills needs no words, because each of the
+venue's fills is now booked whole under its own id, where it used to be cut to the excess.
+
+`CorrectionOrderingsTest` tries every ordering of nine stories against ten operators, by size, value and fees. Release 0.2.0's entries
+lack a flag, and replay through its rule, `MergeBySize`; a checksum of its results over the same orderings was taken with that release. A child whose
+operator's fills that release has corrected stays under its rule, since deriving from no words would undo its busts.
+
 ## Settling a child that is live
 
 Refusing to settle a live child first looked at the child's last known state. That refuses a child whose venue has stalled, and

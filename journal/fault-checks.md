@@ -240,6 +240,7 @@ These runs do not show:
 - **A bust can be booked short.** Settle a child with no fills. The venue fills e1 for 30 and e2 for 20, and busts both. Deliver the bust of e2,
   then e1, the bust of e1, e2, and an answer without the busts: the order shows 20, and traded 0. e1's report adds only its excess over what is
   booked, 10, so its bust takes back 10. Of 1,400 orderings tried, 45 end wrong; an answer that repeats the busts heals them all.
+  Since mended: see [keeping the venue's words](corrections.md#keeping-the-venues-words).
 - **Coming back from a total outage at the peak is slow.** 1,800 traders reconnect and repeat their submits against cold
   JVMs. In run A latency was normal about 30 s after the cut. In run C every shard had a leader after 18 s, but `ioc` orders
   still took 20 to 40 s when the load stopped, 40 s after the cut. The routers' warm-up ran for 8 to 10 s of that, beside

@@ -219,6 +219,7 @@ class FillExportTest {
                 List.of(corrections),
                 null,
                 corrections.length == 0 ? null : new End(2, 10),
-                Timeline.NONE);
+                Timeline.NONE,
+                List.of());
     }
 }

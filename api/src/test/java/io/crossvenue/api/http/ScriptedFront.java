@@ -111,7 +111,8 @@ final class ScriptedFront implements Front {
                 List.of(),
                 null,
                 null,
-                Timeline.NONE);
+                Timeline.NONE,
+                List.of());
     }
 
     static CompletableFuture<Page> page(Long next, Order... orders) {

@@ -14,7 +14,7 @@ import java.util.Set;
 
 /**
  * An operator's fills stand for the venue's first, and the late fills are its last. A page of a status answer does not say
- * which of them it has, so the pages are gathered until they add up to the child's cumulative size.
+ * which of them it has, and booking each page would correct the order to and fro. So the pages are gathered until they add up to the child's cumulative size.
  */
 final class PagedAnswers {
     private static final int EXECUTIONS_PER_REPORT = 1_000;

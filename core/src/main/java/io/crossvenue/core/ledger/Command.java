@@ -85,8 +85,13 @@ public sealed interface Command {
      *
      * @param archived the order, if it has left memory and has not been staged
      * @param through the archive's position when that was read
+     * @param keepsWords false only in the entries of release 0.2.0, which replay through {@link MergeBySize}
      */
-    record Correct(Report report, @Nullable Order archived, long through) implements Command {}
+    record Correct(Report report, @Nullable Order archived, long through, boolean keepsWords) implements Command {
+        public Correct(Report report, @Nullable Order archived, long through) {
+            this(report, archived, through, true);
+        }
+    }
 
     /** An archived order with only its next fills and corrections, for a later {@link Correct}. */
     record StageOrder(Order slice) implements Command {}

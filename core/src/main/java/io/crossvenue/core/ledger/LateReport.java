@@ -17,10 +17,10 @@ final class LateReport {
     final @Nullable Stray stray;
 
     /** Adds the corrections to the draft. {@code known} is the child as a stray, if it is one. */
-    LateReport(OrderDraft draft, Command.Report report, @Nullable Stray known) {
+    LateReport(OrderDraft draft, Command.Report report, @Nullable Stray known, boolean keepsWords) {
         Child child = draft.child(report.childId());
-        CorrectionMerge merge = new CorrectionMerge(draft, child);
-        long booked = merge.booked();
+        ChildTrades trades = new ChildTrades(draft, child);
+        long booked = trades.booked();
         boolean told = known != null && known.alerted();
         boolean explained = child.settledByHand()
                 ? report.filled() <= Math.max(booked, child.intent().size())
@@ -28,13 +28,15 @@ final class LateReport {
         contradiction = told || explained ? "" : Ledger.contradiction(draft.old, report);
         foundLive = known != null && !told && report.state() == ChildState.WORKING;
 
-        merge.mergeLate(report);
-        if (merge.booked() > booked && !draft.old.isFinal() && draft.stop == null) {
+        long itemised =
+                keepsWords ? new CorrectionMerge(trades).mergeLate(report) : new MergeBySize(trades).merge(report);
+        boolean filledMore = keepsWords ? report.filled() > child.filled() : itemised > booked;
+        if (filledMore && !draft.old.isFinal() && draft.stop == null) {
             // The remainder was being routed on an operator's word, which has proved wrong.
             draft.stop = Stop.SETTLED;
         }
 
-        boolean unitemised = report.filled() > merge.booked();
+        boolean unitemised = report.filled() > itemised;
         boolean mayRest = report.state() == ChildState.WORKING
                 || (known != null && known.mayRest() && !report.state().endedByVenue());
         if (!contradiction.isEmpty() || foundLive || (known == null && unitemised)) {

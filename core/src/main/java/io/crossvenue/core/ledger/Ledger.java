@@ -363,7 +363,8 @@ public final class Ledger {
                 List.of(),
                 null,
                 null,
-                submit.keepsTimeline() ? Timeline.from(version + 1) : Timeline.NONE));
+                submit.keepsTimeline() ? Timeline.from(version + 1) : Timeline.NONE,
+                List.of()));
         return true;
     }
 
@@ -409,14 +410,14 @@ public final class Ledger {
         OrderDraft draft =
                 archived == null ? draft(report.order(), atMicros) : new OrderDraft(archived, atMicros, version + 1);
         Child child = draft.child(report.childId());
-        LateReport late = new LateReport(draft, report, followUps.strays().get(child.id()));
+        LateReport late = new LateReport(draft, report, followUps.strays().get(child.id()), command.keepsWords());
         if (!late.contradiction.isEmpty()) {
             halt(child.venue(), child.id(), late.contradiction, atMicros);
         } else if (late.foundLive) {
             alert(new Note(
                     atMicros, child.venue(), child.id() + ": was settled by hand, but is live; it is being cancelled"));
         }
-        boolean corrected = draft.corrected() && save(draft);
+        boolean corrected = draft.learned() && save(draft);
         followUps = staged == null ? followUps : followUps.withoutStaged(staged.id());
         return follow(child.id(), late.stray) || corrected || staged != null;
     }

@@ -15,6 +15,7 @@ import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.Timeline;
 import io.crossvenue.core.order.TradeList;
+import io.crossvenue.core.order.VenueWord;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -44,6 +45,7 @@ final class OrderDraft {
     List<Fill> fills;
     List<Note> notes;
     List<Correction> corrections;
+    List<VenueWord> words;
     Timeline timeline;
 
     OrderDraft(Order old, long atMicros, long version) {
@@ -61,6 +63,7 @@ final class OrderDraft {
         fills = old.fills();
         notes = old.notes();
         corrections = old.corrections();
+        words = old.words();
         timeline = old.timeline();
     }
 
@@ -121,6 +124,11 @@ final class OrderDraft {
         return corrections.size() > old.corrections().size();
     }
 
+    /** Whether a late report has changed anything. */
+    boolean learned() {
+        return corrected() || words.size() > old.words().size() || stop != old.stop();
+    }
+
     void note(String by, String text) {
         notes = plus(notes, new Note(atMicros, by, text));
     }
@@ -161,7 +169,8 @@ final class OrderDraft {
                 corrections,
                 hold,
                 old.isFinal() ? old.ended() : null,
-                timeline));
+                timeline,
+                words));
     }
 
     private Status status(boolean settled, long free) {

@@ -27,7 +27,7 @@ final class ReportMerge {
     /** Returns whether the report told us anything new. */
     boolean apply() {
         report.executions().forEach(this::add);
-        report.executions().forEach(new CorrectionMerge(draft, child)::restate);
+        report.executions().forEach(new CorrectionMerge(new ChildTrades(draft, child))::restate);
         long filled = Math.max(child.filled(), Math.max(report.filled(), itemised));
         ChildState state = nextState(filled);
         check(filled, state);

@@ -32,15 +32,9 @@ public record Correction(Kind kind, String id, Fill trade) implements TradeList.
         for (Correction correction : corrections) {
             Fill trade = correction.trade;
             net.compute(List.of(trade.childId(), trade.execId()), (key, old) -> switch (correction.kind) {
-                case LATE_FILL ->
-                    old == null
-                            ? trade
-                            : old.with(old.price(), old.size() + trade.size(), old.feeMicros() + trade.feeMicros());
+                case LATE_FILL -> old == null ? trade : old.plus(trade);
                 case PRICE -> old == null ? null : old.with(trade.price(), old.size(), trade.feeMicros());
-                case BUST ->
-                    old == null || old.size() <= trade.size()
-                            ? null
-                            : old.with(old.price(), old.size() - trade.size(), old.feeMicros() - trade.feeMicros());
+                case BUST -> old == null || old.size() <= trade.size() ? null : old.less(trade);
             });
         }
         return new ArrayList<>(net.values());

@@ -27,6 +27,11 @@ public record Execution(
         this(execId, price, size, feeMicros, 0, LiquidityFlag.UNKNOWN, null);
     }
 
+    /** The fill that a bust or a new price tells of. */
+    public Execution plain() {
+        return new Execution(execId, price, size, feeMicros, venueAtMicros, liquidity, null);
+    }
+
     public Execution withPrice(int other) {
         return new Execution(execId, other, size, feeMicros, venueAtMicros, liquidity, restatement);
     }

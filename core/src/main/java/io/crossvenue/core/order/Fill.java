@@ -49,6 +49,15 @@ public record Fill(
         return venueAtMicros != 0 ? venueAtMicros : atMicros;
     }
 
+    /** This trade, with the size and fee of another added. */
+    public Fill plus(Fill other) {
+        return with(price, size + other.size, feeMicros + other.feeMicros);
+    }
+
+    public Fill less(Fill other) {
+        return with(price, size - other.size, feeMicros - other.feeMicros);
+    }
+
     /** The same trade with other figures. */
     public Fill with(int newPrice, long newSize, long newFeeMicros) {
         return new Fill(

@@ -3,6 +3,7 @@ package io.crossvenue.core.order;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param childrenMax it takes no more children than this until an operator resumes it
  * @param version counts changes to its shard's orders: each change to any of them takes a higher number
  * @param corrections oldest first. They never change {@code fills}, {@link #filled} or the status.
- * @param end null unless it has been corrected since it became final
+ * @param end null unless it has gained a correction or a word since it became final
+ * @param words what venues have said of the children that an operator gave fills, from which their corrections follow
  * @param hold why some of it is at no venue
  */
 public record Order(
@@ -42,13 +44,15 @@ public record Order(
         List<Correction> corrections,
         @Nullable Hold hold,
         @Nullable End end,
-        Timeline timeline) {
+        Timeline timeline,
+        List<VenueWord> words) {
 
     /** An order with this many fills is stopped. It keeps them all, and those that its children still get. */
     public static final int FILLS_CAP = 10_000;
 
     public Order {
         fills = TradeList.of(fills);
+        words = TradeList.of(Objects.requireNonNullElse(words, List.of()));
         timeline = Objects.requireNonNullElse(timeline, Timeline.NONE);
         corrections = TradeList.of(Objects.requireNonNullElse(corrections, List.of()));
     }
@@ -160,7 +164,8 @@ public record Order(
                 corrections,
                 hold,
                 end,
-                other);
+                other,
+                words);
     }
 
     public OrderKey keyOf(Amendment amendment) {
@@ -196,12 +201,17 @@ public record Order(
         if (end == null) {
             return 0;
         }
-        int last = corrections.size() - 1;
-        while (last >= 0 && corrections.get(last).trade().version() == version) {
+        long corrected = versionBefore(corrections, each -> each.trade().version());
+        return Math.max(end.version(), Math.max(corrected, versionBefore(words, VenueWord::version)));
+    }
+
+    /** The last version before this one that added to the list, or 0. */
+    private <T> long versionBefore(List<T> list, ToLongFunction<T> versionOf) {
+        int last = list.size() - 1;
+        while (last >= 0 && versionOf.applyAsLong(list.get(last)) == version) {
             last--;
         }
-        return Math.max(
-                end.version(), last < 0 ? 0 : corrections.get(last).trade().version());
+        return last < 0 ? 0 : versionOf.applyAsLong(list.get(last));
     }
 
     /** For a final order: what it adds to a holding that counts all finished orders through this version. */

@@ -11,7 +11,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An order's fills or corrections: an immutable list that can be extended and searched in constant time, so that the
+ * An order's fills, corrections or venues' words: an immutable list that can be extended and searched in constant time, so that the
  * work on an order is linear in its fills. A list shares its array and index with the one that it extends, and sees only
  * its own prefix of them. Any thread may read it, but only the shard's may extend or search it. Short lists stay plain.
  */

@@ -158,7 +158,7 @@ class SettleByHandTest {
     }
 
     @Test
-    void theLateFillIsTheLastOfAnAnswerThatComesInPages() {
+    void anAnswerThatComesInPagesIsBookedOnceItIsWhole() {
         long order = cutOff();
         shard.settle(order, false, fill("mine", 60));
         shard.archive();
@@ -170,7 +170,12 @@ class SettleByHandTest {
 
         assertThat(shard.order(order).corrections())
                 .extracting(each -> each.trade().execId(), each -> each.trade().price(), Correction::sizeChange)
-                .containsExactly(tuple("e4", 5_100, 15L), tuple("e3", 5_000, 25L));
+                .containsExactly(
+                        tuple("mine", 5_000, -60L),
+                        tuple("e4", 5_100, 15L),
+                        tuple("e3", 5_000, 25L),
+                        tuple("e2", 4_800, 30L),
+                        tuple("e1", 4_800, 30L));
         assertThat(shard.ledger.followUps().strays()).isEmpty();
     }
 
@@ -228,7 +233,12 @@ class SettleByHandTest {
         shard.a.answers(CANCELLED, 60, fill("e1", 60));
         shard.a.reports(WORKING, 60, fill("e1", 60));
 
-        assertThat(shard.order(order)).isEqualTo(settled);
+        assertThat(shard.order(order))
+                .usingRecursiveComparison()
+                .ignoringFields("words", "end", "version", "updatedAtMicros")
+                .isEqualTo(settled);
+        assertThat(shard.order(order).version()).isEqualTo(settled.version() + 1);
+        assertThat(shard.order(order).ended()).isEqualTo(settled.ended());
         assertThat(shard.ledger.halt("A")).isEmpty();
         assertThat(shard.ledger.followUps().strays()).isEmpty();
     }

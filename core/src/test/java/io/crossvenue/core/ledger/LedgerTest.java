@@ -42,7 +42,7 @@ class LedgerTest {
     private static final OrderKey KEY = new OrderKey("T", "C", "1");
     private static final Terms BUY = new Terms(Side.BUY, Outcome.YES, 100, 5_200, TimeInForce.GTC, 0);
 
-    private static Ledger withOneOrder() {
+    static Ledger withOneOrder() {
         Ledger ledger = new Ledger(new OrderIds("X", 0), order -> {});
         ledger.apply(
                 new Command.Revise(new Revision(
@@ -63,7 +63,7 @@ class LedgerTest {
         return new Command.Submit(KEY, BUY, new Command.Checked(checkedThrough, Holding.NONE), Arrival.UNSEEN);
     }
 
-    private static Command route(int price, long size) {
+    static Command route(int price, long size) {
         return new Command.Route(1, new Intent(ON_A, price, size, true, 0));
     }
 

@@ -115,6 +115,7 @@ public final class Finished {
                 List.of(),
                 null,
                 null,
-                Timeline.NONE);
+                Timeline.NONE,
+                List.of());
     }
 }
