@@ -8,7 +8,7 @@ import { signIn } from "./sign-in.js";
 import { Orders } from "./trade/orders.js";
 import { startTrade } from "./trade/page.js";
 import { byId, say } from "./ui/dom.js";
-import { shortcuts, startHelp } from "./ui/shortcuts.js";
+import { shortcuts, startKeyboard } from "./ui/keyboard.js";
 import { setVenues } from "./ui/venues.js";
 
 routers.watch();
@@ -29,13 +29,19 @@ function showPage() {
   }
 }
 
+/** At once, and not when the browser reports the new address, so that the next key finds the page. @param {string} page */
+function goTo(page) {
+  location.hash = page;
+  showPage();
+}
+
 say(byId("who"), me.name);
 byId("app").hidden = false;
 byId("sign-out").addEventListener("click", () => signOut(false));
 addEventListener("hashchange", showPage);
 showPage();
-startHelp();
-shortcuts(byId("app"), { 1: () => byId("to-trade").click(), 2: () => operator && byId("to-operations").click() });
+startKeyboard();
+shortcuts(byId("app"), { 1: () => goTo("trade"), 2: () => operator && goTo("operations") });
 
 const orders = new Orders();
 const stream = new OrderStream({

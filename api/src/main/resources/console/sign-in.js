@@ -23,9 +23,13 @@ export function signIn(prepare) {
   }
 
   return new Promise((resolve) => {
+    let trying = false;
+
     /** @param {string} key */
     async function tryKey(key) {
+      if (trying) return;
       if (!HEADER_SAFE.test(key)) return askForKey(UNKNOWN_KEY);
+      trying = true;
       try {
         const { body: me } = await attempt("GET", "/v1/me", { key });
         saveKey(key);
@@ -35,6 +39,7 @@ export function signIn(prepare) {
         resolve(me);
       } catch (caught) {
         const { status, message } = /** @type {import("./net/api.js").ApiError} */ (caught);
+        trying = false;
         input.value = key;
         askForKey(status === 401 ? UNKNOWN_KEY : `Could not sign in: ${message}. Try again.`);
       }

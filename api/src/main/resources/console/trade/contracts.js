@@ -1,12 +1,11 @@
-// The router does the searching, so the page never holds the whole list of contracts. Typing a search closes the open
-// contract at once, so an order can never go to the previous one while the answer is on its way.
+// The router does the searching, so the page never holds the whole list of contracts. Only the trader opens a contract.
+// A search closes the open one at once, so an order can never go to it while the answer is on its way.
 
 import { get } from "../net/api.js";
 import { Poll } from "../net/poll.js";
 import { byId, element, inputById, say, tag } from "../ui/dom.js";
 import { count, counted } from "../ui/format.js";
 import { LongList } from "../ui/long-list.js";
-import { NO_CONTRACT } from "./ticket.js";
 
 const SHOWN_MAX = 200;
 
@@ -20,8 +19,8 @@ export function startContracts(ticket) {
   let found = [];
   /** @type {string | null} the search that the list on show answers */
   let foundFor = null;
-  /** @type {"first" | "named" | "entered" | "nothing"} what to open when the search is answered */
-  let awaited = "first";
+  /** @type {"named" | "entered" | "nothing"} what to open when the search is answered */
+  let awaited = "nothing";
 
   /** @type {LongList<Contract>} */
   const list = new LongList({
@@ -34,11 +33,16 @@ export function startContracts(ticket) {
     },
   });
 
+  function close() {
+    awaited = "nothing";
+    ticket.close();
+  }
+
   function openAwaited() {
     if (awaited === "nothing" || foundFor !== wanted()) return;
-    const match = awaited === "first" ? found[0] : matchOf(found, foundFor, awaited === "entered");
+    const match = matchOf(found, foundFor, awaited === "entered");
     if (!match) return;
-    ticket.choose(match, awaited !== "first");
+    ticket.choose(match, true);
     awaited = "nothing";
   }
 
@@ -59,7 +63,7 @@ export function startContracts(ticket) {
 
   search.addEventListener("input", () => {
     awaited = wanted() ? "named" : "nothing";
-    if (wanted()) ticket.choose(NO_CONTRACT);
+    ticket.close();
     list.toTop();
     poll.restart();
   });
@@ -71,8 +75,7 @@ export function startContracts(ticket) {
       if (!picks) return;
       event.stopPropagation();
       if (foundFor === wanted()) return list.onKey(event);
-      awaited = "nothing";
-      ticket.choose(NO_CONTRACT);
+      close();
     },
     { capture: true },
   );
@@ -84,8 +87,10 @@ export function startContracts(ticket) {
     openAwaited();
   });
   ticket.addEventListener("market", () => list.mark(ticket.contract.name));
-  ticket.choose(NO_CONTRACT);
+  close();
   poll.restart();
+
+  return { close, search: () => search.select() };
 }
 
 /**

@@ -1,5 +1,5 @@
 import { byId, inputById } from "../ui/dom.js";
-import { shortcuts } from "../ui/shortcuts.js";
+import { keyboard, shortcuts } from "../ui/keyboard.js";
 import { startBlotter } from "./blotter.js";
 import { startBook } from "./book.js";
 import { startContracts } from "./contracts.js";
@@ -23,10 +23,12 @@ export function startTrade(me, orders) {
     onSent: () => blotter.select(""),
     onAccepted: (orderId) => blotter.selected() || blotter.select(orderId),
   });
-  startContracts(ticket);
+  const contracts = startContracts(ticket);
+  keyboard.addEventListener("disarm", contracts.close);
+  keyboard.addEventListener("stop", () => blotter.select(""));
 
   shortcuts(byId("trade"), {
-    "/": () => inputById("contract-search").select(),
+    "/": contracts.search,
     b: () => ticket.begin("buy"),
     s: () => ticket.begin("sell"),
     y: () => ticket.set({ outcome: "yes" }),

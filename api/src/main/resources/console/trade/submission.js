@@ -73,6 +73,11 @@ export function startSubmission(trader, ticket, orders, listener) {
     event.preventDefault();
     const terms = ticket.terms();
     if (!terms || unconfirmed) return;
+    // These fields take any keys, so the ones before this Enter may have been meant for another order.
+    if (document.activeElement?.matches("input:not(.figure), select")) {
+      byId("send").focus();
+      return say(byId("ticket-problem"), "Not sent yet. Read the button, and press Enter again.");
+    }
     const enterBy = new Date(routers.now() + ENTER_WITHIN_MS).toISOString();
     const request = { ...terms, enterBy, clientOrderId: ticket.value("clientOrderId") || newId() };
     // The size is cleared with the id, so that a second click has nothing to send.

@@ -7,7 +7,7 @@ import { LIMIT_RULE, parseLimit, parseSize, SIZE_RULE } from "./figures.js";
 import { optionsText, termsText } from "./words.js";
 
 /** @type {import("../net/types.js").Contract} */
-export const NO_CONTRACT = { name: "", title: "" };
+const NO_CONTRACT = { name: "", title: "" };
 
 /**
  * The order form. Sends `market` when the contract or outcome changes, and `change` when anything does. It is never
@@ -41,6 +41,8 @@ export class Ticket extends EventTarget {
   /** @param {Record<string, string>} values by field name */
   set(values) {
     for (const [name, value] of Object.entries(values)) this.#field(name).value = value;
+    // A size that comes back with a refusal must be replaced by the next one typed, and not gain its digits.
+    if (values.size && document.activeElement === this.#field("size")) this.focusSize();
     this.#changed();
   }
 
@@ -52,6 +54,12 @@ export class Ticket extends EventTarget {
     this.contract = contract;
     if (awaited) this.#limitFor = this.#marketAndSide();
     this.#changed();
+  }
+
+  /** Nothing can be sent until a contract is chosen and a limit is typed for it. */
+  close() {
+    this.#field("limit").value = "";
+    this.choose(NO_CONTRACT);
   }
 
   /** @param {string} side @param {string} [limit] */

@@ -20,7 +20,7 @@ export function ask({ title, content, verb, dangerous = false, action }) {
 
   /** There is no going back on a request that has left, and no changing it. @param {boolean} busy */
   function setBusy(busy) {
-    confirm.ariaDisabled = back.ariaDisabled = busy ? "true" : null;
+    dialog.ariaBusy = confirm.ariaDisabled = back.ariaDisabled = busy ? "true" : null;
     dialog.setAttribute("closedby", busy ? "none" : "closerequest");
   }
 
