@@ -11,6 +11,7 @@ import io.crossvenue.router.front.Front;
 import io.netty.channel.Channel;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.ServerWebSocket;
+import io.vertx.core.http.WebSocketFrame;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -32,6 +33,7 @@ final class OrderWebSocket implements Front.StreamListener {
     private static final short TOO_SLOW = 4429;
     private static final int SOCKET_BYTES_MAX = 256 << 10;
     private static final int WAITING_MAX = 20_000;
+    private static final int WAITING_PONGS_MAX = 1_000;
     private static final int STALLED_SECONDS_MAX = 10;
     private static final int PING_SECONDS = 20;
     private static final int UNANSWERED_PINGS_MAX = 3;
@@ -52,6 +54,7 @@ final class OrderWebSocket implements Front.StreamListener {
     private int seconds;
     private int stalledSeconds;
     private int unansweredPings;
+    private int waitingPongs;
 
     OrderWebSocket(ApiThread apiThread, HttpCall call, Query query) {
         this.apiThread = apiThread;
@@ -75,8 +78,10 @@ final class OrderWebSocket implements Front.StreamListener {
         opened.setWriteQueueMaxSize(SOCKET_BYTES_MAX)
                 .drainHandler(unused -> {
                     stalledSeconds = 0;
+                    waitingPongs = 0;
                     flush();
                 })
+                .frameHandler(this::received)
                 .pongHandler(pong -> unansweredPings = 0)
                 .exceptionHandler(failure -> close(BROKEN, "the connection failed"))
                 .closeHandler(unused -> end(HttpAnswer.empty(OrderStreams.UPGRADED)));
@@ -139,6 +144,15 @@ final class OrderWebSocket implements Front.StreamListener {
             writable.writePing(Buffer.buffer(0));
         } else {
             close(SILENT, UNANSWERED_PINGS_MAX + " pings were not answered; resume from your last cursor");
+        }
+    }
+
+    /** Vert.x queues a pong for every ping, however full the socket is. A close frame would only queue behind them. */
+    private void received(WebSocketFrame frame) {
+        if (channel.isWritable()) {
+            waitingPongs = 0;
+        } else if (frame.isPing() && ++waitingPongs > WAITING_PONGS_MAX) {
+            PendingConnections.drop(channel);
         }
     }
 

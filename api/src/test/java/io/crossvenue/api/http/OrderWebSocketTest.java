@@ -3,6 +3,7 @@ package io.crossvenue.api.http;
 import static io.crossvenue.api.http.ScriptedFront.ALICE;
 import static io.crossvenue.api.http.ScriptedFront.order;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.crossvenue.router.front.Cursor;
@@ -10,6 +11,7 @@ import io.crossvenue.router.front.Front;
 import java.net.Socket;
 import java.net.URI;
 import java.net.http.WebSocket;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -25,6 +27,11 @@ import org.junit.jupiter.api.Timeout;
 
 @Timeout(60)
 class OrderWebSocketTest {
+    private static final String UPGRADE =
+            "GET /v1/stream HTTP/1.1\r\nHost: a\r\nConnection: Upgrade\r\nUpgrade: websocket\r\nSec-WebSocket-Version: 13\r\n"
+                    + "Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\nAuthorization: Bearer " + ALICE + "\r\n\r\n";
+    private static final int PING_BYTES = 125;
+
     @AutoClose
     private final TestServer server = new TestServer();
 
@@ -98,10 +105,7 @@ class OrderWebSocketTest {
 
     @Test
     void aReaderThatStopsIsCutOffAndHoldsUpNobody() throws Exception {
-        try (Socket stuck = server.raw(
-                "GET /v1/stream HTTP/1.1\r\nHost: a\r\nConnection: Upgrade\r\nUpgrade: websocket\r\nSec-WebSocket-Version: 13\r\n"
-                        + "Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\nAuthorization: Bearer " + ALICE
-                        + "\r\n\r\n")) {
+        try (Socket stuck = server.raw(UPGRADE)) {
             assertThat(stuck.getInputStream().readNBytes(12)).asString().isEqualTo("HTTP/1.1 101");
             Front.StreamListener stream = server.front.streams.take();
             server.onLoop(() -> IntStream.range(0, 100_000).forEach(n -> stream.changed(order(n, "a", 1), cursor(n))));
@@ -115,6 +119,46 @@ class OrderWebSocketTest {
             }
             assertThat(server.get("/metrics", null).body()).contains("crossvenue_http_connections 1.0");
         }
+    }
+
+    @Test
+    void aClientThatPingsAndNeverReadsIsCutOffBeforeItsPongsPileUp() throws Exception {
+        byte[] batch = pings(500);
+        try (Socket deaf = server.raw(UPGRADE)) {
+            assertThat(deaf.getInputStream().readNBytes(12)).asString().isEqualTo("HTTP/1.1 101");
+
+            // The kernel's buffers hold a part of this.
+            assertThatIOException().isThrownBy(() -> {
+                for (long sent = 0; sent < 64 << 20; sent += batch.length) {
+                    deaf.getOutputStream().write(batch);
+                }
+            });
+            assertThat(server.front.closedStreams.take()).isSameAs(server.front.streams.take());
+        }
+    }
+
+    @Test
+    void aClientThatReadsItsPongsMayPingForEver() throws Exception {
+        try (Socket client = server.raw(UPGRADE)) {
+            String head = "";
+            while (!head.endsWith("\r\n\r\n")) {
+                head += (char) client.getInputStream().read();
+            }
+            for (int round = 0; round < 300; round++) {
+                client.getOutputStream().write(pings(10));
+                assertThat(client.getInputStream().readNBytes(10 * (2 + PING_BYTES)))
+                        .hasSize(10 * (2 + PING_BYTES));
+            }
+        }
+    }
+
+    /** Each has a mask and a payload of zeros. */
+    private static byte[] pings(int count) {
+        ByteBuffer frames = ByteBuffer.allocate(count * (6 + PING_BYTES));
+        while (frames.hasRemaining()) {
+            frames.put((byte) 0x89).put((byte) (0x80 | PING_BYTES)).put(new byte[4 + PING_BYTES]);
+        }
+        return frames.array();
     }
 
     private static Cursor cursor(long position) {
