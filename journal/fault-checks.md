@@ -246,6 +246,7 @@ These runs do not show:
   still took 20 to 40 s when the load stopped, 40 s after the cut. The routers' warm-up ran for 8 to 10 s of that, beside
   recovery; in `chaos.yaml` it ran for up to 24 s. The shares of the warm-up, TLS and the load itself were not separated.
   At 0cece4b a router ends its warm-up once it leads open orders, and the repeat's recovery was no faster.
-- A router that is behind still honours a revoked key for books, quotes, a new stream and an operator's lists, until it hears of the revocation.
+- A router that was behind honoured a revoked key for books, quotes, a new stream and an operator's lists. Mended at ed19e95;
+  `CutOffRouterKeyTest` checks it on real routers.
 - Routers sometimes log a stack trace from Netty or Vert.x as connections come and go in a storm. No wrong answer came of it.
 - Not tried here: a full disk, and a venue that reports more than a child's size, which no control call can cause.
