@@ -21,6 +21,21 @@ the previous contract in five different ways. They had two causes:
 Enter used to open the first match. That trades `C120` for someone who typed `C12` when `C12` is not listed, so part of a
 name now opens nothing. The focus moves at Enter and not at the answer, so the same keys mean the same on any link.
 
+## Lost keys
+
+That left three more ways to the wrong contract: a `/` typed before the page had started, which then opened the first contract by
+itself; a search typed while a dialog was sending; and one typed in the reference. The rule had covered slow answers, but not a key
+that never arrived. What follows such a key is still a valid order, for whatever is open.
+
+| Option | Result |
+|---|---|
+| Ask by name unless the contract was just chosen | Asks before most orders. And `b5000`, Tab, `0.99`, Enter itself tabs to a dialog's confirming button and presses it. |
+| Only close the contract at a lost key | The remaining keys still act: `/A200` and Enter, without its slash, amends the selected order. |
+| **One listener sees every key first. A key has its effect, or closes the contract and stops the keyboard** | Chosen. A new field or dialog is covered without knowing of the rule. A mistyped key costs a new search. |
+
+A native drop-down list takes keys that the page never hears of, so the ticket's lists use `appearance: base-select`. A browser
+without it keeps that gap while a list is open. Free-text fields take any key, so Enter in them moves to the button and sends nothing.
+
 ## Signing out
 
 Each router's address has its own session storage, and a page cannot clear another's. Visiting every address at sign-out

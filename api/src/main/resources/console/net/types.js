@@ -23,6 +23,7 @@
  * @property {number} filled
  * @property {string} fees
  * @property {string | null} averageNetPrice
+ * @property {{size: number, fees: string, averageNetPrice: string | null}} traded what stands after corrections
  * @property {Correction[]} corrections
  * @property {number} version
  * @property {string} createdAt
@@ -86,6 +87,7 @@
  * @property {boolean} loggedOn
  * @property {boolean} feedLive
  * @property {string} halt
+ * @property {boolean} selfHalted
  * @property {number} roundTripMs
  * @property {number} openChildren
  *

@@ -8,8 +8,8 @@ import { askToSwitch } from "./kill-switch.js";
 /** @typedef {import("../net/types.js").VenueHealth} VenueHealth */
 /** @typedef {{name: string, views: VenueHealth[], whole: boolean, killed: boolean, deskKilled: boolean, halt: string}} Line */
 
-/** What a shard gives as a venue's `halt` when only the switch stops it. */
-const SWITCHED_OFF = "the kill switch is on";
+/** What a shard gives as a venue's `halt` when only the switch, or the venue itself, stops it. */
+const OTHER_STOPS = ["the kill switch is on", "the venue has halted trading"];
 
 /** @type {import("../ui/table.js").Column<Line>[]} */
 const COLUMNS = [
@@ -33,7 +33,7 @@ export function showVenues({ shards, kills, unreachable }) {
     views,
     whole: unreachable.length === 0,
     killed: kills.some((kill) => kill.scope === "venue" && kill.name === name),
-    halt: views.find(({ halt }) => halt && halt !== SWITCHED_OFF)?.halt ?? "",
+    halt: views.find(({ halt }) => halt && !OTHER_STOPS.includes(halt))?.halt ?? "",
     deskKilled: kills.some(({ scope }) => scope === "desk"),
   }));
   redraw(
@@ -62,8 +62,11 @@ function slowest(views) {
 
 /** @param {Line} line */
 function routing({ views, killed, halt, deskKilled }) {
-  // A venue that halts itself is also switched off, so that every shard stops using it.
+  // A venue that contradicts itself is also switched off, so that every shard stops using it.
   if (halt) return tag("div", state("bad", "Halted"), " ", excerpt(halt));
+  if (views.some((view) => view.selfHalted)) {
+    return state("bad", killed || deskKilled ? "Killed, and halted by the venue" : "Halted by the venue");
+  }
   if (killed || deskKilled) return state("bad", "Killed");
   return views.some((view) => view.loggedOn && view.feedLive) ? state("good", "In use") : state("warn", "Left out");
 }

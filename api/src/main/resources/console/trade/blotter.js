@@ -21,15 +21,15 @@ const COLUMNS = [
   { title: "Limit", style: "number", cell: (row) => price(row.limit) },
   { title: "TIF", style: "faint", cell: (row) => row.timeInForce.toUpperCase() },
   { title: "Status", cell: statusLabel },
-  { title: "Filled", style: "number", cell: (row) => count(row.filled) },
+  { title: "Traded", style: "number", cell: ({ traded }) => count(traded.size) },
   { title: "By venue", cell: (row) => splitBar(row.split, row.size) },
-  { title: "Avg net", style: "number", cell: (row) => price(row.averageNetPrice) },
-  { title: "Fees", style: "number", cell: (row) => (row.filled ? money(row.fees) : NONE) },
+  { title: "Avg net", style: "number", cell: ({ traded }) => price(traded.averageNetPrice) },
+  { title: "Fees", style: "number", cell: ({ traded }) => (traded.size ? money(traded.fees) : NONE) },
   { title: "Reference", style: "faint", cell: (row) => whole(row.clientOrderId) },
 ];
 
 /** @type {Record<string, (row: Row) => boolean>} */
-const VIEWS = { all: () => true, open: isOpen, traded: (row) => row.filled > 0 };
+const VIEWS = { all: () => true, open: isOpen, traded: (row) => row.traded.size > 0 };
 
 /**
  * @param {import("./orders.js").Orders} orders

@@ -1,4 +1,4 @@
-// What venues changed after they had reported it. An order's own figures never include it.
+// What venues changed after they had reported it.
 
 import { tag } from "../ui/dom.js";
 import { count, money, price, time } from "../ui/format.js";
@@ -13,6 +13,9 @@ const KINDS = {
   price: { label: "New price", sign: 0 },
 };
 
+/** By how much a correction changes the size traded. @param {Correction} correction */
+export const sizeChange = ({ kind, size }) => KINDS[kind].sign * size;
+
 /** @type {import("../ui/table.js").Column<Correction>[]} */
 const COLUMNS = [
   { title: "Time", style: "faint", cell: ({ at }) => time(at) },
@@ -25,9 +28,9 @@ const COLUMNS = [
 ];
 
 /** @param {import("../net/types.js").Summary} order */
-export function corrections({ filled, corrections }) {
-  const stands = corrections.reduce((sum, { kind, size }) => sum + KINDS[kind].sign * size, filled);
-  const notice = `After corrections, ${count(stands)} traded. The figures above leave them out.`;
+export function corrections({ filled, averageNetPrice, fees, corrections }) {
+  const terms = filled > 0 ? ` at ${price(averageNetPrice)}, with ${money(fees)} of fees` : "";
+  const notice = `Before corrections, ${count(filled)} filled${terms}. The figures above are what stands.`;
   return tag(
     "div.corrections",
     ...(corrections.length ? [tag("p.notice.warn", notice), table(COLUMNS, corrections)] : []),

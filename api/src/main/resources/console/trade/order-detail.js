@@ -121,9 +121,9 @@ function summary(order) {
     ),
     figures([
       ["Status", statusLabel(order)],
-      ["Filled", count(order.filled)],
-      ["Average net", price(order.averageNetPrice)],
-      ["Fees", money(order.fees)],
+      ["Traded", count(order.traded.size)],
+      ["Average net", price(order.traded.averageNetPrice)],
+      ["Fees", money(order.traded.fees)],
       isOpen(order) ? ["Accepted", time(order.createdAt)] : ["Took", took],
     ]),
   );
@@ -142,7 +142,7 @@ function explain(explanation) {
   ];
   return [
     summary(order),
-    tag("p", order.filled > 0 && savingSentence(explanation, "Saved", "Cost"), " ", standing(order)),
+    tag("p", order.traded.size > 0 && savingSentence(explanation, "Saved", "Cost"), " ", standing(order)),
     corrections(order),
     timeline(order),
     tag("h3", "Each venue's best free price on arrival"),

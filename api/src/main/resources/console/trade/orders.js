@@ -1,5 +1,6 @@
 import { get } from "../net/api.js";
 import { epochMillis } from "../ui/format.js";
+import { sizeChange } from "./corrections.js";
 import { isOpen } from "./words.js";
 
 /** Past this, the oldest finished orders leave the page. Open ones always stay. */
@@ -52,7 +53,7 @@ export class Orders extends EventTarget {
       ...summary,
       at: old?.at ?? epochMillis(summary.createdAt),
       words: ` ${words.join(" ")} `.toLowerCase(),
-      split: children.filter(({ filled }) => filled > 0).map(({ venue, filled }) => ({ venue, size: filled })),
+      split: tradedByVenue(children, summary.corrections),
     };
     this.#byId.set(orderId, row);
     this.rows.splice(this.#placeOf(row), old ? 1 : 0, row);
@@ -104,4 +105,18 @@ export class Orders extends EventTarget {
     this.rows = this.rows.filter((row) => isOpen(row) || left-- <= 0 || !this.#byId.delete(row.orderId));
     this.#older = null;
   }
+}
+
+/**
+ * @param {import("../net/types.js").Child[]} children
+ * @param {import("../net/types.js").Correction[]} corrections
+ */
+function tradedByVenue(children, corrections) {
+  /** @type {Map<string, number>} */
+  const sizes = new Map();
+  const add = (/** @type {string} */ venue, /** @type {number} */ size) =>
+    sizes.set(venue, (sizes.get(venue) ?? 0) + size);
+  for (const child of children) add(child.venue, child.filled);
+  for (const correction of corrections) add(correction.venue, sizeChange(correction));
+  return [...sizes].filter(([, size]) => size > 0).map(([venue, size]) => ({ venue, size }));
 }

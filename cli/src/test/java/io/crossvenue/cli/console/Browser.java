@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.IntSupplier;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import org.awaitility.core.ThrowingRunnable;
@@ -99,6 +100,24 @@ final class Browser implements AutoCloseable {
                 """, requests);
     }
 
+    /** From the next page on, each answer takes up to this much longer. */
+    void delayAnswers(int seed, int millisMax) {
+        driver.executeCdpCommand(
+                "Page.addScriptToEvaluateOnNewDocument", Map.of("source", """
+                {
+                    const real = fetch;
+                    let state = %d;
+                    window.fetch = async (url, options) => {
+                        state = state * 48271 %% 2147483647;
+                        const millis = state %% %d;
+                        const answer = await real(url, options);
+                        await new Promise(resolve => setTimeout(resolve, millis));
+                        return answer;
+                    };
+                }
+                """.formatted(seed, millisMax)));
+    }
+
     void awaitHeld() {
         eventually(() -> assertThat((Long) run("return held")).isPositive());
     }
@@ -149,6 +168,14 @@ final class Browser implements AutoCloseable {
     /** Presses keys wherever the focus is. */
     void press(CharSequence... keys) {
         new Actions(driver).sendKeys(keys).perform();
+    }
+
+    void press(String keys, IntSupplier pauseMillis) {
+        Actions actions = new Actions(driver);
+        for (int at = 0; at < keys.length(); at++) {
+            actions.sendKeys(keys.substring(at, at + 1)).pause(pauseMillis.getAsInt());
+        }
+        actions.perform();
     }
 
     /** What each visible match says, with its white space as single spaces. */

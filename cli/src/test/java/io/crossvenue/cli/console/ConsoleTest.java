@@ -55,7 +55,8 @@ class ConsoleTest extends ConsoleFixture {
         String markup = "<img/src=x><b>bold</b>";
         CLUSTER.setBook("alder", "C12", "0.30 10", "0.60 10");
         openContract(0, CLUSTER.key(1), "C12");
-        browser.type("#ticket [name=clientOrderId]", markup);
+        // Pasted, since the slash is a shortcut.
+        browser.run("document.querySelector('#ticket [name=clientOrderId]').value = arguments[0]", markup);
         restBuy();
         browser.sees(ORDER, "Working", markup);
         browser.sees("#detail-body", "resting", markup);
@@ -203,11 +204,14 @@ class ConsoleTest extends ConsoleFixture {
         browser.sees("#asks tr", "birch");
         CLUSTER.control("birch", "PUT", "/faults", Map.of("bust", 1));
         browser.press("b40", TAB, "0.55", ENTER);
-        browser.sees(ORDER, "Filled", " 40 0.5");
+        browser.sees(ORDER, "Filled");
         CLUSTER.control("birch", "PUT", "/faults", Map.of("bust", 0));
 
-        browser.sees(ORDER, "Filled, corrected 40");
-        browser.sees(".corrections", "After corrections, 0 traded", "Bust birch", "40 0.5000");
+        browser.sees(ORDER, "Filled, corrected 0 – –");
+        browser.sees("#detail-body", "Traded 0 Average net – Fees $0.00");
+        browser.sees(".corrections", "Before corrections, 40 filled at 0.5", "Bust birch", "40 0.5000");
+        browser.click("#blotter-filter label:has([value=traded])");
+        browser.sees("#blotter-count", "0 of 1 order");
     }
 
     @Test

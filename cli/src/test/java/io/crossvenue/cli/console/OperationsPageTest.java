@@ -47,6 +47,15 @@ class OperationsPageTest extends ConsoleFixture {
     }
 
     @Test
+    void aVenuesOwnHaltIsNamedAndCannotBeResumedFromHere() {
+        openOperations(0, CLUSTER.info().operatorKey());
+        CLUSTER.control("cedar", "POST", "/events", Map.of("do", "venueHalt", "forSec", 6));
+
+        browser.sees("#venue-health tr", "cedar", "Halted by the venue Kill");
+        browser.sees("#venue-health tr", "cedar", "In use");
+    }
+
+    @Test
     void aVenueThatHaltedItselfIsNotSaidToHaveBeenKilled() {
         openOperations(0, CLUSTER.info().operatorKey());
         // The desk expects no fee, so the venue's usual one breaks the limit.

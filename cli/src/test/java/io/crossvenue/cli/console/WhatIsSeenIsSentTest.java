@@ -28,7 +28,7 @@ class WhatIsSeenIsSentTest extends ConsoleFixture {
     private static final String SUBMITS = "POST /v1/orders$";
 
     @RegisterExtension
-    static final TestCluster CLUSTER = new TestCluster("traders=24");
+    static final TestCluster CLUSTER = new TestCluster("traders=32");
 
     private final int trader = TRADERS.getAndIncrement();
     private final String key = CLUSTER.key(trader);
@@ -53,6 +53,75 @@ class WhatIsSeenIsSentTest extends ConsoleFixture {
         browser.press(ENTER);
         browser.sees("#ticket-result", "Buy 100 YES of C12, limit 0.55", "Accepted");
         assertThat(saved()).containsExactly("buy 100 yes C12 0.55");
+    }
+
+    @Test
+    void noContractIsOpenUntilOneIsPickedSoASearchLostInSigningInTradesNothing() {
+        browser.open(url(0));
+        browser.hold("GET /v1/venues$");
+        browser.type("#key", key, ENTER);
+        browser.awaitHeld();
+        browser.press("/C12", ENTER);
+        browser.release();
+        browser.sees("#contract-rows .row", "C0");
+
+        browser.press("b5000", TAB, "0.99", ENTER);
+        browser.sees("#ticket-problem", "No contract is open");
+        assertThat(saved()).isEmpty();
+    }
+
+    @Test
+    void keysLostInADialogThatIsSendingStopTheKeyboardUntilAFreshStart() {
+        rest("C2");
+        openContract(0, key, "C2");
+        browser.click(ORDER);
+        browser.hold("PATCH");
+        browser.press("a200", ENTER, "/C12", ENTER);
+        browser.release();
+        browser.seesNo("dialog");
+        browser.press("b5000", TAB, "0.99", ENTER, DELETE);
+        browser.sees("#keys-banner", "keys are ignored");
+
+        browser.press(ESCAPE, DELETE, "b5000", TAB, "0.99", ENTER);
+        browser.sees("#ticket-problem", "No contract is open");
+        browser.press("/C12", ENTER);
+        buyOnceOpen("C12", 1);
+        assertThat(saved("contract", "size", "status"))
+                .endsWith("C2 200 working")
+                .hasSize(2);
+    }
+
+    @Test
+    void aSearchWorksFromTheReferenceAndEnterThereAsksFirst() {
+        openContract(0, key, "C3");
+        browser.press("b7", TAB, "0.55", TAB, TAB, "/C12", ENTER);
+        browser.sees("#ticket-contract", "C12");
+        browser.press("b8", TAB, "0.56", TAB, TAB, "mine", ENTER);
+        browser.sees("#ticket-problem", "Not sent yet");
+        browser.sees("#send:focus", "Buy 8 YES of C12, limit 0.56");
+        assertThat(saved()).isEmpty();
+
+        browser.press(ENTER);
+        browser.sees("#ticket-result", "Accepted");
+        assertThat(saved("contract", "size", "clientOrderId")).containsExactly("C12 8 mine");
+    }
+
+    @Test
+    void typingInADropDownListPicksAnOptionOrStopsTheKeyboard() {
+        openContract(0, key, "C4");
+        browser.press("b7", TAB, "0.15", TAB, "until");
+        browser.sees("#send", "Buy 7 YES of C4");
+        browser.press(ESCAPE, "b7", TAB, TAB, "t", TAB, TAB, "10 s");
+        assertThat(browser.run("return document.querySelector('[name=lifeSec]').value"))
+                .isEqualTo("10");
+        browser.sees("#send", "Buy 7 YES of C4");
+
+        browser.click("#ticket [name=timeInForce]");
+        browser.press("s5000", TAB, "0.99", ENTER);
+        browser.sees("#keys-banner", "keys are ignored");
+        browser.press("/C12", ENTER);
+        browser.sees("#ticket-contract", "C12");
+        assertThat(saved()).isEmpty();
     }
 
     @Test
@@ -264,6 +333,8 @@ class WhatIsSeenIsSentTest extends ConsoleFixture {
         browser.open(url(0));
         browser.run("const real = Date.now; Date.now = () => real() - 300_000;");
         browser.type("#key", key, ENTER);
+        browser.sees("#connection", "Live");
+        browser.press("/C0", ENTER);
         browser.sees("#book-name", "C0 YES");
         browser.click("#ticket option[value=gtd]");
         browser.press(ESCAPE, "b5", TAB, "0.10", ENTER);
@@ -291,6 +362,8 @@ class WhatIsSeenIsSentTest extends ConsoleFixture {
 
         browser.sees("#ticket-result", "Buy 5 YES of C17", "Never entered");
         browser.sees("#send:enabled", "Buy 5 YES of C17");
+        browser.press("20");
+        browser.sees("#send:enabled", "Buy 20 YES of C17");
         assertThat(saved()).isEmpty();
     }
 
