@@ -60,6 +60,8 @@ class HttpApiTest {
         api.call(204, operator, "isolateFromVenues", "{'on':false}");
         api.call(204, operator, "skewClock", "{'skewMs':0}");
         api.call(202, operator, "vouchWithout", "{'router':0}");
+        api.call(204, operator, "waiveVenue", "", "alder");
+        api.call(404, operator, "waiveVenue", "", "nowhere");
         api.call(202, operator, "handOver", "");
 
         String message = terminal.ok("watch --count 1 --json");

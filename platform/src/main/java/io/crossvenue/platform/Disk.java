@@ -14,6 +14,9 @@ public interface Disk {
 
     boolean exists(Path path);
 
+    /** When the file or its attributes last changed. No program can set this, so a copy of the file has another. */
+    long changedAtNanos(Path file);
+
     /** The names in a folder, sorted. None if it is missing. */
     List<String> list(Path folder);
 

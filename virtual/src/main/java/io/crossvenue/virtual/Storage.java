@@ -22,8 +22,11 @@ public final class Storage {
     /** A copy of everything on a disk. */
     public static final class Image {
         private final Map<Path, Content> files = new TreeMap<>();
+        private final long restoredAtNs;
 
-        private Image() {}
+        private Image(long restoredAtNs) {
+            this.restoredAtNs = restoredAtNs;
+        }
     }
 
     /** Names that change together, when their folder is synced at the latest. A null content removes a name. */
@@ -33,6 +36,7 @@ public final class Storage {
     final NavigableMap<Path, Content> files = new TreeMap<>();
     final Set<Path> folders = new TreeSet<>();
     boolean full;
+    long restoredAtNs;
 
     private final World world;
     private final Map<Path, Content> syncedFiles = new TreeMap<>();
@@ -49,13 +53,21 @@ public final class Storage {
     }
 
     public Image copy() {
-        Image image = new Image();
+        Image image = new Image(restoredAtNs);
         files.forEach((path, content) -> image.files.put(path, content.copy()));
         return image;
     }
 
+    /** Copies the image's files back, which gives them new times of change. */
     public void restore(Image image) {
+        rollBack(image);
+        restoredAtNs = world.nowNs();
+    }
+
+    /** Goes back to the image as to a snapshot of the volume, which leaves no trace. */
+    public void rollBack(Image image) {
         erase();
+        restoredAtNs = image.restoredAtNs;
         image.files.forEach((path, content) -> syncedFiles.put(path, content.copy()));
         showSynced();
     }

@@ -46,6 +46,13 @@ final class VirtualDisk implements Disk {
         return storage.files.containsKey(absolute(path)) || storage.folders.contains(absolute(path));
     }
 
+    /** Only a restore moves it here. */
+    @Override
+    public long changedAtNanos(Path file) {
+        checkExists(file);
+        return storage.restoredAtNs;
+    }
+
     @Override
     public List<String> list(Path folder) {
         Path parent = absolute(folder);

@@ -6,6 +6,7 @@ import io.crossvenue.api.json.HealthJson;
 import io.crossvenue.api.json.JsonFields;
 import io.crossvenue.api.metrics.LatencySeries;
 import io.crossvenue.core.Refusal;
+import io.crossvenue.router.front.Front;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -52,6 +53,13 @@ final class ClusterCalls {
     CompletableFuture<HttpAnswer> handOver(HttpCall call) {
         local.handOver();
         return HttpAnswer.empty(202).now();
+    }
+
+    CompletableFuture<HttpAnswer> waive(HttpCall call) {
+        Front front = apiThread.front();
+        String venue = DeskEditor.known("venue", call.path("venue"), front.desk()::venue)
+                .name();
+        return front.waive(call.trader().name(), venue).thenApply(saved -> HttpAnswer.empty(204));
     }
 
     CompletableFuture<HttpAnswer> vouch(HttpCall call) {

@@ -132,6 +132,7 @@ final class Routes {
         ClusterCalls cluster = new ClusterCalls(apiThread, local, metrics.latency());
         operator(GET, "/health", "getHealth", cluster::health);
         operator(GET, "/latency", "getLatency", cluster::latency);
+        operator(POST, "/venues/:venue/waiver", "waiveVenue", cluster::waive);
         operator(POST, "/handover", "handOver", cluster::handOver);
         add(
                 POST,

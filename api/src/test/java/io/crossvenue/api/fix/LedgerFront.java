@@ -390,6 +390,11 @@ final class LedgerFront implements Front {
     }
 
     @Override
+    public CompletableFuture<?> waive(String by, String venue) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
     public CompletableFuture<Order> resume(String by, String orderId) {
         throw new UnsupportedOperationException();
     }

@@ -264,6 +264,11 @@ final class ScriptedFront implements Front {
     }
 
     @Override
+    public CompletableFuture<?> waive(String by, String venue) {
+        return refuse(Refusal.Kind.UNAVAILABLE);
+    }
+
+    @Override
     public CompletableFuture<Order> resume(String by, String orderId) {
         return refuse(Refusal.Kind.UNAVAILABLE);
     }

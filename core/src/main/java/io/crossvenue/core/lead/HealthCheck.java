@@ -24,6 +24,7 @@ public final class HealthCheck {
 
     private HealthCheck() {}
 
+    /** Tell it only once all that has been proposed is committed. */
     public static ShardHealth of(Ledger committed, Leader leader, Market market, int router, long wallMicros) {
         List<ShardHealth.UnknownChild> unknown = new ArrayList<>();
         for (VenueTerms venue : committed.desk().venues()) {
@@ -49,8 +50,8 @@ public final class HealthCheck {
                 unknown.size(),
                 unknown.stream().limit(LISTED_MAX).toList(),
                 alerts,
-                committed.history().loss(),
-                committed.history().restart().unchecked(),
+                leader.ahead().history().loss(),
+                leader.ahead().history().restart().awaited(),
                 leader.unknownSymbols().limit(LISTED_MAX).toList());
     }
 

@@ -147,8 +147,20 @@ public sealed interface Command {
     /** The venues' lists are checked from this time on, and the cancels of later orders are all logged. */
     record BeginChecks(long sinceMicros) implements Command, OfHistory {}
 
-    /** A start with no witness. Open orders send nothing until these venues have listed their children. */
-    record Restarted(long serial, long lastEntryMicros, List<String> venues) implements Command, OfHistory {}
+    /**
+     * A start with no witness. Open orders send nothing until these venues have listed their children.
+     *
+     * @param closed nor until {@link Reopened}; false in older logs
+     * @param copied the leader's data folder is a copy
+     */
+    record Restarted(long serial, long lastEntryMicros, List<String> venues, boolean closed, boolean copied)
+            implements Command, OfHistory {}
+
+    /** The wait for the other shards and for venues that are away is over. */
+    record Reopened() implements Command, OfHistory {}
+
+    /** An operator lets orders go on without this venue's list. */
+    record Waive(String venue, String by) implements Command, OfHistory {}
 
     /** The venue has listed every child that it had by this time on its clock, and they have been looked for. */
     record Listed(String venue, long throughMicros) implements Command, OfHistory {}

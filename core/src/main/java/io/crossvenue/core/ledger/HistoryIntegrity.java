@@ -107,13 +107,17 @@ public final class HistoryIntegrity {
         return order.number() <= restart.ordersThrough() && restart.unchecked().contains(venue);
     }
 
-    /** Whether the order may send nothing yet, because it awaits any of its contract's venues. */
+    /** Whether the order may send nothing yet, because the shard is closed or a venue that it could have used is awaited. */
     public boolean holds(Order order) {
-        if (order.number() > restart.ordersThrough() || restart.unchecked().isEmpty()) {
+        if (order.number() > restart.ordersThrough()
+                || (!restart.closed() && restart.unchecked().isEmpty())) {
             return false;
         }
         Contract contract = ledger.desk().contract(order.key().contract());
-        return contract == null || restart.unchecked().stream().anyMatch(venue -> contract.on(venue) != null);
+        return restart.closed()
+                || restart.awaited().stream()
+                        .anyMatch(venue -> order.terms().options().allows(venue)
+                                && (contract == null || contract.on(venue) != null));
     }
 
     /** An order's stop stands for the cancels of all its children. */
@@ -139,6 +143,10 @@ public final class HistoryIntegrity {
             return archiveLost(archive.through(), atMicros);
         } else if (command instanceof Command.Listed listed) {
             return listed(listed);
+        } else if (command instanceof Command.Reopened) {
+            return restart.closed() && moveOn(restart.reopened());
+        } else if (command instanceof Command.Waive waive) {
+            return waive(waive, atMicros);
         } else if (command instanceof Command.UnloggedCancel cancel) {
             return unlogged(cancel, atMicros);
         }
@@ -213,7 +221,15 @@ public final class HistoryIntegrity {
             return false;
         }
         long lastEntryMicros = restart.unchecked().isEmpty() ? restarted.lastEntryMicros() : restart.lastEntryMicros();
-        restart = new Restart(restarted.serial(), atMicros, lastEntryMicros, ledger.lastNumber(), restarted.venues());
+        restart = new Restart(
+                restarted.serial(),
+                atMicros,
+                lastEntryMicros,
+                ledger.lastNumber(),
+                restarted.venues(),
+                List.of(),
+                restarted.closed(),
+                restarted.copied() || restart.copied());
         return true;
     }
 
@@ -221,13 +237,26 @@ public final class HistoryIntegrity {
         String venue = listed.venue();
         checkpoints.put(venue, new Checkpoint(venue, listed.throughMicros(), lists(venue) + 1));
         if (restart.unchecked().contains(venue)) {
-            List<String> others = restart.unchecked().stream()
-                    .filter(other -> !other.equals(venue))
-                    .toList();
-            restart = new Restart(
-                    restart.serial(), restart.atMicros(), restart.lastEntryMicros(), restart.ordersThrough(), others);
-            ledger.rulesChanged();
+            moveOn(restart.listedBy(venue));
         }
+        return true;
+    }
+
+    /** The venue stays unchecked, so its list is still read first when it is back. */
+    private boolean waive(Command.Waive waive, long atMicros) {
+        if (!restart.awaited().contains(waive.venue())) {
+            return false;
+        }
+        ledger.alert(new Note(
+                atMicros,
+                waive.by(),
+                "orders no longer wait for " + waive.venue() + " to list its children. It may hold a forgotten one"));
+        return moveOn(restart.waiving(waive.venue()));
+    }
+
+    private boolean moveOn(Restart next) {
+        restart = next;
+        ledger.rulesChanged();
         return true;
     }
 

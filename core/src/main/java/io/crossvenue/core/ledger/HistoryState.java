@@ -2,6 +2,7 @@ package io.crossvenue.core.ledger;
 
 import io.crossvenue.core.order.Note;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +33,7 @@ public record HistoryState(
         long lastLossMicros,
         boolean mayBePull) {
     public static final HistoryState NONE =
-            new HistoryState(0, 0, List.of(), new Restart(0, 0, 0, 0, List.of()), 0, 0, null, List.of(), 0, 0, false);
+            new HistoryState(0, 0, List.of(), Restart.NONE, 0, 0, null, List.of(), 0, 0, false);
 
     /** The log accounts for every child that reached the venue by this time on its clock, after so many lists. */
     public record Checkpoint(String venue, long throughMicros, long lists) {}
@@ -43,7 +44,50 @@ public record HistoryState(
      * @param lastEntryMicros when that log ended, or 0 if this is not known
      * @param ordersThrough the number of its last order
      * @param unchecked the venues that have not listed their children since
+     * @param waived those for which an operator has said not to wait
+     * @param closed the shard has yet to reopen, so it routes nothing
+     * @param copied a leader's data folder was a copy, so a loss is likely
      */
     public record Restart(
-            long serial, long atMicros, long lastEntryMicros, long ordersThrough, List<String> unchecked) {}
+            long serial,
+            long atMicros,
+            long lastEntryMicros,
+            long ordersThrough,
+            List<String> unchecked,
+            List<String> waived,
+            boolean closed,
+            boolean copied) {
+        static final Restart NONE = new Restart(0, 0, 0, 0, List.of(), List.of(), false, false);
+
+        public Restart {
+            waived = Objects.requireNonNullElse(waived, List.of());
+        }
+
+        /** The venues whose lists are still waited for. */
+        public List<String> awaited() {
+            return unchecked.stream().filter(venue -> !waived.contains(venue)).toList();
+        }
+
+        Restart listedBy(String venue) {
+            List<String> others =
+                    unchecked.stream().filter(other -> !other.equals(venue)).toList();
+            return new Restart(serial, atMicros, lastEntryMicros, ordersThrough, others, waived, closed, copied);
+        }
+
+        Restart waiving(String venue) {
+            return new Restart(
+                    serial,
+                    atMicros,
+                    lastEntryMicros,
+                    ordersThrough,
+                    unchecked,
+                    OrderDraft.plus(waived, venue),
+                    closed,
+                    copied);
+        }
+
+        Restart reopened() {
+            return new Restart(serial, atMicros, lastEntryMicros, ordersThrough, unchecked, waived, false, false);
+        }
+    }
 }

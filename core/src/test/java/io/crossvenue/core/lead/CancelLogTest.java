@@ -202,7 +202,7 @@ class CancelLogTest {
     }
 
     private void restart() {
-        shard.leader.propose(new Command.Restarted(1, 0, List.of("A", "B")));
+        shard.leader.propose(new Command.Restarted(1, 0, List.of("A", "B"), false, false));
         shard.commit();
     }
 

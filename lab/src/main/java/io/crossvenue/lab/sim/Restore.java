@@ -16,6 +16,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,9 @@ final class Restore {
     private static final Duration WATCH = Duration.ofSeconds(15);
 
     private static final Duration CALLS = Duration.ofSeconds(6);
+
+    /** Whether files are copied back, which the routers can see. Otherwise whole volumes are rolled back. */
+    private boolean copied;
 
     private final World world;
     private final Loop desk;
@@ -53,6 +57,7 @@ final class Restore {
                             router.machine(), router.machine().disk().copy()));
                 }
             });
+            copied = random.nextBoolean();
         }
     }
 
@@ -67,7 +72,8 @@ final class Restore {
         long childrenBefore = cluster.venues.sum(VenueStats::orders);
         world.count(RareFaults.Upheaval.CLUSTER_RESTORED);
         Runnable restart = SimCluster.each(cluster.routers, SimRouter::powerOff);
-        backups.forEach((machine, image) -> machine.disk().restore(image));
+        BiConsumer<Storage, Storage.Image> putBack = copied ? Storage::restore : Storage::rollBack;
+        backups.forEach((machine, image) -> putBack.accept(machine.disk(), image));
         restart.run();
         world.runFor(WATCH);
 
@@ -88,9 +94,7 @@ final class Restore {
             violations.add("restore-traded", "the desk was not stopped, although it had forgotten " + newest.id());
         } else if (cluster.venues.sum(VenueStats::restingChildren) > 0) {
             violations.add("restore-traded", "a child still rests after the desk was stopped");
-        } else if (cluster.membership().shards() == 1 && cluster.venues.sum(VenueStats::orders) > childrenBefore) {
-            // With several, a shard whose own venues know of no loss may route its open orders until the switch reaches
-            // it.
+        } else if (cluster.venues.sum(VenueStats::orders) > childrenBefore) {
             violations.add("restore-traded", "a child was sent by a cluster that had forgotten " + newest.id());
         }
     }

@@ -71,8 +71,6 @@ final class Routers {
     static final Trader ANN = new Trader("ann", false, List.of(), Limits.UNSET);
 
     static final Terms RESTING = new Terms(Side.BUY, Outcome.YES, 100, 4_000, TimeInForce.GTC, 0);
-    private static final Address ORDERS = new Address("alder", 1);
-    private static final Address FEED = new Address("alder", 2);
     private static final Duration PATIENCE = Duration.ofSeconds(30);
 
     final World world;
@@ -82,6 +80,7 @@ final class Routers {
     private final Function<Host, OrderStore.Factory> stores;
     private VirtualHost venueHost;
     Venue venue;
+    Venue birch;
 
     /** The venue lists this many, from C0 on. */
     int venueContracts = 1;
@@ -117,6 +116,18 @@ final class Routers {
         return trading(seed, Finality.ORDERED, ArchiveOptions.DEFAULT, shards, count);
     }
 
+    /** A second venue, birch, sells both contracts at 0.55. */
+    static Routers withBirch(long seed, int shards) {
+        Routers routers = trading(seed, Finality.ORDERED, ArchiveOptions.DEFAULT, shards, 3, "alder", "birch");
+        routers.venueContracts = 100;
+        routers.birch =
+                routers.openVenue("birch", routers.world.machine("birch").start(), VenueSettings.Finality.ORDERED);
+        offer(routers.birch, "C0", "0.55");
+        offer(routers.birch, onAnotherShard(shards), "0.55");
+        routers.runFor(3_000);
+        return routers;
+    }
+
     static String onAnotherShard(int shards) {
         return IntStream.range(1, 100)
                 .mapToObj(i -> "C" + i)
@@ -126,13 +137,18 @@ final class Routers {
     }
 
     private static Routers trading(long seed, Finality finality, ArchiveOptions archive, int shards, int count) {
+        return trading(seed, finality, archive, shards, count, "alder");
+    }
+
+    private static Routers trading(
+            long seed, Finality finality, ArchiveOptions archive, int shards, int count, String... venues) {
         Routers routers = new Routers(
                 seed,
-                id -> forgetful(id, finality, archive, shards, count),
+                id -> forgetful(id, finality, archive, shards, count, venues),
                 host -> folder -> new OrderStore(new DiskTables(host.disk(), folder)));
         routers.startVenue();
         for (Node node : routers.nodes) {
-            RouterSettings own = forgetful(node.id, finality, archive, shards, count);
+            RouterSettings own = routers.settings.apply(node.id);
             Replication.create(node.machine.start().disk(), own.dataDir(), "K7Q2M9XA", own.membership());
             node.start();
         }
@@ -166,15 +182,20 @@ final class Routers {
 
     private void startVenue(VenueSettings.Finality finality) {
         venueHost = (venueHost == null ? world.machine("alder") : venueHost.machine()).start();
+        venue = openVenue("alder", venueHost, finality);
+        offerAt("0.50");
+    }
+
+    private Venue openVenue(String name, Host host, VenueSettings.Finality finality) {
         VenueSettings free = new VenueSettings(finality, null, null, null, 0, 0, null, null, null, false, 0, null);
-        venue = new Venue(
-                venueHost,
+        return new Venue(
+                host,
                 new VenueConfig(
-                        "alder",
+                        name,
                         1,
                         0,
-                        ORDERS,
-                        FEED,
+                        new Address(name, 1),
+                        new Address(name, 2),
                         null,
                         null,
                         Path.of("/r"),
@@ -185,7 +206,6 @@ final class Routers {
                         null,
                         free,
                         null));
-        offerAt("0.50");
     }
 
     void offerAt(String price) {
@@ -193,6 +213,10 @@ final class Routers {
     }
 
     void offerAt(String contract, String price) {
+        offer(venue, contract, price);
+    }
+
+    private static void offer(Venue venue, String contract, String price) {
         OtherOrders.Order plenty = new OtherOrders.Order(new BigDecimal(price), 1_000_000);
         venue.loop().execute(() -> venue.setBook(contract, new OtherOrders(List.of(), List.of(plenty))));
     }
@@ -308,10 +332,10 @@ final class Routers {
         return nodes.stream().filter(node -> node.host != null && node.host.alive());
     }
 
-    private static RouterSettings forgetful(int id, Finality finality, ArchiveOptions archive, int shards, int count) {
+    private static RouterSettings forgetful(
+            int id, Finality finality, ArchiveOptions archive, int shards, int count, String... venues) {
         Stream<String> contracts = shards == 1 ? Stream.of("C0") : Stream.of("C0", onAnotherShard(shards));
         FeeSchedule free = new FeeSchedule(FeeRates.FREE, FeeRates.FREE, 1, Rounding.UP);
-        VenueTerms alder = new VenueTerms("alder", finality, 100, 100_000, 0, free);
         DeskChange desk = new DeskChange.Together(List.of(
                 new DeskChange.PutContracts(
                         contracts.map(name -> new Contract(name, "", List.of())).toList()),
@@ -328,8 +352,13 @@ final class Routers {
                 Path.of("/shm"),
                 null,
                 Options.DEFAULT.withSnapshotEntries(20).withSegmentBytes(16 << 10),
-                List.of(new RouterSettings.VenueEndpoint(
-                        alder, new FixAdapter(), new VenueAddress("alder", ORDERS, FEED, Map.of()), null)),
+                Stream.of(venues)
+                        .map(name -> new RouterSettings.VenueEndpoint(
+                                new VenueTerms(name, finality, 100, 100_000, 0, free),
+                                new FixAdapter(),
+                                new VenueAddress(name, new Address(name, 1), new Address(name, 2), Map.of()),
+                                null))
+                        .toList(),
                 () -> desk,
                 0,
                 archive);

@@ -23,6 +23,7 @@ public sealed interface Call {
                 || this instanceof Amend
                 || this instanceof Settle
                 || this instanceof Resume
+                || this instanceof Waive
                 || this instanceof OpenSession
                 || this instanceof SaveSessions
                 || this instanceof Revise
@@ -50,6 +51,9 @@ public sealed interface Call {
 
     /** Answered with {@link Notice.One}. */
     record Resume(String orderId) implements Call {}
+
+    /** Answered with {@link Notice.Saved}. */
+    record Waive(String venue) implements Call {}
 
     /** Orders with numbers below the one given, highest first. Answered with {@link Notice.Many}. */
     record Newest(String owner, boolean openOnly, long beforeNumber, int limit) implements Call {}

@@ -147,6 +147,13 @@ public final class ClusterFront implements Front {
     }
 
     @Override
+    public CompletableFuture<?> waive(String by, String venue) {
+        return Futures.all(IntStream.range(0, shards.size())
+                .mapToObj(shard -> call(shard, by, new Call.Waive(venue), Notice.Saved.class))
+                .toList());
+    }
+
+    @Override
     public CompletableFuture<Page> orders(String trader, boolean openOnly, Cursor from, int limit) {
         return page(
                 from, Long.MAX_VALUE, limit, before -> new Call.Newest(trader, openOnly, before, limit), Pages::newest);

@@ -111,6 +111,9 @@ public interface Front {
     /** Gives an order that reached its cap on children as many again. */
     CompletableFuture<Order> resume(String by, String orderId);
 
+    /** Lets every shard go on without the venue's list of children. It changes nothing where that is not awaited. */
+    CompletableFuture<?> waive(String by, String venue);
+
     CompletableFuture<ShardHealth> health(int shard);
 
     /** Every replica of every shard. One that this front has no link to is left out. */

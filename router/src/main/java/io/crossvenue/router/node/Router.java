@@ -73,8 +73,16 @@ public final class Router {
                 settings.replication());
         control = host.newLoop("desk");
         desk = new DeskFollower(control, this::revise);
+        FolderSeal seal = new FolderSeal(host, settings.dataDir());
         context = new RouterContext(
-                host, settings, tactics, new ClusterClock(control, membership), this::revise, this::health);
+                host,
+                settings,
+                tactics,
+                new ClusterClock(control, membership),
+                this::revise,
+                this::health,
+                seal.copied);
+        control.execute(() -> seal.renewOnce(control, this::trading));
         pull = new Pull(context, control, this::deskFront);
         whenIdentified(control, cluster -> context.clock().link(replication.peers()));
         for (int number = 0; number < membership.shards(); number++) {
@@ -224,6 +232,13 @@ public final class Router {
     @SuppressWarnings("FutureReturnValueIgnored")
     private void health(int shard, Consumer<@Nullable ShardHealth> answer) {
         control.execute(() -> deskFront().health(shard).whenComplete((health, failure) -> answer.accept(health)));
+    }
+
+    private CompletableFuture<Boolean> trading() {
+        boolean open = deskFront().ready() && !deskFront().reopening();
+        return localReplicas()
+                .thenApply(all -> open
+                        && all.stream().allMatch(replica -> replica.status().ready()));
     }
 
     private ClusterFront ownFront() {

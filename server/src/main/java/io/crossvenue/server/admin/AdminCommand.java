@@ -29,6 +29,7 @@ import picocli.CommandLine.Command;
             TraderCommands.RevokeKey.class,
             ClusterCommands.HandOver.class,
             ClusterCommands.Vouch.class,
+            ClusterCommands.Waive.class,
             PullCommand.class,
         })
 public final class AdminCommand {

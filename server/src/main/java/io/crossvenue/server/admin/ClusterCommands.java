@@ -25,7 +25,7 @@ final class ClusterCommands {
                                     health.path("shards"), "shard leader openOrders pausedOrders unknownChildren")
                             .section("Trading has stopped", shardsWith(health, "lostHistory"), "shard why=lostHistory")
                             .section(
-                                    "Open orders wait for these venues to list their children",
+                                    "Orders wait for these venues to list their children, or for 'admin waive'",
                                     shardsWith(health, "uncheckedVenues"),
                                     "shard venues=uncheckedVenues")
                             .section("Shards with no leader in reach", health.path("unreachable"), "shard detail")
@@ -77,6 +77,25 @@ final class ClusterCommands {
             show(
                     body().put("router", router),
                     (out, asked) -> out.line(asked, "Router {router} is handing over; see 'admin health'."));
+        }
+    }
+
+    @Command(
+            name = "waive",
+            description =
+                    "After a reboot or a restore, stop waiting for a venue that is away. It may hold a forgotten child, which can then trade twice.")
+    static final class Waive extends OperatorCommand {
+        @Parameters(paramLabel = "VENUE", description = "Its name.")
+        String venue = "";
+
+        @Override
+        protected void run(ApiClient api) throws IOException, InterruptedException {
+            api.call("POST", admin("venues", venue, "waiver"), null);
+            show(
+                    body().put("venue", venue),
+                    (out, asked) -> out.line(
+                            asked,
+                            "No order waits for {venue} now. It may hold a forgotten child, and is checked when it returns."));
         }
     }
 

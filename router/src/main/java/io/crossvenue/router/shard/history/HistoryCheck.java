@@ -49,7 +49,12 @@ public final class HistoryCheck {
                 List<String> venues = context.settings().venues().stream()
                         .map(venue -> venue.terms().name())
                         .toList();
-                term.leader.propose(new Command.Restarted(doubt.serial(), lastEntryMicros, venues));
+                term.leader.propose(new Command.Restarted(
+                        doubt.serial(),
+                        lastEntryMicros,
+                        venues,
+                        true,
+                        context.folderCopied().get()));
             }
         }
         audits.values().forEach(VenueAudit::start);

@@ -3,6 +3,8 @@ package io.crossvenue.router.shard.history;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.desk.Kill;
+import io.crossvenue.core.lead.ShardHealth;
+import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.ledger.HistoryIntegrity;
 import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.router.shard.leader.Caller;
@@ -15,10 +17,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps new orders back, after a start with no witness, until every shard has heard from its venues that nothing was
- * lost. Only a short time is given to a venue or shard that is away, so that it does not stop the desk.
+ * Keeps all orders back, after a start with no witness, until every shard has heard from its venues that nothing was
+ * lost. After a power cut only a short time is given to a venue or shard that is away, so that it does not stop the desk.
+ * On a copied data folder there is no such limit.
  */
 public final class Reopening {
     /** Within a front's patience, and longer than a venue that lets the old connection win keeps us out. */
@@ -35,14 +39,23 @@ public final class Reopening {
     private final Ledger committed;
     private final List<Waiting> waiting = new ArrayList<>();
 
-    /** The other shards that are not yet known to be clear, and whether each was last heard to be listing. */
-    private final Map<Integer, Boolean> others = new TreeMap<>();
+    /** The other shards that are not yet known to be clear, as last heard. */
+    private final Map<Integer, Heard> others = new TreeMap<>();
 
     private final Set<Integer> asked = new HashSet<>();
     private Runnable changed = () -> {};
     private boolean closed;
     private boolean newCluster;
     private long restartedNs;
+
+    /** Why another shard is not clear. */
+    private enum Heard {
+        /** It has no leader in reach, or waits only for venues that are away. */
+        AWAY,
+        LISTING,
+        /** Its kill switch ends the wait. */
+        LOSS
+    }
 
     private record Waiting(Caller caller, Runnable task) {}
 
@@ -54,14 +67,14 @@ public final class Reopening {
 
     void start() {
         long sinceMicros = Math.abs(term.wallMicros() - history().restart().atMicros());
-        if (sinceMicros >= LISTING_MICROS) {
+        if (!history().restart().closed()) {
             return;
         }
-        restartedNs = term.nowNs() - sinceMicros * 1_000;
+        restartedNs = term.nowNs() - Math.min(sinceMicros, LISTING_MICROS) * 1_000;
         newCluster = history().restart().ordersThrough() == 0;
         IntStream.range(0, context.settings().membership().shards())
                 .filter(shard -> shard != committed.ids().shard())
-                .forEach(shard -> others.put(shard, false));
+                .forEach(shard -> others.put(shard, Heard.AWAY));
         if (!closed) {
             closed = true;
             look();
@@ -88,13 +101,8 @@ public final class Reopening {
     }
 
     private void look() {
-        List<String> unchecked = history().restart().unchecked();
-        boolean stopped =
-                !history().loss().isEmpty() || committed.desk().kills().contains(Kill.DESK);
-        boolean listing = others.containsValue(true) || unchecked.stream().anyMatch(this::loggedOn);
-        if (stopped
-                || (unchecked.isEmpty() && others.isEmpty())
-                || past(listing && !newCluster ? LISTING_MICROS : WAIT_MICROS)) {
+        if (mayOpen()) {
+            term.leader.propose(new Command.Reopened());
             closed = false;
             changed.run();
             waiting.forEach(each -> each.task.run());
@@ -109,35 +117,48 @@ public final class Reopening {
         term.after(LOOK_NS, this::look);
     }
 
-    /** A shard that has found a loss is never heard as clear. Its kill switch ends the wait instead. */
-    private void ask(int shard) {
-        context.health()
-                .ask(
-                        shard,
-                        health -> term.execute(() -> {
-                            asked.remove(shard);
-                            if (health != null
-                                    && health.uncheckedVenues().isEmpty()
-                                    && health.lostHistory().isEmpty()) {
-                                others.remove(shard);
-                            } else {
-                                others.put(
-                                        shard,
-                                        health != null
-                                                && (!health.lostHistory().isEmpty()
-                                                        || health.venues().stream()
-                                                                .anyMatch(venue -> venue.loggedOn()
-                                                                        && health.uncheckedVenues()
-                                                                                .contains(venue.name()))));
-                            }
-                        }));
+    private boolean mayOpen() {
+        List<String> awaited = history().restart().awaited();
+        boolean stopped =
+                !history().loss().isEmpty() || committed.desk().kills().contains(Kill.DESK);
+        if (stopped || (awaited.isEmpty() && others.isEmpty())) {
+            return true;
+        } else if (history().restart().copied() || others.containsValue(Heard.LOSS)) {
+            return false;
+        }
+        boolean listing =
+                others.containsValue(Heard.LISTING) || awaited.stream().anyMatch(this::loggedOn);
+        return past(listing && !newCluster ? LISTING_MICROS : WAIT_MICROS);
     }
 
-    private static void refuse(Caller caller) {
+    private void ask(int shard) {
+        context.health().ask(shard, health -> term.execute(() -> heard(shard, health)));
+    }
+
+    private void heard(int shard, @Nullable ShardHealth health) {
+        asked.remove(shard);
+        if (health == null) {
+            others.computeIfPresent(shard, (unused, before) -> before == Heard.LOSS ? before : Heard.AWAY);
+        } else if (!health.lostHistory().isEmpty()) {
+            others.put(shard, Heard.LOSS);
+        } else if (health.uncheckedVenues().isEmpty()) {
+            others.remove(shard);
+        } else {
+            boolean listing = health.venues().stream()
+                    .anyMatch(venue ->
+                            venue.loggedOn() && health.uncheckedVenues().contains(venue.name()));
+            others.put(shard, listing ? Heard.LISTING : Heard.AWAY);
+        }
+    }
+
+    private void refuse(Caller caller) {
         caller.refuse(
                 new Refusal(
                         Refusal.Kind.UNAVAILABLE,
-                        "after a restart, the cluster is checking with the venues that it has lost no orders; try again shortly"));
+                        history().restart().copied()
+                                ? "the cluster started on a copied data folder, and takes no order until every venue has listed"
+                                        + " its children; 'admin health' names those that have not, and 'admin waive' goes on without one"
+                                : "after a restart, the cluster is checking with the venues that it has lost no orders; try again shortly"));
     }
 
     private boolean loggedOn(String venue) {

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What all shards on one router share.
  *
+ * @param folderCopied the data folder was copied or empty, and has not traded since
  * @param venuesCut for fault drills: while set, nothing passes between this router and the venues
  * @param reviser asks shard 0 for a change to the desk in someone's name, from any thread, and does not say how it went
  */
@@ -34,6 +35,7 @@ public record RouterContext(
         ClusterClock clock,
         BiConsumer<String, DeskChange> reviser,
         Health health,
+        AtomicBoolean folderCopied,
         AtomicBoolean venuesCut,
         Map<String, Network> venueNetworks) {
     public RouterContext(
@@ -42,7 +44,8 @@ public record RouterContext(
             Tactics tactics,
             ClusterClock clock,
             BiConsumer<String, DeskChange> reviser,
-            Health health) {
+            Health health,
+            AtomicBoolean folderCopied) {
         this(
                 host,
                 settings,
@@ -50,6 +53,7 @@ public record RouterContext(
                 clock,
                 reviser,
                 health,
+                folderCopied,
                 new AtomicBoolean(),
                 settings.venues().stream()
                         .collect(Collectors.toMap(venue -> venue.terms().name(), venue -> host.network(venue.tls()))));

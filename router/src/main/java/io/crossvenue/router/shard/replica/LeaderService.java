@@ -122,6 +122,9 @@ final class LeaderService {
             orders.settle(caller, settle);
         } else if (call instanceof Call.Resume resume) {
             orders.resume(caller, resume);
+        } else if (call instanceof Call.Waive waive) {
+            term.leader.propose(new Command.Waive(waive.venue(), caller.by()));
+            tell(caller, new Notice.Saved(id));
         } else if (call instanceof Call.Newest newest) {
             lists.newest(caller, newest);
         } else if (call instanceof Call.Finished finished) {

@@ -1,0 +1,173 @@
+package io.crossvenue.lab.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossvenue.core.Refusal;
+import io.crossvenue.core.desk.Contract;
+import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.lead.ShardHealth;
+import io.crossvenue.core.order.Amendment;
+import io.crossvenue.core.order.Listing;
+import io.crossvenue.core.order.Note;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderKey;
+import io.crossvenue.core.order.OrderOptions;
+import io.crossvenue.core.order.OrderRef;
+import io.crossvenue.core.order.Outcome;
+import io.crossvenue.core.order.Status;
+import io.crossvenue.core.order.Terms;
+import io.crossvenue.venue.config.Fault;
+import io.crossvenue.venue.config.Faults;
+import io.crossvenue.venue.config.VenueEvent;
+import io.crossvenue.virtual.Storage;
+import java.util.List;
+import java.util.function.BiConsumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Every router starts with no witness while alder is away, and birch is there. */
+class VenueAwayAtStartTest {
+    private static final int SHARDS = 2;
+    private static final String OTHER = Routers.onAnotherShard(SHARDS);
+    private static final OrderOptions AT_BIRCH = OrderOptions.NONE.withVenues(List.of("birch"));
+
+    private final Routers routers = Routers.withBirch(1, SHARDS);
+    private List<Storage.Image> backups;
+
+    @Test
+    void afterAPowerCutOnlyOlderOrdersThatCouldHaveUsedTheVenueWaitUntilItIsWaived() {
+        OrderKey birchOnly = rest(Routers.key("birch only"), Routers.RESTING.with(AT_BIRCH));
+        routers.play(new VenueEvent.Cut(600.0));
+        routers.runFor(5_000);
+        OrderKey anywhere = rest(Routers.key("anywhere"), Routers.RESTING);
+
+        start((disk, image) -> {});
+        routers.runFor(3_000);
+        takeTheOffer(birchOnly);
+        takeTheOffer(anywhere);
+        routers.runFor(3_000);
+
+        assertThat(routers.trade("new", 7).filled()).isEqualTo(7);
+        assertThat(order(birchOnly).status()).isEqualTo(Status.FILLED);
+        assertThat(order(anywhere).filled()).isZero();
+        assertThat(health().uncheckedVenues()).containsExactly("alder");
+
+        routers.ask(front -> front.waive("ops", "alder"));
+        routers.ask(front -> front.waive("ops", "alder"));
+        routers.await(() -> order(anywhere).status() == Status.FILLED);
+
+        assertThat(health().uncheckedVenues()).isEmpty();
+        assertThat(health().alerts()).extracting(Note::by).containsExactly("ops");
+    }
+
+    @Test
+    void afterARestoreAForgottenSubmitDoesNotTradeAgainAtAnotherVenue() {
+        forgetATradeAtAlder();
+        routers.play(new VenueEvent.Cut(40.0));
+
+        start(Storage::restore);
+        routers.runFor(10_000);
+        assertThat(repeat()).isEqualTo(Refusal.Kind.UNAVAILABLE);
+        start((disk, image) -> {});
+        routers.runFor(10_000);
+        assertThat(repeat()).as("after a second power cut").isEqualTo(Refusal.Kind.UNAVAILABLE);
+        routers.await(() -> !health().lostHistory().isEmpty());
+        routers.awaitReady();
+
+        assertThat(repeat()).isEqualTo(Refusal.Kind.NOT_ALLOWED);
+        assertThat(routers.birch.stats().orders()).isZero();
+    }
+
+    @Test
+    void aWaivedVenueStillShowsTheLossWhenItIsBack() {
+        forgetATradeAtAlder();
+        routers.play(new VenueEvent.Cut(20.0));
+        start(Storage::restore);
+
+        routers.ask(front -> front.waive("ops", "alder"));
+        routers.runFor(500);
+
+        assertThat(routers.trade("new", 7).filled()).isEqualTo(7);
+        routers.await(() -> !health().lostHistory().isEmpty());
+    }
+
+    @Test
+    void aCopiedFolderThatHasTradedIsNoLongerTakenForARestore() {
+        backUp();
+        start(Storage::restore);
+        routers.runFor(2_000);
+        routers.play(new VenueEvent.Cut(600.0));
+
+        start((disk, image) -> {});
+        routers.runFor(3_000);
+
+        assertThat(routers.trade("new", 7).filled()).isEqualTo(7);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aShardWhoseOwnListsAreCleanRoutesNothingBeforeTheSwitchReachesIt(boolean copied) {
+        Contract onlyAtBirch = new Contract(OTHER, "", List.of(new Listing("birch", OTHER, Outcome.YES)));
+        routers.ask(front -> front.change("ops", new DeskChange.PutContracts(List.of(onlyAtBirch))));
+        routers.runFor(1_000);
+        OrderKey older = rest(new OrderKey(Routers.ANN.name(), OTHER, "older"), Routers.RESTING);
+        forgetATradeAtAlder();
+        routers.play(
+                copied
+                        ? new VenueEvent.Cut(20.0)
+                        : new VenueEvent.SetFaults(Faults.NONE.with(Fault.LOST_ANSWER, 1), 5.0));
+
+        start(copied ? Storage::restore : Storage::rollBack);
+        takeTheOffer(older);
+        routers.await(() -> order(older).isFinal());
+
+        assertThat(order(older).status()).isEqualTo(Status.CANCELLED);
+        assertThat(routers.birch.stats().orders()).isEqualTo(1);
+    }
+
+    private void forgetATradeAtAlder() {
+        backUp();
+        assertThat(routers.trade("forgotten", 7).children().get(0).venue()).isEqualTo("alder");
+    }
+
+    private Refusal.Kind repeat() {
+        return routers.refusal(
+                routers.nodes.get(0).send(front -> front.submit(Routers.key("forgotten"), Routers.buy(7))));
+    }
+
+    private OrderKey rest(OrderKey key, Terms terms) {
+        routers.ask(front -> front.submit(key, terms));
+        routers.runFor(500);
+        assertThat(order(key).children())
+                .singleElement()
+                .matches(child -> child.venue().equals("birch"));
+        return key;
+    }
+
+    private void takeTheOffer(OrderKey key) {
+        Amendment bolder = new Amendment(key.clientOrderId() + " bolder", 0, 6_000);
+        routers.ask(front -> front.amend(Routers.ANN, new OrderRef.ByKey(key), bolder));
+    }
+
+    private Order order(OrderKey key) {
+        return routers.ask(front -> front.order(Routers.ANN, new OrderRef.ByKey(key)));
+    }
+
+    private ShardHealth health() {
+        return routers.ask(front -> front.health(front.shardOf("C0")));
+    }
+
+    private void backUp() {
+        routers.runFor(1_000);
+        backups = routers.nodes.stream().map(node -> node.machine.disk().copy()).toList();
+    }
+
+    private void start(BiConsumer<Storage, Storage.Image> putBack) {
+        routers.nodes.forEach(node -> node.machine.powerOff());
+        routers.nodes.forEach(
+                node -> putBack.accept(node.machine.disk(), backups == null ? null : backups.get(node.id)));
+        routers.nodes.forEach(Routers.Node::start);
+        routers.awaitReady();
+    }
+}
