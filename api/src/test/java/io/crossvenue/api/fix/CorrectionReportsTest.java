@@ -3,6 +3,7 @@ package io.crossvenue.api.fix;
 import static io.crossvenue.api.fix.Bench.BUY_100;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Map;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Execution;
@@ -122,6 +123,21 @@ class CorrectionReportsTest {
 
         assertThat(alice.heard(150, 17, 39, 32, 14, 151, 58))
                 .containsExactly("150=F 17=K001-2:late 39=4 32=25 14=65 151=0 58=late fill");
+    }
+
+    @Test
+    void aFillThatTheVenueEnlargesKeepsItsExecIdToItselfAndIsBustedWhole() {
+        cluster.route("a", "birch", 5_000, 60);
+        List<Execution> given = List.of(new Execution("x", 5_000, 10, 0));
+        cluster.apply(new Command.SettleByHand(new Command.Settle(1, "K001-2", given, "olga", "by phone"), false));
+
+        correct("K001-2", 25, new Execution("x", 5_000, 25, 0));
+        correct("K001-2", 25, new Execution("x", 5_000, 25, 0, 0, LiquidityFlag.UNKNOWN, new Restatement("c1", true, 0)));
+
+        List<Map<Integer, String>> reports = alice.take();
+        assertThat(reports).extracting(report -> report.get(17)).doesNotHaveDuplicates();
+        assertThat(reports).extracting(report -> report.get(14)).contains("65").endsWith("40");
+        assertThat(RawTrader.show(reports.get(reports.size() - 1), 150, 32)).isEqualTo("150=H 32=25");
     }
 
     @Test
