@@ -3,7 +3,6 @@ package io.crossvenue.api.fix;
 import static io.crossvenue.api.fix.Bench.BUY_100;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Map;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Execution;
@@ -12,6 +11,7 @@ import io.crossvenue.core.order.LiquidityFlag;
 import io.crossvenue.core.order.Restatement;
 import io.crossvenue.core.order.Stop;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -132,7 +132,10 @@ class CorrectionReportsTest {
         cluster.apply(new Command.SettleByHand(new Command.Settle(1, "K001-2", given, "olga", "by phone"), false));
 
         correct("K001-2", 25, new Execution("x", 5_000, 25, 0));
-        correct("K001-2", 25, new Execution("x", 5_000, 25, 0, 0, LiquidityFlag.UNKNOWN, new Restatement("c1", true, 0)));
+        correct(
+                "K001-2",
+                25,
+                new Execution("x", 5_000, 25, 0, 0, LiquidityFlag.UNKNOWN, new Restatement("c1", true, 0)));
 
         List<Map<Integer, String>> reports = alice.take();
         assertThat(reports).extracting(report -> report.get(17)).doesNotHaveDuplicates();
