@@ -81,15 +81,18 @@ public final class Audit {
         byKey.drain(new Submits(byOrder, figures, orphans, violations)::join);
 
         Promises promises = new Promises(run, options, violations);
+        ExpiryCheck expiry = new ExpiryCheck(options.clockSlackMicros());
         byOrder.drain(lines -> {
             Parent parent = new Parent(lines, violations);
             promises.check(parent);
+            expiry.add(parent);
             Crossings.file(parent, run, options.clockSlackMicros(), byContract);
             figures.add(parent, promises.isHeld(parent));
             if (parent.submit == null && !(parent.children.isEmpty() && parent.reports.isEmpty())) {
                 orphans.add(parent);
             }
         });
+        expiry.check(violations);
         byContract.drain(steps -> Crossings.check(steps, violations));
         return figures.report(violations.list());
     }

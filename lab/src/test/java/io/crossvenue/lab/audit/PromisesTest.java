@@ -51,8 +51,34 @@ class PromisesTest {
                 .isEmpty();
     }
 
+    /** L expires at 1 s and fills on birch at 6 s. Meanwhile a new order reaches this venue each second. */
+    private static RunRecords filledAfterExpiry(String served) {
+        RunRecords records = oneGoodOrder()
+                .submit(20, "L", 5, "'timeInForce':'gtd','expireAt':1000000")
+                .ack(21, "L", "L")
+                .child(22, "birch", "L-1", 5)
+                .fill(6_000, "birch", "L-1", 5, "0.50", "0")
+                .done(6_000, "birch", "L-1", "filled")
+                .report(6_001, "L", "filled", 5);
+        for (int ms = 2_000; ms < 6_000; ms += 1_000) {
+            records.order(ms, "M" + ms, 1)
+                    .child(ms + 2, served, "M" + ms + "-1", 1)
+                    .done(ms + 2, served, "M" + ms + "-1", "cancelled")
+                    .report(ms + 3, "M" + ms, "cancelled", 0);
+        }
+        return records;
+    }
+
+    @Test
+    void aFillAfterExpiryIsExcusedIfTheVenueWasOutOfReachOrHadBeenAskedToCancel() {
+        assertThat(Audit.of(filledAfterExpiry("elm").writeTo(folder.resolve("outage"))).violations()).isEmpty();
+        assertThat(kinds(filledAfterExpiry("birch").venue(1_001, "birch", "cancel", "L-1", ""), Audit.Options.STRICT))
+                .isEmpty();
+    }
+
     static Stream<Arguments> brokenRuns() {
         return Stream.of(
+                arguments("fill-after-expiry", filledAfterExpiry("birch")),
                 arguments("desk-crossed", bidAndOffer(39, "0.50")),
                 arguments("vacuous", new RunRecords().order(1, "L", 5).report(3, "L", "cancelled", 0)),
                 arguments(

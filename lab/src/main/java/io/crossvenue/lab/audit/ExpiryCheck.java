@@ -1,0 +1,84 @@
+package io.crossvenue.lab.audit;
+
+import io.crossvenue.lab.audit.Parent.Child;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+
+/**
+ * Compares fills with their orders' expiry. A child outlives that time while no leader reaches its venue, so a late fill is
+ * a violation only if the same shard went on sending new orders to that venue, and had not asked it to cancel the child.
+ */
+final class ExpiryCheck {
+    private static final long SECOND_MICROS = 1_000_000;
+
+    /** A new leader needs a moment to learn what became of its children. */
+    private static final int SECONDS_SERVED_MIN = 3;
+
+    private final long slackMicros;
+    private final Map<Route, NavigableSet<Long>> secondsServed = new HashMap<>();
+    private final List<LateFill> late = new ArrayList<>();
+
+    /** A record that names no shard has each contract stand for one. */
+    private record Route(String shard, String venue) {
+        static Route of(Line submit, Child child) {
+            return new Route(submit.shard.isEmpty() ? submit.contract : submit.shard, child.order.venue);
+        }
+    }
+
+    private record LateFill(Route route, String child, long expireAt, long t) {}
+
+    ExpiryCheck(long slackMicros) {
+        this.slackMicros = slackMicros;
+    }
+
+    void add(Parent parent) {
+        Line submit = parent.submit;
+        if (submit == null) {
+            return;
+        }
+        for (Child child : parent.children) {
+            // Only a fresh order shows a leader at work. A child that was long on its way does not.
+            if (child.order.t - submit.t < SECOND_MICROS) {
+                secondsServed
+                        .computeIfAbsent(Route.of(submit, child), first -> new TreeSet<>())
+                        .add(child.order.t / SECOND_MICROS);
+            }
+            if (submit.expireAt != 0) {
+                long cancelledAt = cancelledAt(parent, child);
+                child.fills.stream()
+                        .mapToLong(fill -> fill.t)
+                        .filter(t -> t > submit.expireAt + slackMicros && t < cancelledAt)
+                        .max()
+                        .ifPresent(t -> late.add(new LateFill(Route.of(submit, child), child.toString(), submit.expireAt, t)));
+            }
+        }
+    }
+
+    /** Call it once every order has been added. */
+    void check(Violations violations) {
+        for (LateFill fill : late) {
+            long expiredSecond = (fill.expireAt + slackMicros) / SECOND_MICROS;
+            int served = secondsServed
+                    .getOrDefault(fill.route, new TreeSet<>())
+                    .subSet(expiredSecond, false, fill.t / SECOND_MICROS, false)
+                    .size();
+            if (served >= SECONDS_SERVED_MIN) {
+                violations.add(
+                        "fill-after-expiry",
+                        fill.child + " filled " + (fill.t - fill.expireAt) / 1_000 + " ms after its order's expiry");
+            }
+        }
+    }
+
+    private static long cancelledAt(Parent parent, Child child) {
+        return parent.requests.stream()
+                .filter(request -> request.kind == Line.Kind.CANCEL && request.id.equals(child.order.id))
+                .mapToLong(request -> request.t)
+                .min()
+                .orElse(Long.MAX_VALUE);
+    }
+}
