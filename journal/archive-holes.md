@@ -53,3 +53,9 @@ order's row. A whole day's orders have not been measured again.
 | CPU for each order, with compaction | 32.3, 31.7 µs | 35.7, 37.2 µs |
 | Bytes written | 2.25 GB | 2.56 GB |
 | Sorted files | 28, 29 | 52, 52 |
+
+## A kill during the first start
+
+RocksDB writes `CURRENT` before its first log, and with logs tracked it calls a store without one corrupt. Of 30 kills in the
+first 15 ms of creating a store, 15 left it so. Treating that state as new would also excuse a store whose logs were deleted. So a
+new store is made as `archive.new` and renamed. After that, 60 of 60 killed stores opened, 41 of them from an unfinished draft.

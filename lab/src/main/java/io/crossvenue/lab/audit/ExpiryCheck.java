@@ -53,7 +53,8 @@ final class ExpiryCheck {
                         .mapToLong(fill -> fill.t)
                         .filter(t -> t > submit.expireAt + slackMicros && t < cancelledAt)
                         .max()
-                        .ifPresent(t -> late.add(new LateFill(Route.of(submit, child), child.toString(), submit.expireAt, t)));
+                        .ifPresent(t ->
+                                late.add(new LateFill(Route.of(submit, child), child.toString(), submit.expireAt, t)));
             }
         }
     }

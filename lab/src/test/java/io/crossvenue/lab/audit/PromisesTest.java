@@ -71,7 +71,9 @@ class PromisesTest {
 
     @Test
     void aFillAfterExpiryIsExcusedIfTheVenueWasOutOfReachOrHadBeenAskedToCancel() {
-        assertThat(Audit.of(filledAfterExpiry("elm").writeTo(folder.resolve("outage"))).violations()).isEmpty();
+        assertThat(Audit.of(filledAfterExpiry("elm").writeTo(folder.resolve("outage")))
+                        .violations())
+                .isEmpty();
         assertThat(kinds(filledAfterExpiry("birch").venue(1_001, "birch", "cancel", "L-1", ""), Audit.Options.STRICT))
                 .isEmpty();
     }
