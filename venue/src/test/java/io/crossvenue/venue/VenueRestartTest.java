@@ -5,13 +5,30 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossvenue.platform.Disk;
 import io.crossvenue.venuefix.orders.Reply;
+import io.crossvenue.virtual.Step;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class VenueRestartTest {
     private final Rig rig = new Rig("venue: {finality: 'deadline'}");
     private final DeskConnection desk = rig.logOn();
+
+    @Test
+    void anOrderIsInTheRecordBeforeItsReportLeaves() {
+        Rig venue = new Rig("");
+        DeskConnection desk = venue.logOn();
+        List<String> recordedAtFirstSend = new ArrayList<>();
+        venue.host.atStep(
+                (step, to) -> step == Step.SEND, 0, () -> recordedAtFirstSend.addAll(venue.recorded("answered", "id")));
+
+        desk.bid("a", 40, 1);
+
+        assertThat(desk.news()).hasSize(1);
+        assertThat(recordedAtFirstSend).containsExactly("a");
+    }
 
     @Test
     void aRestartedVenueKnowsItsChildrenAndCarriesOnTheirQueueAndExecIds() {

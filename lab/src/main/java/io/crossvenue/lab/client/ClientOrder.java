@@ -3,11 +3,13 @@ package io.crossvenue.lab.client;
 import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.core.order.Status;
 import io.crossvenue.lab.traffic.PlannedOrder;
+import io.crossvenue.platform.Loop;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One order as its trader sees it: submitted until acknowledged or refused, perhaps cancelled, and followed to its end. */
 final class ClientOrder {
+    private static final String DROPPED = "dropped by the client, which could not send it in time";
     private static final long FIRST_RETRY_NS = 10_000_000;
     private static final long RETRY_MAX_NS = 500_000_000;
     /** Longer than a router takes to answer, even if only to say that it does not know. */
@@ -24,6 +26,11 @@ final class ClientOrder {
     /** Submits that reached no router, and so say nothing about the cluster. */
     private int unsent;
 
+    /** Submits that wait in the client, and have certainly not left. They count among those in doubt. */
+    private int waiting;
+
+    private Loop.Timer patience = () -> {};
+    private boolean dropped;
     private boolean lastSentAside;
     private boolean refusalRecorded;
     private boolean givenUp;
@@ -50,11 +57,15 @@ final class ClientOrder {
         if (order.readAtMicros() != 0) {
             floor.at(order.readAtMicros(), this::read);
         }
-        floor.later(PATIENCE_NS, this::losePatience);
+        patience = floor.later(PATIENCE_NS, this::losePatience);
+        if (floor.dropAfterMicros() != 0) {
+            floor.at(order.dueMicros() + floor.dropAfterMicros(), this::dropIfOverdue);
+        }
     }
 
     /** Whatever was asked on the old line will not be answered. */
     void lineReplaced() {
+        dropIfOverdue();
         if (submitting() && !(lastSentAside && linesAreHopeless())) {
             floor.record().retry(floor.now(), order, "reconnected");
             submit();
@@ -71,6 +82,7 @@ final class ClientOrder {
         }
         floor.record().report(now, state, askedMicros);
         if (first) {
+            patience.cancel();
             orderId = state.orderId();
             floor.tally().gaveUp(givenUp ? -1 : 0);
             givenUp = false;
@@ -125,11 +137,36 @@ final class ClientOrder {
         floor.dialer().submitAside(floor.watch().another(trader.router(), submits), order, new SubmitAnswer());
     }
 
+    /** Only if no attempt can have been saved. Any other order is repeated until its outcome is known. */
+    private void dropIfOverdue() {
+        long afterMicros = floor.dropAfterMicros();
+        if (afterMicros != 0 && submitting() && inDoubt == waiting && floor.now() - order.dueMicros() >= afterMicros) {
+            dropped = true;
+            giveUp();
+            recordRefusal(DROPPED);
+        }
+    }
+
+    private void giveUp() {
+        if (submitting()) {
+            givenUp = true;
+            floor.tally().gaveUp(1);
+        }
+    }
+
+    private void recordRefusal(String reason) {
+        if (!refusalRecorded) {
+            refusalRecorded = true;
+            floor.record().refused(floor.now(), order, reason);
+            trader.forget(order);
+        }
+    }
+
     private void losePatience() {
         if (submitting()) {
             floor.record().retry(floor.now(), order, "no answer");
             submitElsewhere();
-            floor.later(PATIENCE_NS, this::losePatience);
+            patience = floor.later(PATIENCE_NS, this::losePatience);
         }
     }
 
@@ -164,9 +201,22 @@ final class ClientOrder {
     private final class SubmitAnswer implements ReplyListener {
         private final long askedMicros = floor.now();
         private final int attempt = ++submits;
+        private boolean held;
 
         SubmitAnswer() {
             inDoubt++;
+        }
+
+        @Override
+        public void waits() {
+            held = true;
+            waiting++;
+        }
+
+        @Override
+        public boolean leaves() {
+            release();
+            return !dropped;
         }
 
         @Override
@@ -194,6 +244,7 @@ final class ClientOrder {
 
         @Override
         public void unsent(String reason) {
+            release();
             unsent++;
             if (givenUp) {
                 refused(reason);
@@ -219,23 +270,14 @@ final class ClientOrder {
             retry(reason);
         }
 
-        private void giveUp() {
-            if (submitting()) {
-                givenUp = true;
-                floor.tally().gaveUp(1);
-            }
-        }
-
-        private void recordRefusal(String reason) {
-            if (!refusalRecorded) {
-                refusalRecorded = true;
-                floor.record().refused(floor.now(), order, reason);
-                trader.forget(order);
-            }
+        private void release() {
+            waiting -= held ? 1 : 0;
+            held = false;
         }
 
         private void retry(String reason) {
             floor.later(backoffNs(attempt), () -> {
+                dropIfOverdue();
                 if (submitting() && attempt == submits) {
                     floor.record().retry(floor.now(), order, reason);
                     submitElsewhere();

@@ -56,11 +56,11 @@ final class StandingBook {
     }
 
     /** Replaces orders until the time is over, and then cancels them all. */
-    void keep(long startMicros, long marketStartMicros, long timeOverMicros) {
-        StandingTraffic.Replacement next = traffic.nextReplacement(startMicros, marketStartMicros);
+    void keep(long startMicros, long timeOverMicros) {
+        StandingTraffic.Replacement next = traffic.nextReplacement(startMicros);
         while (next != null && next.order().dueMicros() <= floor.now()) {
             replace(next);
-            next = traffic.nextReplacement(startMicros, marketStartMicros);
+            next = traffic.nextReplacement(startMicros);
         }
         StandingTraffic.Replacement later = next;
         if (later == null) {
@@ -68,7 +68,7 @@ final class StandingBook {
         } else {
             floor.at(later.order().dueMicros(), () -> {
                 replace(later);
-                keep(startMicros, marketStartMicros, timeOverMicros);
+                keep(startMicros, timeOverMicros);
             });
         }
     }

@@ -15,6 +15,21 @@ public final class Tally {
         return sent;
     }
 
+    /** A copy for another thread, which takes the recent times with it. */
+    public Tally take() {
+        Tally copy = new Tally();
+        copy.add(this);
+        recentMicros.reset();
+        return copy;
+    }
+
+    public void add(Tally other) {
+        sent += other.sent;
+        ended += other.ended;
+        refused += other.refused;
+        recentMicros.add(other.recentMicros);
+    }
+
     void sent() {
         sent++;
     }

@@ -7,6 +7,7 @@ import io.crossvenue.platform.Loop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,18 +74,13 @@ public final class TradingFloor {
 
     /** Sends the traffic. Completes when every order has ended or run out of time, with all lines closed. */
     public CompletableFuture<Void> trade(long startMicros) {
-        return trade(startMicros, startMicros);
-    }
-
-    /** The same, for venues whose fair prices began to move at another time. */
-    public CompletableFuture<Void> trade(long startMicros, long marketStartMicros) {
         record.run(startMicros, scenario);
-        Traffic traffic = new Traffic(scenario, startMicros, marketStartMicros, plan.idPrefix);
+        Traffic traffic = new Traffic(scenario, startMicros, plan.idPrefix);
         sendFrom(nextOfOurs(traffic), traffic);
         rebalance();
         long timeOverMicros = startMicros + scenario.endMicros();
         if (standing != null) {
-            standing.keep(startMicros, marketStartMicros, timeOverMicros);
+            standing.keep(startMicros, timeOverMicros);
         }
         if (scenario.readers() != null) {
             new Screens(this, scenario, scenario.readers(), startMicros).readOn();
@@ -207,8 +203,8 @@ public final class TradingFloor {
         later(Math.max(0, wallMicros - now()) * 1000, task);
     }
 
-    void later(long delayNs, Runnable task) {
-        loop.schedule(delayNs, () -> {
+    Loop.Timer later(long delayNs, Runnable task) {
+        return loop.schedule(delayNs, () -> {
             if (!finished.isDone()) {
                 task.run();
             }
@@ -222,6 +218,12 @@ public final class TradingFloor {
 
     long now() {
         return loop.wallMicros();
+    }
+
+    /** How long after it was due a submit may still wait in the client; 0 for no limit. */
+    long dropAfterMicros() {
+        Double dropAfterMs = scenario.orders().dropAfterMs();
+        return dropAfterMs == null ? 0 : Math.round(dropAfterMs * 1000);
     }
 
     int routers() {
@@ -251,5 +253,12 @@ public final class TradingFloor {
      */
     public record Plan(int part, int parts, String idPrefix) {
         public static final Plan WHOLE = new Plan(0, 1, "");
+
+        /** Shares these traders out. Given the number of routers, all of one share have the same home router. */
+        public List<Plan> split(int ways) {
+            return IntStream.range(0, ways)
+                    .mapToObj(way -> new Plan(part + way * parts, parts * ways, idPrefix))
+                    .toList();
+        }
     }
 }

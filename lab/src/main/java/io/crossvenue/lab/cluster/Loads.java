@@ -27,7 +27,7 @@ import java.util.stream.Collectors;
  */
 final class Loads {
     private static final int TRADERS_PER_PROCESS = 3_000;
-    private static final int ORDERS_PER_SEC_PER_PROCESS = 2_000;
+    private static final int ORDERS_PER_SEC_PER_THREAD = 7_000;
 
     private final ClusterFolder folder;
     private final List<ClusterProcess> parts = new ArrayList<>();
@@ -116,8 +116,9 @@ final class Loads {
         double ordersPerSec = scenario.orders().perSec()
                 + (scenario.standing() == null ? 0 : scenario.standing().replacementsPerSec())
                 + (scenario.readers() == null ? 0 : scenario.readers().perSec() / 2);
-        double needed =
-                Math.max((double) scenario.traders() / TRADERS_PER_PROCESS, ordersPerSec / ORDERS_PER_SEC_PER_PROCESS);
+        double needed = Math.max(
+                (double) scenario.traders() / TRADERS_PER_PROCESS,
+                ordersPerSec / ORDERS_PER_SEC_PER_THREAD / scenario.cluster().routers());
         return Math.min(scenario.traders(), (int) Math.ceil(needed));
     }
 }

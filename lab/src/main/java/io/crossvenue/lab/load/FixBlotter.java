@@ -51,6 +51,7 @@ final class FixBlotter {
         if (!booked.execIds.add(report.text(Tag.EXEC_ID))) {
             return null;
         }
+        booked.paused = isPaused(report, booked.paused);
         booked.filled += report.has(Tag.LAST_QTY) ? report.number(Tag.LAST_QTY) : 0;
         OrderUpdate heard = heard(report, booked.filled);
         if (heard.status().isFinal()) {
@@ -67,6 +68,13 @@ final class FixBlotter {
         }
     }
 
+    /** Pending Cancel outranks Suspended in OrdStatus, so then only ExecType tells of a pause and of its end. */
+    private static boolean isPaused(FixFields report, boolean before) {
+        char type = report.character(Tag.EXEC_TYPE);
+        char status = report.character(Tag.ORD_STATUS);
+        return status == '9' || (status == '6' && (type == '9' || (before && type != 'D')));
+    }
+
     /** CumQty is net of corrections, and the record's filled size is not. */
     private OrderUpdate correct(String orderId, FixFields report) {
         long change = switch (report.character(Tag.EXEC_TYPE)) {
@@ -81,11 +89,13 @@ final class FixBlotter {
     }
 
     private OrderUpdate heard(FixFields report, long filled) {
+        Booked booked = open.get(report.text(Tag.ORDER_ID));
+        boolean paused = booked != null && booked.paused;
         Status status = switch (report.character(Tag.ORD_STATUS)) {
             case '2' -> Status.FILLED;
             case '4' -> Status.CANCELLED;
             case 'C' -> Status.EXPIRED;
-            case '6' -> Status.CANCELLING;
+            case '6' -> paused ? Status.PAUSED : Status.CANCELLING;
             case '9' -> Status.PAUSED;
             default -> Status.WORKING;
         };
@@ -99,5 +109,6 @@ final class FixBlotter {
     private static final class Booked {
         private final Set<String> execIds = new HashSet<>();
         private long filled;
+        private boolean paused;
     }
 }

@@ -17,7 +17,8 @@ import io.crossvenue.lab.traffic.PlannedOrder;
 import io.crossvenue.platform.Address;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.platform.Network;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +27,11 @@ import org.jspecify.annotations.Nullable;
 
 /** One trader's FIX 4.4 session with one router. */
 final class FixLine implements TraderLine, FixConnection.Listener {
-    private static final int HEARTBEAT_SEC = 30;
+    /** A router that lost power closes nothing. Its silence ends the session after three and a half of these. */
+    private static final int HEARTBEAT_SEC = 5;
+
+    private static final long BACKLOG_BYTES_MAX = 64 << 10;
+    private static final long BACKLOG_POLL_NS = 1_000_000;
 
     private final Loop loop;
     private final Account account;
@@ -36,8 +41,8 @@ final class FixLine implements TraderLine, FixConnection.Listener {
     private final long dialledMicros;
     /** By the request's ClOrdID. */
     private final Map<String, ReplyListener> unanswered = new HashMap<>();
-    /** Requests made before the socket was up. */
-    private final List<Runnable> early = new ArrayList<>();
+    /** Requests that wait for the socket to come up, or to take what was sent before. */
+    private final Deque<Runnable> waiting = new ArrayDeque<>();
 
     private boolean hungUp;
     /** Null until the line has caught up. */
@@ -103,11 +108,34 @@ final class FixLine implements TraderLine, FixConnection.Listener {
             body.accept(out.text(Tag.CL_ORD_ID, clOrdId));
             out.send();
         };
-        if (dialling) {
-            early.add(send);
-        } else {
+        if (!dialling && waiting.isEmpty() && !isBackedUp()) {
             send.run();
+            return;
         }
+        if (!dialling && waiting.isEmpty()) {
+            loop.schedule(BACKLOG_POLL_NS, this::sendWaiting);
+        }
+        answer.waits();
+        waiting.add(() -> {
+            if (answer.leaves()) {
+                send.run();
+            } else {
+                unanswered.remove(clOrdId);
+            }
+        });
+    }
+
+    private void sendWaiting() {
+        while (connection.isOpen() && !waiting.isEmpty() && !isBackedUp()) {
+            waiting.remove().run();
+        }
+        if (connection.isOpen() && !waiting.isEmpty()) {
+            loop.schedule(BACKLOG_POLL_NS, this::sendWaiting);
+        }
+    }
+
+    private boolean isBackedUp() {
+        return connection.backlogBytes() > BACKLOG_BYTES_MAX;
     }
 
     private FixWriter describe(FixWriter out, PlannedOrder order) {
@@ -124,8 +152,7 @@ final class FixLine implements TraderLine, FixConnection.Listener {
             logon.number(Tag.RAW_DATA_LENGTH, resume.cursor().length()).text(Tag.RAW_DATA, resume.cursor());
         }
         logon.text(Tag.PASSWORD, account.key()).send();
-        early.forEach(Runnable::run);
-        early.clear();
+        sendWaiting();
         // Without a cursor, an order that ended while the trader was away is reported only if it is asked about.
         for (Open open : resume.cursor().isEmpty() ? resume.open() : List.<Open>of()) {
             connection

@@ -2,116 +2,98 @@ package io.crossvenue.lab.load;
 
 import io.crossvenue.lab.client.Probed;
 import io.crossvenue.lab.client.ReplyListener;
+import io.crossvenue.lab.load.HttpPool.Response;
 import io.crossvenue.lab.traffic.PlannedOrder;
-import io.crossvenue.platform.Loop;
-import io.vertx.core.Future;
-import io.vertx.core.buffer.Buffer;
-import io.vertx.core.http.HttpClientAgent;
-import io.vertx.core.http.HttpHeaders;
-import io.vertx.core.http.HttpMethod;
-import io.vertx.core.http.RequestOptions;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpMethod;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
-/** Calls to one router, on a pool of kept-alive connections that grows, up to its bound, before any call waits. */
+/** The API's calls to one router, on a pool of connections of their own. */
 final class HttpCalls {
     private static final String ORDERS = "/v1/orders";
 
-    private final Loop loop;
-    private final HttpClientAgent pool;
-    private boolean closed;
+    private final HttpSockets sockets;
+    private final HttpPool pool;
 
-    HttpCalls(Loop loop, HttpClientAgent pool) {
-        this.loop = loop;
-        this.pool = pool;
+    HttpCalls(HttpSockets sockets, int connectionsMax) {
+        this.sockets = sockets;
+        pool = new HttpPool(sockets, connectionsMax);
     }
 
     void submit(String key, PlannedOrder order, ReplyListener answer) {
-        call(HttpMethod.POST, ORDERS, key, OrderMessage.submit(order), reply -> tell(reply, answer));
+        byte[] body = OrderMessage.submit(order);
+        FullHttpRequest request = signed(HttpMethod.POST, ORDERS, key, Unpooled.wrappedBuffer(body));
+        request.headers()
+                .add(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON)
+                .addInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
+        pool.send(request, answer, response -> tell(response, answer));
     }
 
     void cancel(String key, String orderId, ReplyListener answer) {
-        call(HttpMethod.DELETE, ORDERS + "/" + orderId, key, null, reply -> tell(reply, answer));
+        call(HttpMethod.DELETE, ORDERS + "/" + orderId, key, response -> tell(response, answer));
     }
 
     void read(String key, String orderId, ReplyListener answer) {
-        call(HttpMethod.GET, ORDERS + "/" + orderId, key, null, reply -> tell(reply, answer));
+        call(HttpMethod.GET, ORDERS + "/" + orderId, key, response -> tell(response, answer));
     }
 
     void listOpenOrders(String key, Consumer<Boolean> served) {
-        call(HttpMethod.GET, ORDERS + "?open=true", key, null, reply -> served.accept(reply.status == 200));
+        call(HttpMethod.GET, ORDERS + "?open=true", key, response -> served.accept(response.status() == 200));
     }
 
     void readBook(String key, String contract, Consumer<Boolean> served) {
-        call(HttpMethod.GET, "/v1/books/" + contract, key, null, reply -> served.accept(reply.status == 200));
+        call(HttpMethod.GET, "/v1/books/" + contract, key, response -> served.accept(response.status() == 200));
     }
 
     void probe(Consumer<Probed> answer) {
-        call(
-                HttpMethod.GET,
-                "/v1/ready",
+        pool.send(
+                sockets.request(HttpMethod.GET, "/v1/ready", Unpooled.EMPTY_BUFFER),
                 null,
-                null,
-                reply -> answer.accept(
-                        reply.status == 200 ? Probed.READY : reply.status > 0 ? Probed.UNREADY : Probed.DOWN));
+                response -> answer.accept(
+                        response.status() == 200
+                                ? Probed.READY
+                                : response.status() > 0 ? Probed.UNREADY : Probed.DOWN));
     }
 
     /** Calls in progress are never answered. */
     void close() {
-        closed = true;
         pool.close();
     }
 
-    private void call(
-            HttpMethod method, String path, @Nullable String key, @Nullable Buffer body, Consumer<Reply> then) {
-        RequestOptions options = new RequestOptions().setMethod(method).setURI(path);
-        if (key != null) {
-            options.putHeader(HttpHeaders.AUTHORIZATION, "Bearer " + key);
-        }
-        if (body != null) {
-            options.putHeader(HttpHeaders.CONTENT_TYPE, "application/json");
-        }
-        Future<Reply> replied = pool.request(options)
-                .compose(request -> (body == null ? request.send() : request.send(body))
-                        .compose(response ->
-                                response.body().map(text -> new Reply(response.statusCode(), text.toString())))
-                        .otherwise(failure -> new Reply(Reply.BROKEN, String.valueOf(failure.getMessage()))))
-                .otherwise(failure -> new Reply(Reply.UNSENT, String.valueOf(failure.getMessage())));
-        // Through the loop, so that no answer comes during a call, and a bug in handling one stops the load.
-        replied.onSuccess(reply -> loop.execute(() -> {
-            if (!closed) {
-                then.accept(reply);
-            }
-        }));
+    private void call(HttpMethod method, String path, String key, Consumer<Response> then) {
+        pool.send(signed(method, path, key, Unpooled.EMPTY_BUFFER), null, then);
     }
 
-    private static void tell(Reply reply, ReplyListener answer) {
-        OrderMessage body = reply.text.startsWith("{")
-                ? OrderMessage.read(reply.text)
-                : new OrderMessage(null, "", false, reply.text);
+    private FullHttpRequest signed(HttpMethod method, String path, String key, ByteBuf body) {
+        FullHttpRequest request = sockets.request(method, path, body);
+        request.headers().add(HttpHeaderNames.AUTHORIZATION, "Bearer " + key);
+        return request;
+    }
+
+    private static void tell(Response response, ReplyListener answer) {
+        OrderMessage body = response.body().length > 0 && response.body()[0] == '{'
+                ? OrderMessage.read(response.body())
+                : new OrderMessage(null, "", false, response.text());
         if (body.order() != null) {
             answer.order(body.order());
             return;
         }
-        String reason = reply.status <= 0 ? body.detail() : reply.status + " " + body.detail();
-        if (reply.status == Reply.UNSENT) {
+        int status = response.status();
+        String reason = status <= 0 ? body.detail() : status + " " + body.detail();
+        if (status == Response.UNSENT) {
             answer.unsent(reason);
-        } else if (reply.status == 410) {
+        } else if (status == 410) {
             answer.neverEntered(reason);
-        } else if (reply.status == 503) {
+        } else if (status == 503) {
             answer.unavailable(reason);
-        } else if (reply.status / 100 == 4) {
+        } else if (status / 100 == 4) {
             answer.refused(reason);
         } else {
             answer.unknown(reason);
         }
-    }
-
-    private record Reply(int status, String text) {
-        /** In place of a status: the connection failed once the request may have left. */
-        static final int BROKEN = 0;
-
-        /** In place of a status: no connection could be made. */
-        static final int UNSENT = -1;
     }
 }

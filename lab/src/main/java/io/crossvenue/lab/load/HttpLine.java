@@ -6,15 +6,21 @@ import io.crossvenue.lab.client.ReplyListener;
 import io.crossvenue.lab.client.TraderLine;
 import io.crossvenue.lab.traffic.PlannedOrder;
 import io.crossvenue.platform.Loop;
-import io.vertx.core.Future;
-import io.vertx.core.buffer.Buffer;
-import io.vertx.core.http.ClientWebSocket;
-import io.vertx.core.http.HttpHeaders;
-import io.vertx.core.http.WebSocket;
-import io.vertx.core.http.WebSocketClient;
-import io.vertx.core.http.WebSocketConnectOptions;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.DefaultHttpHeaders;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolConfig;
+import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolHandler;
+import io.netty.handler.codec.http.websocketx.WebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
 
 /** A trader's own HTTP connections to one router, and their WebSocket stream. */
+@SuppressWarnings("FutureReturnValueIgnored")
 final class HttpLine implements TraderLine {
     private static final long PING_NS = 5_000 * Time.MILLIS;
 
@@ -22,24 +28,31 @@ final class HttpLine implements TraderLine {
     private final HttpCalls calls;
     private final String key;
     private final Listener listener;
-    private final Future<WebSocket> connected;
+    private final Channel stream;
+    private boolean upgraded;
+    private boolean heardSincePing = true;
     private boolean closed;
 
-    HttpLine(Loop loop, HttpCalls calls, WebSocketClient streams, String key, Resume resume, Listener listener) {
-        this.loop = loop;
-        this.calls = calls;
+    HttpLine(HttpSockets sockets, int connectionsMax, String key, Resume resume, Listener listener) {
+        loop = sockets.loop();
+        calls = new HttpCalls(sockets, connectionsMax);
         this.key = key;
         this.listener = listener;
-        ClientWebSocket stream = streams.webSocket();
-        stream.textMessageHandler(text -> whileOpen(() -> received(OrderMessage.read(text))));
-        stream.closeHandler(nothing -> whileOpen(() -> fail("the stream closed")));
-        stream.exceptionHandler(failure -> whileOpen(() -> fail(String.valueOf(failure.getMessage()))));
-        WebSocketConnectOptions options = new WebSocketConnectOptions()
-                .setURI("/v1/stream?live=true" + (resume.cursor().isEmpty() ? "" : "&cursor=" + resume.cursor()))
-                .setAllowOriginHeader(false);
-        options.putHeader(HttpHeaders.AUTHORIZATION, "Bearer " + key);
-        connected = stream.connect(options)
-                .onFailure(failure -> whileOpen(() -> fail(String.valueOf(failure.getMessage()))));
+        String path = "/v1/stream?live=true" + (resume.cursor().isEmpty() ? "" : "&cursor=" + resume.cursor());
+        WebSocketClientProtocolConfig config = WebSocketClientProtocolConfig.newBuilder()
+                .webSocketUri(sockets.url().resolve(path))
+                .customHeaders(new DefaultHttpHeaders().add(HttpHeaderNames.AUTHORIZATION, "Bearer " + key))
+                .generateOriginHeader(false)
+                .maxFramePayloadLength(HttpSockets.MESSAGE_BYTES_MAX)
+                .dropPongFrames(false)
+                .withUTF8Validator(false) // The JSON parser checks it.
+                .build();
+        stream = sockets.open(
+                () -> {},
+                why -> whileOpen(() -> fail(why)),
+                new WebSocketClientProtocolHandler(config),
+                new WebSocketFrameAggregator(HttpSockets.MESSAGE_BYTES_MAX),
+                new StreamReader());
         loop.schedule(PING_NS, this::ping);
     }
 
@@ -57,17 +70,23 @@ final class HttpLine implements TraderLine {
     public void close() {
         closed = true;
         calls.close();
-        connected.onSuccess(WebSocket::close);
+        stream.close();
     }
 
-    /** A router that lost power closes nothing. Only a write to it shows that the stream is gone. */
+    /** A router that lost power closes nothing, and writes to it succeed. Only its silence shows that it is gone. */
     private void ping() {
-        if (!closed) {
-            if (connected.succeeded()) {
-                connected.result().writePing(Buffer.buffer());
-            }
-            loop.schedule(PING_NS, this::ping);
+        if (closed) {
+            return;
         }
+        if (!heardSincePing) {
+            fail("the stream did not answer a ping");
+            return;
+        }
+        heardSincePing = !upgraded;
+        if (upgraded) {
+            stream.writeAndFlush(new PingWebSocketFrame());
+        }
+        loop.schedule(PING_NS, this::ping);
     }
 
     private void received(OrderMessage message) {
@@ -95,5 +114,35 @@ final class HttpLine implements TraderLine {
                 task.run();
             }
         });
+    }
+
+    private final class StreamReader extends SimpleChannelInboundHandler<WebSocketFrame> {
+        @Override
+        protected void channelRead0(ChannelHandlerContext context, WebSocketFrame frame) {
+            heardSincePing = true;
+            if (frame instanceof TextWebSocketFrame) {
+                byte[] text = ByteBufUtil.getBytes(frame.content());
+                whileOpen(() -> received(OrderMessage.read(text)));
+            }
+        }
+
+        @Override
+        public void userEventTriggered(ChannelHandlerContext context, Object event) {
+            if (event == WebSocketClientProtocolHandler.ClientHandshakeStateEvent.HANDSHAKE_COMPLETE) {
+                upgraded = true;
+            } else if (event == WebSocketClientProtocolHandler.ClientHandshakeStateEvent.HANDSHAKE_TIMEOUT) {
+                whileOpen(() -> fail("the stream's handshake was not answered"));
+            }
+        }
+
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            whileOpen(() -> fail(HttpSockets.why(cause)));
+        }
+
+        @Override
+        public void channelInactive(ChannelHandlerContext context) {
+            whileOpen(() -> fail("the stream closed"));
+        }
     }
 }

@@ -1,6 +1,7 @@
 package io.crossvenue.lab.load;
 
 import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import io.crossvenue.api.json.Words;
@@ -9,8 +10,7 @@ import io.crossvenue.core.order.Status;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.lab.client.OrderUpdate;
 import io.crossvenue.lab.traffic.PlannedOrder;
-import io.vertx.core.buffer.Buffer;
-import io.vertx.core.json.JsonObject;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Locale;
@@ -25,26 +25,33 @@ import org.jspecify.annotations.Nullable;
  */
 record OrderMessage(@Nullable OrderUpdate order, String cursor, boolean live, String detail) {
     private static final JsonFactory JSON = new JsonFactory();
+    private static final int SUBMIT_BYTES = 192;
 
-    static Buffer submit(PlannedOrder order) {
+    static byte[] submit(PlannedOrder order) {
         Terms terms = order.terms();
-        JsonObject body = new JsonObject()
-                .put("clientOrderId", order.clientOrderId())
-                .put("contract", order.contract())
-                .put("side", terms.side().name().toLowerCase(Locale.ROOT))
-                .put("size", terms.size())
-                .put("limit", Dollars.priceText(terms.limit()))
-                .put("timeInForce", terms.timeInForce().name().toLowerCase(Locale.ROOT));
-        if (terms.expireAtMicros() != 0) {
-            body.put("expireAt", Words.time(terms.expireAtMicros()));
+        ByteArrayOutputStream body = new ByteArrayOutputStream(SUBMIT_BYTES);
+        try (JsonGenerator json = JSON.createGenerator(body)) {
+            json.writeStartObject();
+            json.writeStringField("clientOrderId", order.clientOrderId());
+            json.writeStringField("contract", order.contract());
+            json.writeStringField("side", terms.side().name().toLowerCase(Locale.ROOT));
+            json.writeNumberField("size", terms.size());
+            json.writeStringField("limit", Dollars.priceText(terms.limit()));
+            json.writeStringField("timeInForce", terms.timeInForce().name().toLowerCase(Locale.ROOT));
+            if (terms.expireAtMicros() != 0) {
+                json.writeStringField("expireAt", Words.time(terms.expireAtMicros()));
+            }
+            if (terms.options().enterByMicros() != 0) {
+                json.writeStringField("enterBy", Words.time(terms.options().enterByMicros()));
+            }
+            json.writeEndObject();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
-        if (terms.options().enterByMicros() != 0) {
-            body.put("enterBy", Words.time(terms.options().enterByMicros()));
-        }
-        return body.toBuffer();
+        return body.toByteArray();
     }
 
-    static OrderMessage read(String text) {
+    static OrderMessage read(byte[] text) {
         String orderId = "";
         String clientOrderId = "";
         String status = "";

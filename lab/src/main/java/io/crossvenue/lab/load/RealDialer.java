@@ -8,22 +8,21 @@ import io.crossvenue.lab.scenario.Scenario;
 import io.crossvenue.lab.traffic.PlannedOrder;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.platform.Network;
-import io.vertx.core.Vertx;
-import io.vertx.core.http.HttpClientOptions;
-import io.vertx.core.http.PoolOptions;
-import io.vertx.core.http.WebSocketClient;
-import io.vertx.core.http.WebSocketClientOptions;
-import io.vertx.core.net.PemTrustOptions;
+import io.crossvenue.platform.Tls;
+import io.crossvenue.platform.real.RealHost;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
-/** Reaches real routers over sockets. Build and use it on Vert.x's one event loop, which {@code loop} also is. */
+/** Reaches real routers over sockets. Use it only on its loop. */
 final class RealDialer implements Dialer {
-    private static final int CONNECT_TIMEOUT_MS = 2_000;
     private static final int SHARED_CONNECTIONS_MAX = 256;
     /** A trader who redials repeats every unanswered submit. With a TLS handshake for each, the load never catches up. */
     private static final int TRADER_CONNECTIONS_MAX = 4;
@@ -31,35 +30,37 @@ final class RealDialer implements Dialer {
     /** The lowest numbers send hundreds of orders a second, which must not queue in the client. */
     private static final int BUSIEST_TRADER_EXTRA = 124;
 
-    private static final int MESSAGE_BYTES_MAX = 16 << 20;
-
-    private final Vertx vertx;
     private final Loop loop;
     private final Network network;
     private final List<String> keys;
-    private final @Nullable PemTrustOptions trust;
     private final List<Remote> routers;
     private final Map<Integer, FixLine.Account> fixAccounts = new HashMap<>();
 
-    RealDialer(
-            Vertx vertx,
-            Loop loop,
-            Network network,
-            List<LoadConfig.Router> routers,
-            List<String> keys,
-            @Nullable Path authority) {
-        this.vertx = vertx;
+    /** {@code authority} is the certificate to trust, if the routers use TLS. */
+    RealDialer(RealHost host, Loop loop, List<LoadConfig.Router> routers, List<String> keys, @Nullable Path authority)
+            throws SSLException {
         this.loop = loop;
-        this.network = network;
         this.keys = keys;
-        this.trust = authority == null ? null : new PemTrustOptions().addCertPath(authority.toString());
+        network = host.network(
+                authority != null && routers.get(0).secure() ? new Tls(authority, null, null, false) : null);
+        SslContext tls = authority == null
+                ? null
+                : SslContextBuilder.forClient()
+                        .sslProvider(SslProvider.JDK)
+                        .endpointIdentificationAlgorithm("HTTPS")
+                        .trustManager(authority.toFile())
+                        .build();
         this.routers = routers.stream()
-                .map(router -> new Remote(
-                        router,
-                        streams(router),
-                        calls(router, SHARED_CONNECTIONS_MAX),
-                        calls(router, SHARED_CONNECTIONS_MAX),
-                        calls(router, SHARED_CONNECTIONS_MAX)))
+                .map(router -> {
+                    HttpSockets sockets =
+                            new HttpSockets(loop, host.newClient(loop), router.http(), router.secure() ? tls : null);
+                    return new Remote(
+                            router,
+                            sockets,
+                            new HttpCalls(sockets, SHARED_CONNECTIONS_MAX),
+                            new HttpCalls(sockets, SHARED_CONNECTIONS_MAX),
+                            new HttpCalls(sockets, SHARED_CONNECTIONS_MAX));
+                })
                 .toList();
     }
 
@@ -73,9 +74,8 @@ final class RealDialer implements Dialer {
             return new FixLine(loop, network, remote.address.fix(), account, resume, listener);
         }
         return new HttpLine(
-                loop,
-                calls(remote.address, TRADER_CONNECTIONS_MAX + BUSIEST_TRADER_EXTRA / (1 + trader)),
-                remote.streams,
+                remote.sockets,
+                TRADER_CONNECTIONS_MAX + BUSIEST_TRADER_EXTRA / (1 + trader),
                 keys.get(trader),
                 resume,
                 listener);
@@ -116,36 +116,7 @@ final class RealDialer implements Dialer {
         return (trader / routers.size() + trader % routers.size()) % 3 == 2;
     }
 
-    private HttpCalls calls(LoadConfig.Router router, int connectionsMax) {
-        HttpClientOptions options = new HttpClientOptions()
-                .setDefaultHost(router.http().getHost())
-                .setDefaultPort(router.http().getPort())
-                .setConnectTimeout(CONNECT_TIMEOUT_MS)
-                .setKeepAliveTimeout(0)
-                .setSsl(router.secure());
-        if (trust != null) {
-            options.setTrustOptions(trust);
-        }
-        PoolOptions pool = new PoolOptions().setHttp1MaxSize(connectionsMax).setCleanerPeriod(0);
-        return new HttpCalls(loop, vertx.createHttpClient(options, pool));
-    }
-
-    private WebSocketClient streams(LoadConfig.Router router) {
-        WebSocketClientOptions options = new WebSocketClientOptions()
-                .setDefaultHost(router.http().getHost())
-                .setDefaultPort(router.http().getPort())
-                .setConnectTimeout(CONNECT_TIMEOUT_MS)
-                .setMaxConnections(Integer.MAX_VALUE)
-                .setMaxFrameSize(MESSAGE_BYTES_MAX)
-                .setMaxMessageSize(MESSAGE_BYTES_MAX)
-                .setSsl(router.secure());
-        if (trust != null) {
-            options.setTrustOptions(trust);
-        }
-        return vertx.createWebSocketClient(options);
-    }
-
-    /** The pools of calls are shared by all traders, and apart so that one kind of call never waits for another. */
+    /** The pools of calls are shared by a floor's traders, and apart so that one kind of call never waits for another. */
     private record Remote(
-            LoadConfig.Router address, WebSocketClient streams, HttpCalls aside, HttpCalls screens, HttpCalls probes) {}
+            LoadConfig.Router address, HttpSockets sockets, HttpCalls aside, HttpCalls screens, HttpCalls probes) {}
 }

@@ -2,8 +2,9 @@ package io.crossvenue.lab.load;
 
 import io.crossvenue.platform.Host;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.io.Writer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
@@ -12,47 +13,54 @@ import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 
 /**
- * Takes lines on a loop, and writes them on another thread. Only if the disk falls 256 MB behind does the loop wait,
- * which the record then shows as the client's own delay.
+ * Takes lines on loops, and writes them on another thread. Only if the disk falls 256 MB behind does a loop wait, which
+ * the record then shows as the client's own delay.
  */
-final class RecordFile implements Consumer<String> {
+final class RecordFile {
     private static final int CHUNK_CHARS = 1 << 16;
     private static final int CHUNKS_MAX = 4096;
 
-    private final Writer file;
+    private final OutputStream file;
     private final Executor worker;
     private final Semaphore room = new Semaphore(CHUNKS_MAX);
-    private final StringBuilder chunk = new StringBuilder();
 
     RecordFile(Host host, Path path) throws IOException {
         Files.createDirectories(path.toAbsolutePath().getParent());
-        file = Files.newBufferedWriter(path);
+        file = Files.newOutputStream(path);
         worker = host.newWorker("record");
     }
 
-    @Override
-    public void accept(String line) {
-        if (chunk.append(line).append('\n').length() >= CHUNK_CHARS) {
-            var unused = flush();
-        }
+    Chunk newChunk() {
+        return new Chunk();
     }
 
-    /** Completes when every line so far is in the file. */
-    CompletableFuture<Void> flush() {
-        String text = chunk.toString();
-        chunk.setLength(0);
-        room.acquireUninterruptibly();
-        CompletableFuture<Void> written = new CompletableFuture<>();
-        worker.execute(() -> {
-            try {
-                file.write(text);
-                file.flush();
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
+    /** One loop's lines, which reach the file in their order. */
+    final class Chunk implements Consumer<String> {
+        private final StringBuilder lines = new StringBuilder();
+
+        @Override
+        public void accept(String line) {
+            if (lines.append(line).append('\n').length() >= CHUNK_CHARS) {
+                var unused = flush();
             }
-            room.release();
-            written.complete(null);
-        });
-        return written;
+        }
+
+        /** Completes when every line so far is in the file. */
+        CompletableFuture<Void> flush() {
+            String text = lines.toString();
+            lines.setLength(0);
+            room.acquireUninterruptibly();
+            CompletableFuture<Void> written = new CompletableFuture<>();
+            worker.execute(() -> {
+                try {
+                    file.write(text.getBytes(StandardCharsets.UTF_8));
+                } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                }
+                room.release();
+                written.complete(null);
+            });
+            return written;
+        }
     }
 }

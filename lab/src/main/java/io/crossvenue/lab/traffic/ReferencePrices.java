@@ -31,12 +31,11 @@ final class ReferencePrices {
         }
     }
 
-    /** {@code leadMicros} is how long the fair prices had moved when the warm-up began. */
-    void advanceTo(long sinceStartMicros, long leadMicros) {
+    void advanceTo(long sinceStartMicros) {
         while (!jumps.isEmpty() && scenario.sinceStartMicros(jumps.getFirst().atSec()) <= sinceStartMicros) {
             fair.jump((VenueEvent.Jump) jumps.removeFirst().event());
         }
-        fair.advanceTo(leadMicros + sinceStartMicros);
+        fair.advanceTo(sinceStartMicros);
     }
 
     /** The reach is in dollars. */

@@ -53,12 +53,12 @@ public final class StandingTraffic {
     }
 
     /** Null once the time is over. The times are those of {@link Traffic#Traffic}. */
-    public @Nullable Replacement nextReplacement(long startMicros, long marketStartMicros) {
+    public @Nullable Replacement nextReplacement(long startMicros) {
         sinceStartMicros += Streams.exponential(random) * 1e6 / standing.replacementsPerSec();
         if (!(sinceStartMicros < (double) scenario.endMicros())) {
             return null;
         }
-        prices.advanceTo((long) sinceStartMicros, startMicros - marketStartMicros);
+        prices.advanceTo((long) sinceStartMicros);
         return new Replacement(random.nextInt(standing.orders()), draw(startMicros + (long) sinceStartMicros));
     }
 

@@ -19,7 +19,6 @@ public final class Traffic {
 
     private final Scenario scenario;
     private final long startMicros;
-    private final long pricesLeadMicros;
     private final String idPrefix;
     private final Arrivals arrivals;
     private final ReferencePrices prices;
@@ -28,13 +27,11 @@ public final class Traffic {
     /**
      * The traffic of a warm-up that begins at {@code startMicros}.
      *
-     * @param marketStartMicros when the venues' fair prices began to move
      * @param idPrefix keeps client order ids apart from those of earlier runs against the same cluster
      */
-    public Traffic(Scenario scenario, long startMicros, long marketStartMicros, String idPrefix) {
+    public Traffic(Scenario scenario, long startMicros, String idPrefix) {
         this.scenario = scenario;
         this.startMicros = startMicros;
-        this.pricesLeadMicros = startMicros - marketStartMicros;
         this.idPrefix = idPrefix;
         arrivals = new Arrivals(scenario);
         prices = new ReferencePrices(scenario);
@@ -53,7 +50,7 @@ public final class Traffic {
         Side side = side(flow, random);
         boolean ioc = random.nextDouble() < flow.iocShare();
         long size = size(flow, random);
-        prices.advanceTo(arrival.atMicros(), pricesLeadMicros);
+        prices.advanceTo(arrival.atMicros());
         int limit = prices.limit(arrival.contract(), side, uniform(ioc ? flow.iocReach() : flow.gtdReach(), random));
         long life = (long) (uniform(flow.gtdLifeMs(), random) * 1000);
         long cancelAt = perhapsWithin(flow.cancelShare(), due, life, random);

@@ -138,6 +138,39 @@ class TradingFloorTest implements Dialer {
         assertThat(finished).isDone();
     }
 
+    @Test
+    void aSubmitThatWaitsTooLongInTheClientIsDroppedAndNeverLeaves() {
+        start("iocShare=1", "dropAfterMs=250");
+
+        step(() -> last().answer.waits());
+        assertThat(events()).containsExactly("submit");
+        world.runFor(Duration.ofMillis(100));
+
+        assertThat(events()).containsExactly("submit", "refused");
+        assertThat(last().answer.leaves()).isFalse();
+    }
+
+    @Test
+    void aSubmitThatMayHaveBeenSavedIsNeverDropped() {
+        start("iocShare=1", "dropAfterMs=350");
+
+        step(() -> last().answer.unknown("504"));
+        step(() -> last().answer.waits());
+        world.runFor(Duration.ofSeconds(1));
+
+        assertThat(events()).containsExactly("submit", "retry");
+        assertThat(last().answer.leaves()).isTrue();
+    }
+
+    @Test
+    void theSharesOfAPlanHoldEachOfItsTradersOnceAndOneRoutersEach() {
+        assertThat(new TradingFloor.Plan(1, 2, "").split(3))
+                .containsExactly(
+                        new TradingFloor.Plan(1, 6, ""),
+                        new TradingFloor.Plan(3, 6, ""),
+                        new TradingFloor.Plan(5, 6, ""));
+    }
+
     private void start(String... orderKeys) {
         String text = """
                 {warmupSec: 0, durationSec: 1, traders: 1, orders: {perSec: 0, repeatShare: 0},

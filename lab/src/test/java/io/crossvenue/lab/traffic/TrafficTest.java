@@ -20,7 +20,7 @@ class TrafficTest {
     private static final long SECOND = 1_000_000;
 
     private static List<PlannedOrder> orders(String text) {
-        Traffic traffic = new Traffic(scenario(text), 0, 0, "");
+        Traffic traffic = new Traffic(scenario(text), 0, "");
         return Stream.generate(traffic::next).takeWhile(Objects::nonNull).toList();
     }
 

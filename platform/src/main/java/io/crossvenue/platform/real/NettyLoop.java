@@ -1,9 +1,13 @@
 package io.crossvenue.platform.real;
 
 import io.crossvenue.platform.Loop;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -38,6 +42,13 @@ record NettyLoop(RealHost host, EventLoop eventLoop) implements Loop {
             ignoreIfStopped(e);
             return () -> {};
         }
+    }
+
+    Bootstrap newClient() {
+        return new Bootstrap()
+                .group(eventLoop)
+                .channel(usesEpoll() ? EpollSocketChannel.class : NioSocketChannel.class)
+                .option(ChannelOption.TCP_NODELAY, true);
     }
 
     boolean usesEpoll() {

@@ -5,6 +5,7 @@ import io.crossvenue.platform.Host;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.platform.Network;
 import io.crossvenue.platform.Tls;
+import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.channel.epoll.Epoll;
@@ -67,6 +68,11 @@ public final class RealHost implements Host, AutoCloseable {
     /** Makes a {@link Loop} of an event loop that someone else started, and will stop. */
     public Loop adopt(EventLoop eventLoop) {
         return new NettyLoop(this, eventLoop);
+    }
+
+    /** For a caller that dials with Netty's own codecs, on one of this host's loops. */
+    public Bootstrap newClient(Loop loop) {
+        return ((NettyLoop) loop).newClient();
     }
 
     @Override

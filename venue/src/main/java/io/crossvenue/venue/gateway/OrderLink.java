@@ -81,8 +81,11 @@ final class OrderLink implements FixConnection.Listener {
         travel(outbound, () -> {
             if (answered && fix.isOpen()) {
                 gateway.recorder.leaving(report.reply());
-                gateway.recorder.flush();
-                ReplyWriter.send(fix, report.reply(), report.terms());
+                gateway.recorder.afterWriting(() -> {
+                    if (fix.isOpen()) {
+                        ReplyWriter.send(fix, report.reply(), report.terms());
+                    }
+                });
             }
         });
     }

@@ -13,14 +13,16 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 
-/** Writes the venue's record, in true time. Whoever sends a report calls {@link #flush} first; a timer does the rest. */
+/** Writes the venue's record, in true time. Reports leave through {@link #afterWriting}; a timer writes the rest. */
 public final class Recorder {
     private static final long FLUSH_NS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final int UNANSWERED_MAX = 200_000;
@@ -33,6 +35,7 @@ public final class Recorder {
     private final JsonGenerator json;
     private final Map<String, Long> lines = new TreeMap<>();
     private final Set<String> unanswered = new LinkedHashSet<>();
+    private List<Runnable> held = new ArrayList<>();
     private long fileBytes;
     private boolean dirty;
     private boolean timed;
@@ -147,6 +150,21 @@ public final class Recorder {
     /** How many lines of this event there have been since the start. */
     public long count(String event) {
         return lines.getOrDefault(event, 0L);
+    }
+
+    /** Runs the task once every line so far is in the file. The tasks of one turn of the loop share one write. */
+    public void afterWriting(Runnable task) {
+        if (held.isEmpty()) {
+            loop.execute(this::release);
+        }
+        held.add(task);
+    }
+
+    private void release() {
+        List<Runnable> due = held;
+        held = new ArrayList<>();
+        flush();
+        due.forEach(Runnable::run);
     }
 
     public void flush() {

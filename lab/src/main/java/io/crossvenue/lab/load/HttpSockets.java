@@ -1,0 +1,91 @@
+package io.crossvenue.lab.load;
+
+import io.crossvenue.platform.Loop;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpClientCodec;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.util.concurrent.Future;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Opens connections to one router's HTTP port, on one loop. */
+@SuppressWarnings("FutureReturnValueIgnored")
+final class HttpSockets {
+    static final int MESSAGE_BYTES_MAX = 16 << 20;
+    private static final int CONNECT_TIMEOUT_MS = 2_000;
+
+    /** The JDK resumes no session that has no port. Traders share no TLS sessions, so each handshake must be whole. */
+    private static final int NO_PORT = -1;
+
+    private final Loop loop;
+    private final Bootstrap bootstrap;
+    private final URI url;
+    private final @Nullable SslContext tls;
+
+    /** Looks the host up now, because that can block. */
+    HttpSockets(Loop loop, Bootstrap bootstrap, URI url, @Nullable SslContext tls) {
+        this.loop = loop;
+        this.url = url;
+        this.tls = tls;
+        this.bootstrap = bootstrap
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
+                .remoteAddress(new InetSocketAddress(url.getHost(), url.getPort()));
+    }
+
+    Loop loop() {
+        return loop;
+    }
+
+    URI url() {
+        return url;
+    }
+
+    FullHttpRequest request(HttpMethod method, String path, ByteBuf body) {
+        FullHttpRequest request = new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, method, path, body);
+        request.headers().add(HttpHeaderNames.HOST, url.getAuthority());
+        return request;
+    }
+
+    /** The handlers get whole responses. Later, either {@code ready} runs or {@code failed} hears why not. */
+    Channel open(Runnable ready, Consumer<String> failed, ChannelHandler... handlers) {
+        ChannelFuture connected = bootstrap
+                .clone()
+                .handler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        if (tls != null) {
+                            channel.pipeline().addLast(tls.newHandler(channel.alloc(), url.getHost(), NO_PORT));
+                        }
+                        channel.pipeline()
+                                .addLast(new HttpClientCodec(), new HttpObjectAggregator(MESSAGE_BYTES_MAX))
+                                .addLast(handlers);
+                    }
+                })
+                .connect();
+        connected.addListener(unused -> {
+            SslHandler secure = connected.channel().pipeline().get(SslHandler.class);
+            Future<?> usable = secure != null && connected.isSuccess() ? secure.handshakeFuture() : connected;
+            usable.addListener(done -> loop.execute(done.isSuccess() ? ready : () -> failed.accept(why(done.cause()))));
+        });
+        return connected.channel();
+    }
+
+    static String why(Throwable failure) {
+        return failure.getMessage() == null ? failure.getClass().getSimpleName() : failure.getMessage();
+    }
+}
