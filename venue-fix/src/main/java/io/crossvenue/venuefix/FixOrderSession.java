@@ -32,11 +32,6 @@ final class FixOrderSession implements OrderSession, OrderClient.Listener {
     }
 
     @Override
-    public boolean backlogged() {
-        return client.backlogged();
-    }
-
-    @Override
     public void place(VenueOrder child) {
         client.send(new Request.NewOrder(
                 child.childId(),

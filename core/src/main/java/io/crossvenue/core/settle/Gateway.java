@@ -302,6 +302,9 @@ public final class Gateway {
         if (isReply(report, watch)) {
             poller.health.heard();
         }
+        if (watch != null) {
+            poller.scheduler.heardOf(watch);
+        }
         if (watch != null && watch.boundTo != null) {
             // Ours is not yet written. We have been deposed, and our successor gave the same id to a child of its own.
             listener.count(RoutingEvent.SUCCESSORS_CHILD_HEARD_OF);

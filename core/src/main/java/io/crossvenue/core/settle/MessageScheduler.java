@@ -9,14 +9,13 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps one shard's messages to a venue within its share of the venue's limits. Cancels go first, then urgent queries,
  * then new children, then sweeps. A page of a mass status is a query of either kind. A child waits in each queue at most
- * once, which bounds them. Whatever the limits, a long queue leaves in turns, and only as fast as the connection drains.
+ * once, which bounds them. Whatever the limits, a long queue leaves in turns, and only as fast as the venue answers.
  */
 final class MessageScheduler {
     /** The venue's bucket and ours see a message at different times, so we stay a little inside it. */
@@ -35,16 +34,22 @@ final class MessageScheduler {
     /** Cancels and queries in each {@link #RETRY_NS}, so that the thread reads the replies in between. */
     private static final int PER_TURN = 1_000;
 
+    /** Of cancels, and of queries. More could overrun our send buffer, or with their answers the venue's. */
+    private static final int UNANSWERED_MAX = 2_000;
+
     /** Children that wait for a slow commit are all written at once when it comes. */
     private static final int UNWRITTEN_MAX = 4_000;
 
     private final Time time;
     private final VenueHealth health;
-    private final BooleanSupplier backlogged;
     private final TokenBucket trickle;
     private final Consumer<ChildWatch> sendCancel;
     private final Consumer<ChildWatch> sendQuery;
     private final Set<ChildWatch> unwritten = new HashSet<>();
+
+    /** If a cancel's answer is lost, the query that follows frees its place. */
+    private final Set<ChildWatch> cancelsUnanswered = new HashSet<>();
+
     private final Set<ChildWatch> cancels = new LinkedHashSet<>();
     private final Set<ChildWatch> urgent = new LinkedHashSet<>();
     private final Set<ChildWatch> sweeps = new LinkedHashSet<>();
@@ -69,12 +74,10 @@ final class MessageScheduler {
             VenueTerms venue,
             int shards,
             VenueHealth health,
-            BooleanSupplier backlogged,
             Consumer<ChildWatch> sendCancel,
             Consumer<ChildWatch> sendQuery) {
         this.time = time;
         this.health = health;
-        this.backlogged = backlogged;
         turnStartNs = time.nowNs();
         trickle = new TokenBucket(TRICKLE_PER_SEC, 1, 1, time.nowNs());
         this.sendCancel = sendCancel;
@@ -92,7 +95,6 @@ final class MessageScheduler {
     boolean roomForChild() {
         return cancels.isEmpty()
                 && unwritten.size() < UNWRITTEN_MAX
-                && !backlogged.getAsBoolean()
                 && urgent.size() <= queries.perSec()
                 && messages.has(KEPT_FROM_CHILDREN, time.nowNs());
     }
@@ -119,6 +121,10 @@ final class MessageScheduler {
     void cancel(ChildWatch watch) {
         cancels.add(watch);
         pump();
+    }
+
+    void heardOf(ChildWatch watch) {
+        cancelsUnanswered.remove(watch);
     }
 
     void cancelStray(String childId, Runnable send) {
@@ -163,12 +169,14 @@ final class MessageScheduler {
     void forget(ChildWatch watch) {
         unwritten.remove(watch);
         cancels.remove(watch);
+        cancelsUnanswered.remove(watch);
         urgent.remove(watch);
         sweeps.remove(watch);
     }
 
     void clear() {
         cancels.clear();
+        cancelsUnanswered.clear();
         urgent.clear();
         sweeps.clear();
         strayCancels.clear();
@@ -182,9 +190,11 @@ final class MessageScheduler {
 
     private void pump() {
         long now = time.nowNs();
-        while (!cancels.isEmpty() && roomForMessage(0, now)) {
+        while (!cancels.isEmpty() && cancelsUnanswered.size() < UNANSWERED_MAX && roomForMessage(0, now)) {
             takeMessage();
-            sendCancel.accept(first(cancels));
+            ChildWatch watch = first(cancels);
+            cancelsUnanswered.add(watch);
+            sendCancel.accept(watch);
         }
         while (!strayCancels.isEmpty() && roomForMessage(0, now)) {
             takeMessage();
@@ -229,7 +239,8 @@ final class MessageScheduler {
     }
 
     private boolean takeQuery(double kept, long now) {
-        boolean behind = health.silent() || health.queriesUnread() > UNREAD_SEC * queries.perSec();
+        boolean behind =
+                health.silent() || health.queriesUnread() > Math.min(UNREAD_SEC * queries.perSec(), UNANSWERED_MAX);
         boolean room = roomForMessage(kept, now) && queries.has(kept, now) && (!behind || trickle.has(0, now));
         if (room) {
             if (behind) {
@@ -246,7 +257,7 @@ final class MessageScheduler {
             turnStartNs = now;
             sentInTurn = 0;
         }
-        return sentInTurn < PER_TURN && messages.has(kept, now) && !backlogged.getAsBoolean();
+        return sentInTurn < PER_TURN && messages.has(kept, now);
     }
 
     private void takeMessage() {

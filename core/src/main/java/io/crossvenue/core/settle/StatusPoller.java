@@ -68,14 +68,7 @@ final class StatusPoller {
         this.listener = listener;
         health = new VenueHealth(time, timing);
         outcomes = new ChildOutcomes(time, timing);
-        scheduler = new MessageScheduler(
-                time,
-                venue,
-                shards,
-                health,
-                () -> session != null && session.backlogged(),
-                this::sendCancel,
-                this::sendQuery);
+        scheduler = new MessageScheduler(time, venue, shards, health, this::sendCancel, this::sendQuery);
         // An answer to an earlier leader's query can then never pass for an answer to ours.
         nextQueryId = (term << 36) + 1;
     }

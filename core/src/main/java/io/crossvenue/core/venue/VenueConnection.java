@@ -19,14 +19,6 @@ public interface VenueConnection {
         return "";
     }
 
-    /**
-     * Whether so much waits to be written that more should wait. The router then holds back cancels, queries and new
-     * children, but a few thousand children that are already planned may still follow.
-     */
-    default boolean backlogged() {
-        return false;
-    }
-
     void place(VenueOrder child);
 
     default void cancel(VenueOrder child) {

@@ -19,7 +19,6 @@ final class ScriptedVenue {
     final String name;
     Guarantees guarantees = Guarantees.ALL;
     String fence = "";
-    boolean backlogged;
     final List<VenueOrder> orders = new ArrayList<>();
     final List<VenueOrder> cancels = new ArrayList<>();
     final List<Long> queries = new ArrayList<>();
@@ -54,11 +53,6 @@ final class ScriptedVenue {
                             @Override
                             public String fence() {
                                 return fence;
-                            }
-
-                            @Override
-                            public boolean backlogged() {
-                                return backlogged;
                             }
 
                             @Override
@@ -123,8 +117,8 @@ final class ScriptedVenue {
                 child().childId(), now(), 0, now(), state, filled, List.of(fills), Trouble.NONE, ""));
     }
 
-    void acknowledges(String childId) {
-        says(new VenueReport.Found(childId, now(), 0, now(), ChildState.WORKING, 0, List.of(), Trouble.NONE, ""));
+    void tells(String childId, ChildState state) {
+        says(new VenueReport.Found(childId, now(), 0, now(), state, 0, List.of(), Trouble.NONE, ""));
     }
 
     void answers(ChildState state, long filled, Execution... fills) {

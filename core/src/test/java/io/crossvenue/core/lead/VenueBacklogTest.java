@@ -37,46 +37,48 @@ class VenueBacklogTest {
     }
 
     @Test
-    void aKillSwitchsCancelsLeaveInTurns() {
+    void aKillSwitchsCancelsLeaveInTurnsAndNoFasterThanTheyAreAnswered() {
         restMany();
 
         kill();
         assertThat(shard.a.cancels).hasSize(1_000);
 
-        shard.waitMillis(10);
+        shard.waitMillis(90);
+        assertThat(shard.a.cancels).hasSize(2_000);
+        assertThat(shard.a.queries).hasSizeBetween(2_000, 2_050);
+
+        List.copyOf(shard.a.cancels).forEach(child -> shard.a.tells(child.childId(), ChildState.CANCELLED));
+        shard.waitMillis(5);
         assertThat(shard.a.cancels).hasSize(MANY).doesNotHaveDuplicates();
     }
 
     @Test
-    void whatALogonRepeatsLeavesInTurns() {
+    void aLogonRepeatsCancelsInTheSameWayAndAsksBeforeTheyHaveAllLeft() {
         restMany();
-        shard.a.drop();
         kill();
+        shard.waitMillis(90);
+        shard.a.drop();
+        shard.a.cancels.clear();
+        shard.a.queries.clear();
 
         shard.a.logOn();
         assertThat(shard.a.cancels.size() + shard.a.queries.size()).isEqualTo(1_000);
 
-        shard.waitMillis(25);
-        assertThat(shard.a.cancels).hasSize(MANY);
-        assertThat(shard.a.queries).hasSize(MANY);
+        shard.waitMillis(90);
+        assertThat(shard.a.cancels).hasSize(2_000);
+        assertThat(shard.a.queries).hasSizeBetween(2_000, 2_050);
     }
 
     @Test
-    void nothingIsAddedToABackloggedConnectionUntilItDrains() {
-        long first = rest();
-        shard.a.backlogged = true;
+    void anAnswerToAQueryStandsInForALostAnswerToACancel() {
+        restMany();
+        kill();
+        shard.waitMillis(90);
 
-        shard.submit(terms(Side.BUY, 1, 4_000, TimeInForce.GTC));
-        shard.cancel(first);
-        shard.waitMillis(3_000);
-        assertThat(shard.a.orders).hasSize(1);
-        assertThat(shard.a.cancels).isEmpty();
-        assertThat(shard.a.queries).isEmpty();
+        shard.a.doesNotFind(shard.a.cancels.get(0).childId(), shard.a.lastQuery(), 0);
+        shard.waitMillis(5);
 
-        shard.a.backlogged = false;
-        shard.waitMillis(300);
-        assertThat(shard.a.orders).hasSize(2);
-        assertThat(shard.a.cancels).hasSize(1);
+        assertThat(shard.a.cancels).hasSize(2_001);
     }
 
     @Test
@@ -88,7 +90,7 @@ class VenueBacklogTest {
         shard.commit();
         assertThat(shard.a.orders).hasSize(4_000);
 
-        shard.a.orders.stream().map(VenueOrder::childId).toList().forEach(shard.a::acknowledges);
+        shard.a.orders.stream().map(VenueOrder::childId).toList().forEach(id -> shard.a.tells(id, ChildState.WORKING));
         shard.waitMillis(300);
         assertThat(shard.a.orders).hasSize(4_100);
     }
@@ -113,14 +115,17 @@ class VenueBacklogTest {
 
     @Test
     void aQueryThatHasSleptIsRepeatedAsSoonAsAnyOther() {
-        shard.submit(terms(Side.BUY, 1, 4_000, TimeInForce.GTC));
-        shard.a.backlogged = true;
+        restMany();
+        shard.a.drop();
+        kill();
         shard.waitMillis(1_100);
+        shard.a.logOn();
 
-        shard.a.backlogged = false;
-        shard.waitMillis(45);
+        // Only the last child is left, whose query has had to wait for its turn.
+        shard.a.orders.subList(0, MANY - 1).forEach(child -> shard.a.tells(child.childId(), ChildState.CANCELLED));
+        shard.waitMillis(20);
 
-        assertThat(shard.a.queries).hasSize(2);
+        assertThat(shard.leader.gateway("A").asked(shard.a.child().childId())).isGreaterThan(1);
     }
 
     private void restMany() {

@@ -42,11 +42,6 @@ class Interposer implements OrderSession, OrderSession.Listener {
     }
 
     @Override
-    public boolean backlogged() {
-        return venue().backlogged();
-    }
-
-    @Override
     public void place(VenueOrder child) {
         venue().place(child);
     }

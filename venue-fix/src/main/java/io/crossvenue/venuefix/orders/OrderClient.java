@@ -45,11 +45,6 @@ public final class OrderClient {
         RequestCodec.send(fix, request, loop.wallMicros());
     }
 
-    /** Whether what waits for the socket is a quarter of what would close the connection. */
-    public boolean backlogged() {
-        return fix.backlogBytes() > SETTINGS.backlogBytesMax() / 4;
-    }
-
     /** Whether the venue, at its logon, offered mass status and corrections. One that did not would hang up on them. */
     public boolean givesLists() {
         return givesLists;

@@ -97,18 +97,6 @@ class OrderSessionTest {
     }
 
     @Test
-    void aFillingSocketIsBackloggedWellBeforeItCloses() {
-        DialectPair line = DialectPair.loggedOn();
-        assertThat(line.session.backlogged()).isFalse();
-
-        line.desk.backlogBytes = 2 << 20;
-        line.session.send(ORDER);
-
-        assertThat(line.session.backlogged()).isTrue();
-        assertThat(line.desk.drain()).isNotEmpty();
-    }
-
-    @Test
     void aFullSocketClosesTheConnectionAndNothingMoreIsSent() {
         DialectPair line = DialectPair.loggedOn();
         line.desk.backlogBytes = 5 << 20;
