@@ -29,6 +29,7 @@ import io.crossvenue.venue.runtime.InForce;
 import io.crossvenue.venuefix.feed.Trading;
 import io.crossvenue.venuefix.orders.Reply;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.concurrent.TimeUnit;
 
@@ -131,6 +132,11 @@ public final class Venue {
         } else {
             begin(event);
         }
+    }
+
+    /** What its support desk would say that the child traded. */
+    public List<Reply.Trade> tradesOf(String childId) {
+        return engine.tradesOf(childId);
     }
 
     public VenueStats stats() {

@@ -7,11 +7,12 @@ import io.crossvenue.core.order.Fill;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /**
@@ -40,30 +41,42 @@ final class FillMatching {
     /** By execution id. */
     static Map<String, Fill> standing(List<Fill> given, VenueFills venue) {
         FillMatching matching = new FillMatching(venue);
-        matching.pair(given);
+        matching.pairById(given);
+        matching.pairBy(fill -> List.of(fill.size(), fill.price(), fill.feeMicros()));
+        matching.pairBy(Fill::size);
         matching.standIns.forEach(matching::fill);
         matching.unmatched.forEach(fill -> matching.stand(fill, fill));
         return matching.standing;
     }
 
-    /** Pairs fills by id, and then those with the same price and size. */
-    private void pair(List<Fill> given) {
+    private void pairById(List<Fill> given) {
         Set<String> givenIds = idsOf(given);
         Set<String> venuesIds = idsOf(venue.fills());
-        Map<List<Number>, Deque<Fill>> twins = new HashMap<>();
         for (Fill fill : given) {
             if (!venuesIds.contains(fill.execId())) {
                 standIns.put(fill, new ArrayList<>());
-                twins.computeIfAbsent(figures(fill), key -> new ArrayDeque<>()).add(fill);
                 spare += fill.size();
             }
         }
         spare = Math.max(0, spare - unitemised);
         for (Fill fill : venue.fills()) {
-            Deque<Fill> alike = twins.get(figures(fill));
             if (givenIds.contains(fill.execId())) {
                 stand(fill, fill);
-            } else if (alike != null && !alike.isEmpty() && fill.size() <= spare) {
+            } else {
+                unmatched.add(fill);
+            }
+        }
+    }
+
+    /** Gives each of the venue's fills a free stand-in with the same figures, which include the size. */
+    private void pairBy(Function<Fill, Object> figures) {
+        Map<Object, Deque<Fill>> free = standIns.keySet().stream()
+                .filter(standIn -> Objects.requireNonNull(standIns.get(standIn)).isEmpty())
+                .collect(Collectors.groupingBy(figures, Collectors.toCollection(ArrayDeque::new)));
+        for (int left = unmatched.size(); left > 0; left--) {
+            Fill fill = unmatched.remove();
+            Deque<Fill> alike = free.get(figures.apply(fill));
+            if (alike != null && !alike.isEmpty() && fill.size() <= spare) {
                 standIns.put(alike.remove(), new ArrayList<>(List.of(fill)));
                 spare -= fill.size();
             } else {
@@ -105,10 +118,6 @@ final class FillMatching {
         if (!venue.busted(piece)) {
             standing.merge(shown.execId(), shown.with(shown.price(), piece.size(), piece.feeMicros()), Fill::plus);
         }
-    }
-
-    private static List<Number> figures(Fill fill) {
-        return List.of(fill.price(), fill.size());
     }
 
     private static Set<String> idsOf(List<Fill> fills) {

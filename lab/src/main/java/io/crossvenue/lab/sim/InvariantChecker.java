@@ -180,6 +180,10 @@ final class InvariantChecker {
         }
     }
 
+    void tradersLeft(MoneyCheck money) {
+        newestHeard.values().forEach(order -> money.check(order, violations));
+    }
+
     void notRecovered(String what) {
         violations.add("not-recovered", what);
     }

@@ -3,6 +3,12 @@ package io.crossvenue.lab.sim;
 import io.crossvenue.adapter.VenueAdapter;
 import io.crossvenue.adapter.VenueAddress;
 import io.crossvenue.core.desk.VenueTerms;
+import io.crossvenue.core.order.Child;
+import io.crossvenue.core.order.Execution;
+import io.crossvenue.core.order.LiquidityFlag;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.Outcome;
+import io.crossvenue.core.order.Restatement;
 import io.crossvenue.lab.scenario.PublishedTerms;
 import io.crossvenue.lab.scenario.Scenario;
 import io.crossvenue.platform.Address;
@@ -12,6 +18,7 @@ import io.crossvenue.venue.Venue;
 import io.crossvenue.venue.VenueStats;
 import io.crossvenue.venue.config.VenueConfig;
 import io.crossvenue.venue.config.VenueEvent;
+import io.crossvenue.venuefix.orders.Reply;
 import io.crossvenue.virtual.Machine;
 import io.crossvenue.virtual.VirtualHost;
 import io.crossvenue.virtual.World;
@@ -66,6 +73,24 @@ final class SimVenues {
                 .map(running -> running.venue.stats())
                 .mapToLong(figure)
                 .sum();
+    }
+
+    /** The venue's own record of the child, in the prices of the order's outcome. A correction follows its fill. */
+    List<Execution> executionsOf(Order order, Child child) {
+        Outcome listed = child.intent().listing().outcome();
+        return Objects.requireNonNull(venues.get(child.venue())).venue.tradesOf(child.id()).stream()
+                .map(trade -> {
+                    Reply.Correction how = trade.correction();
+                    return new Execution(
+                            trade.execId(),
+                            listed.price(trade.price(), order.terms().outcome()),
+                            trade.size(),
+                            trade.feeMicros(),
+                            trade.atMicros(),
+                            LiquidityFlag.UNKNOWN,
+                            how == null ? null : new Restatement(how.id(), how.bust(), how.atMicros()));
+                })
+                .toList();
     }
 
     void play(String name, VenueEvent event) {

@@ -96,6 +96,7 @@ public final class Simulation {
                 throw new IOException("cannot write " + folder.resolve(Audit.CLIENT_RECORD));
             }
         }
+        checker.tradersLeft(new MoneyCheck(cluster.venues, world.wallMicros()));
         boolean settled = settleAndInspect();
         boolean aged = settled && rareFaults.perhapsLowerRetention();
         if (aged) {

@@ -36,7 +36,8 @@ final class TraderHabits implements FrontDialer.Habits {
         READ_ELSEWHERE,
         AMENDED,
         AMENDMENT_REFUSED,
-        SETTLED_BY_HAND
+        SETTLED_BY_HAND,
+        SETTLED_WITH_FILLS
     }
 
     private static final int CENT = 100;

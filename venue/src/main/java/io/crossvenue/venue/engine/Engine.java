@@ -68,6 +68,21 @@ public final class Engine {
         return matcher;
     }
 
+    /** The child's fills, each followed by its bust or new price if it has one. */
+    public List<Reply.Trade> tradesOf(String childId) {
+        ChildHistory history = history(childId);
+        List<Reply.Trade> trades = new ArrayList<>();
+        for (VenueFill fill : history == null ? List.<VenueFill>of() : history.fillsAsOf(Long.MAX_VALUE)) {
+            Reply.Trade trade = fill.asTrade(context.config().name());
+            trades.add(trade);
+            CorrectionLog.Entry correction = corrector.log().ofFill(trade.execId());
+            if (correction != null) {
+                trades.add(correction.trade());
+            }
+        }
+        return trades;
+    }
+
     public int openCount() {
         return open.size();
     }
