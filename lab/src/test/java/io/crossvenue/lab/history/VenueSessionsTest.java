@@ -74,8 +74,10 @@ class VenueSessionsTest {
         routers.runFor(31_000);
         displace(routers, 4);
         assertThat(alerts(routers)).isEmpty();
+        assertThat(routers.count(RouterEvent.VENUE_SESSION_UNSTEADY)).isZero();
 
         displace(routers, 20);
+        assertThat(routers.count(RouterEvent.VENUE_SESSION_UNSTEADY)).isEqualTo(20);
         assertThat(alerts(routers))
                 .singleElement(STRING)
                 .contains("alder has lost its order session 5 times", "replaced by a newer logon", "Another cluster");
@@ -92,6 +94,9 @@ class VenueSessionsTest {
         assertThat(alerts(routers))
                 .singleElement(STRING)
                 .contains("alder has 1 live order that another cluster placed", "AAAAAAAA001-1 (buy C0, live");
+        assertThat(routers.count(RouterEvent.FOREIGN_CHILD_LISTED))
+                .as("once in each list")
+                .isGreaterThan(1);
         assertThat(routers.liveAtVenue()).isEqualTo(2);
         assertThat(routers.trade("after", 100).filled()).isEqualTo(100);
     }

@@ -28,6 +28,8 @@ class CampaignTest {
             "ReplicationEvent.SUPERSEDED",
             "ReplicationEvent.TOO_MANY_DISKS_LOST",
             "ReplicationEvent.WITNESS_AHEAD_OF_ALL",
+            "RouterEvent.FOREIGN_CHILD_LISTED",
+            "RouterEvent.VENUE_SESSION_UNSTEADY",
             "RoutingEvent.SUCCESSORS_CHILD_HEARD_OF",
             "VenueBranch.RATE_LIMITED",
             "RoutingEvent.RATE_LIMITED",
