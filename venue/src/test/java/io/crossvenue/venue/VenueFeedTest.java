@@ -49,6 +49,20 @@ class VenueFeedTest {
     }
 
     @Test
+    void aPacedFeedSendsEveryChangeInFewerBatches() {
+        Rig rig = new Rig("venue: {feedEveryMs: 20}");
+        Screen screen = rig.watch(1);
+        DeskConnection desk = rig.logOn();
+        screen.batches = 0;
+
+        IntStream.range(0, 100).forEach(n -> desk.bid("A-" + n, 50, 1));
+        rig.run(21);
+
+        assertThat(screen.book()).isEqualTo("100@50 |");
+        assertThat(screen.batches).isBetween(5L, 9L);
+    }
+
+    @Test
     void anIdleFeedBeatsEvery100MsExceptWhileFrozen() {
         Rig rig = new Rig("");
         Screen screen = rig.watch(1);

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param queriesPerSec absent for no limit of their own
  * @param faults overrides the scenario's
  * @param listings by symbol, for those whose terms are not the venue's own
+ * @param feedEveryMs the least time between two batches of changes on the feed
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record VenueSettings(
@@ -31,7 +32,8 @@ public record VenueSettings(
         double clockOffsetMs,
         Faults faults,
         SelfTrade selfTrade,
-        Map<String, ListingSettings> listings) {
+        Map<String, ListingSettings> listings,
+        double feedEveryMs) {
     public VenueSettings {
         finality = Objects.requireNonNullElse(finality, Finality.ORDERED);
         tick = Objects.requireNonNullElse(tick, new BigDecimal("0.01"));
@@ -43,6 +45,7 @@ public record VenueSettings(
         listings = Objects.requireNonNullElse(listings, Map.of());
         Checks.decimal("tick", tick, 4, 0.0001, 0.25);
         Checks.millis("feedLagMs", feedLagMs);
+        Checks.within("feedEveryMs", feedEveryMs, 0, 100);
         Checks.millis("statusLagMs", statusLagMs);
         Checks.within("messagesPerSec", messagesPerSec, 0, 1e9);
         Checks.within("queriesPerSec", queriesPerSec, 0, 1e9);
@@ -76,7 +79,8 @@ public record VenueSettings(
                 clockOffsetMs,
                 faults,
                 SelfTrade.CANCEL_NEW,
-                Map.of());
+                Map.of(),
+                0);
     }
 
     /** These settings, with the keys that the change gives replaced. */
@@ -95,7 +99,8 @@ public record VenueSettings(
                 clockOffsetMs,
                 faults,
                 selfTrade,
-                listings);
+                listings,
+                feedEveryMs);
     }
 
     /** When the venue's "not found" is final. */

@@ -19,7 +19,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntPredicate;
 
 /**
- * The engine's side of the feed. It gathers the changes of one turn of the loop into a batch, so that a batch never
+ * The engine's side of the feed. It gathers the changes of whole turns of the loop into a batch, so that a batch never
  * splits an event, and hands it to the feed's own loop to be published after the lag.
  */
 public final class Feed implements BookSide.Watcher {
@@ -39,6 +39,7 @@ public final class Feed implements BookSide.Watcher {
     private final AtomicLong unpublished = new AtomicLong();
     private Changes changes = new Changes(0);
     private long updates;
+    private long sealedNs;
     private boolean started;
     private boolean sealing;
     private boolean snapshotting;
@@ -49,6 +50,7 @@ public final class Feed implements BookSide.Watcher {
         books = new Books(context.config(), listed, this);
         serverLoop = context.host().newLoop(context.config().name() + "-feed");
         server = new FeedServer(this, context.config().contracts());
+        sealedNs = context.loop().nowNs();
         lag = new DelayLine(serverLoop, true);
     }
 
@@ -82,13 +84,13 @@ public final class Feed implements BookSide.Watcher {
         if (started) {
             updates++;
             changes.addLevel(contract, bid, price, size);
-            sealAfterThisTurn();
+            sealSoon();
         }
     }
 
     public void closed(int contract) {
         changes.addClose(contract);
-        sealAfterThisTurn();
+        sealSoon();
     }
 
     public void termsChanged(int contract, ListedTerms terms) {
@@ -158,14 +160,23 @@ public final class Feed implements BookSide.Watcher {
         context.loop().schedule(HEARTBEAT_NS, this::heartbeat);
     }
 
-    private void sealAfterThisTurn() {
+    private void sealSoon() {
         if (!sealing) {
             sealing = true;
-            context.loop().execute(() -> {
-                sealing = false;
-                seal(List.of(), false);
-            });
+            long waitNs = Context.nanos(context.settings().feedEveryMs())
+                    - (context.loop().nowNs() - sealedNs);
+            if (waitNs > 0) {
+                context.loop().schedule(waitNs, this::sealChanges);
+            } else {
+                context.loop().execute(this::sealChanges);
+            }
         }
+    }
+
+    private void sealChanges() {
+        sealing = false;
+        sealedNs = context.loop().nowNs();
+        seal(List.of(), false);
     }
 
     private void seal(List<FeedBatch.Snapshot> snapshots, boolean heartbeat) {
