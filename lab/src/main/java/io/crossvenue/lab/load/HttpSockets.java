@@ -20,6 +20,8 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.Future;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ForkJoinPool;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +33,9 @@ final class HttpSockets {
 
     /** The JDK resumes no session that has no port. Traders share no TLS sessions, so each handshake must be whole. */
     private static final int NO_PORT = -1;
+
+    /** A handshake takes milliseconds of arithmetic, for which one trader must not make the others wait. */
+    private static final Executor HANDSHAKES = ForkJoinPool.commonPool();
 
     private final Loop loop;
     private final Bootstrap bootstrap;
@@ -69,7 +74,8 @@ final class HttpSockets {
                     @Override
                     protected void initChannel(Channel channel) {
                         if (tls != null) {
-                            channel.pipeline().addLast(tls.newHandler(channel.alloc(), url.getHost(), NO_PORT));
+                            channel.pipeline()
+                                    .addLast(tls.newHandler(channel.alloc(), url.getHost(), NO_PORT, HANDSHAKES));
                         }
                         channel.pipeline()
                                 .addLast(new HttpClientCodec(), new HttpObjectAggregator(MESSAGE_BYTES_MAX))
