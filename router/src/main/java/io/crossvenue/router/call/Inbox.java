@@ -1,7 +1,6 @@
 package io.crossvenue.router.call;
 
 import io.crossvenue.replication.peer.Link;
-import io.crossvenue.router.Codec;
 import java.io.UncheckedIOException;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +35,7 @@ public abstract class Inbox<T> implements Link.Handler {
         Link from = Objects.requireNonNull(link);
         T message;
         try {
-            message = Codec.decode(frame, type);
+            message = WireCodec.decode(frame, type);
         } catch (UncheckedIOException e) {
             LOG.warn("Closing a link to router {}, which sent something unreadable: {}", from.router(), e.getMessage());
             from.close();

@@ -1,9 +1,9 @@
 package io.crossvenue.router.front;
 
 import io.crossvenue.core.Refusal;
-import io.crossvenue.router.Codec;
 import io.crossvenue.router.call.Call;
 import io.crossvenue.router.call.CallEnvelope;
+import io.crossvenue.router.call.WireCodec;
 import java.io.UncheckedIOException;
 
 /** The one place where a call becomes bytes. What fails here never waits for a leader, so it cannot fail again later. */
@@ -18,7 +18,7 @@ final class CallEncoder {
         check(envelope.call());
         byte[] frame;
         try {
-            frame = Codec.encode(envelope);
+            frame = WireCodec.encode(envelope);
         } catch (UncheckedIOException e) {
             throw new Refusal(Refusal.Kind.INVALID, "the request holds text that is not valid Unicode");
         }

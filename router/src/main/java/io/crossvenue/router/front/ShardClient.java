@@ -9,12 +9,12 @@ import io.crossvenue.platform.Host;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.replication.peer.Link;
 import io.crossvenue.replication.peer.Peers;
-import io.crossvenue.router.Codec;
 import io.crossvenue.router.RouterEvent;
 import io.crossvenue.router.call.Call;
 import io.crossvenue.router.call.CallEnvelope;
 import io.crossvenue.router.call.Inbox;
 import io.crossvenue.router.call.Notice;
+import io.crossvenue.router.call.WireCodec;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
@@ -168,7 +168,7 @@ final class ShardClient {
 
     private void tell(long id, Call call) {
         if (leader != null) {
-            leader.send(Codec.encode(new CallEnvelope(id, "", DeskVersion.NONE, call)));
+            leader.send(WireCodec.encode(new CallEnvelope(id, "", DeskVersion.NONE, call)));
         }
     }
 
@@ -278,7 +278,7 @@ final class ShardClient {
             follower.lost();
         } else if (notice instanceof Notice.Changes changes && !changes.orders().isEmpty()) {
             // The stream closed while its catch-up was under way, so its farewell came too early.
-            link.send(Codec.encode(new CallEnvelope(
+            link.send(WireCodec.encode(new CallEnvelope(
                     notice.id(),
                     "",
                     DeskVersion.NONE,

@@ -2,9 +2,9 @@ package io.crossvenue.router.shard.leader;
 
 import io.crossvenue.core.Refusal;
 import io.crossvenue.replication.peer.Link;
-import io.crossvenue.router.Codec;
 import io.crossvenue.router.call.CallEnvelope;
 import io.crossvenue.router.call.Notice;
+import io.crossvenue.router.call.WireCodec;
 
 /** Where one call's answer goes. */
 public record Caller(Link link, CallEnvelope envelope) {
@@ -17,7 +17,7 @@ public record Caller(Link link, CallEnvelope envelope) {
     }
 
     public void tell(Notice notice) {
-        byte[] frame = Codec.encode(notice);
+        byte[] frame = WireCodec.encode(notice);
         if (frame.length <= Link.FRAME_BYTES_MAX) {
             link.send(frame);
         } else {

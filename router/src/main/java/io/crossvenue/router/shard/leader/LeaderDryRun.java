@@ -30,8 +30,8 @@ import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TimeInForce;
 import io.crossvenue.core.venue.VenueReport;
-import io.crossvenue.router.Codec;
 import io.crossvenue.router.call.Notice;
+import io.crossvenue.router.call.WireCodec;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -161,7 +161,7 @@ public final class LeaderDryRun implements Leader.Listener, Ledger.Listener, Tim
     @Override
     public void changed(Order order) {
         if (order.status().isFinal()) {
-            Codec.encode(new Notice.One(0, order, true));
+            WireCodec.encode(new Notice.One(0, order, true));
         }
     }
 

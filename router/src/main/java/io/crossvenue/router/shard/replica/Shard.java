@@ -5,6 +5,7 @@ import io.crossvenue.core.Refusal;
 import io.crossvenue.core.RoutingEvent;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.desk.Desk;
+import io.crossvenue.core.ledger.AppliedEntry;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.ledger.CommandBatch;
 import io.crossvenue.core.ledger.Ledger;
@@ -13,6 +14,7 @@ import io.crossvenue.core.market.Market;
 import io.crossvenue.core.order.Note;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderIds;
+import io.crossvenue.core.order.PackedOrder;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.replication.Replica;
 import io.crossvenue.replication.StateMachine;
@@ -132,27 +134,28 @@ public final class Shard implements StateMachine {
         CommandBatch entry = Codec.decode(bytes, CommandBatch.class);
         lastEntryMicros = entry.atMicros();
         entry.commands().forEach(command -> apply(command, entry.atMicros()));
-        if (effects.rulesChanged) {
+        AppliedEntry applied = effects.take(entry.atMicros());
+        if (applied.rulesChanged()) {
             followDesk();
         }
         LeaderService leading = service;
         if (leading != null) {
             Invariant.check(term == leading.term.number, "a leader applied an entry of another term");
-            leading.term.send(effects.accepted);
-            leading.lists.publish(effects.changed.values());
-            if (effects.rulesChanged) {
+            leading.term.send(applied.accepted());
+            leading.lists.publish(applied.changed());
+            if (applied.rulesChanged()) {
                 fronts.announce(); // Before any answer, so that a front knows when its desk is behind.
             }
             leading.term.applied();
         }
-        for (Order order : effects.ended) {
+        for (PackedOrder ended : applied.ended()) {
+            Order order = ended.order();
             archive.add(order);
             if (order.end() == null) {
                 finished.accept(order);
             }
         }
-        check.applied(entry.atMicros(), effects.changed.values());
-        effects.clear();
+        check.applied(applied);
     }
 
     @Override
@@ -321,7 +324,7 @@ public final class Shard implements StateMachine {
         final List<Order> accepted = new ArrayList<>();
 
         /** Every final version, even one that a later command of the entry has corrected. */
-        final List<Order> ended = new ArrayList<>();
+        final List<PackedOrder> ended = new ArrayList<>();
 
         boolean rulesChanged;
 
@@ -330,7 +333,7 @@ public final class Shard implements StateMachine {
             changed.remove(order.number());
             changed.put(order.number(), order);
             if (order.isFinal()) {
-                ended.add(order);
+                ended.add(new PackedOrder(order, Codec.encode(order)));
             }
         }
 
@@ -355,11 +358,14 @@ public final class Shard implements StateMachine {
             }
         }
 
-        void clear() {
+        AppliedEntry take(long atMicros) {
+            AppliedEntry applied = new AppliedEntry(
+                    atMicros, List.copyOf(changed.values()), List.copyOf(accepted), List.copyOf(ended), rulesChanged);
             changed.clear();
             accepted.clear();
             ended.clear();
             rulesChanged = false;
+            return applied;
         }
     }
 }

@@ -2,6 +2,7 @@ package io.crossvenue.router.shard.replica;
 
 import io.crossvenue.core.Time;
 import io.crossvenue.core.desk.Desk;
+import io.crossvenue.core.ledger.AppliedEntry;
 import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.ledger.LedgerState;
 import io.crossvenue.core.order.Order;
@@ -84,8 +85,9 @@ final class StateCheck {
         note(restored.orders().all());
     }
 
-    void applied(long atMicros, Collection<Order> orders) {
-        note(orders);
+    void applied(AppliedEntry entry) {
+        note(entry.changed());
+        long atMicros = entry.atMicros();
         if (atMicros / SECOND_MICROS != lastSecond) {
             lastSecond = atMicros / SECOND_MICROS;
             measure(replica.status().appliedIndex());
