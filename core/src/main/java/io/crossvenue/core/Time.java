@@ -1,5 +1,7 @@
 package io.crossvenue.core;
 
+import java.util.function.BooleanSupplier;
+
 /** The clocks and timers that the core is handed. Tasks run on the thread that owns the core's state. */
 public interface Time {
     long MILLIS = 1_000_000;
@@ -10,6 +12,16 @@ public interface Time {
     long wallMicros();
 
     Alarm after(long delayNs, Runnable task);
+
+    /**
+     * Calls the step until it returns false. The first steps may run before this returns. On a thread that serves, all
+     * such jobs share half of each millisecond, so keep a step to some tens of microseconds.
+     */
+    default void inSlices(BooleanSupplier step) {
+        while (step.getAsBoolean()) {
+            // Nothing else waits for this thread.
+        }
+    }
 
     /** A task that has not run yet. */
     interface Alarm {

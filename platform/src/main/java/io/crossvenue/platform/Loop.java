@@ -1,6 +1,7 @@
 package io.crossvenue.platform;
 
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 
 /**
  * One thread that owns some state, with its clocks and timers. Only {@link #execute} and the clocks may be called from
@@ -18,6 +19,12 @@ public interface Loop extends Executor {
     void execute(Runnable task);
 
     Timer schedule(long delayNs, Runnable task);
+
+    /**
+     * Calls the step until it returns false, within the {@link TimeBudget} that all such jobs of this loop share. The first
+     * steps may run before this returns. Keep a step to some tens of microseconds, such as one order or one page.
+     */
+    void inSlices(BooleanSupplier step);
 
     /** A task that has not run yet. */
     interface Timer {

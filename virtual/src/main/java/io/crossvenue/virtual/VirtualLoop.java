@@ -1,11 +1,13 @@
 package io.crossvenue.virtual;
 
 import io.crossvenue.platform.Loop;
+import io.crossvenue.platform.TimeBudget;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 
 /**
  * One simulated thread. A task always runs to its end at once. If it blocks on the way, this thread's clock runs ahead
@@ -24,6 +26,7 @@ final class VirtualLoop implements Loop {
     private final boolean worker;
     private final Deque<Runnable> ready = new ArrayDeque<>();
     private final Map<VirtualLoop, long[]> lastHandoffsNs = new HashMap<>();
+    private final TimeBudget budget = new TimeBudget(this);
     private boolean wakeDue;
     private boolean timersLast;
 
@@ -63,6 +66,11 @@ final class VirtualLoop implements Loop {
                 world.at(world.nowNs() + Math.min(Math.max(delayNs, TIMER_MIN_NS), Long.MAX_VALUE / 2), this, task);
         event.timer = true;
         return event;
+    }
+
+    @Override
+    public void inSlices(BooleanSupplier step) {
+        budget.run(step);
     }
 
     void arrive(Runnable task) {

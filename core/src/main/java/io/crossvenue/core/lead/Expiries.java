@@ -14,7 +14,6 @@ final class Expiries {
     private static final long STEP_MICROS = 5_000_000;
 
     private final Time time;
-    private final SlicedJobs jobs;
     private final LongConsumer attend;
     private final NavigableSet<Due> queue =
             new TreeSet<>(Comparator.comparingLong(Due::atMicros).thenComparingLong(Due::order));
@@ -25,9 +24,8 @@ final class Expiries {
 
     private record Due(long atMicros, long order) {}
 
-    Expiries(Time time, SlicedJobs jobs, LongConsumer attend) {
+    Expiries(Time time, LongConsumer attend) {
         this.time = time;
-        this.jobs = jobs;
         this.attend = attend;
     }
 
@@ -60,7 +58,7 @@ final class Expiries {
             alarm = time.after(delayNs, () -> {
                 alarmNs = OrderWork.NEVER;
                 expiring = true;
-                jobs.run(this::expireNext);
+                time.inSlices(this::expireNext);
             });
         }
     }

@@ -114,14 +114,13 @@ public final class Leader {
                 time,
                 listener,
                 (venue, report) -> new Reports().report(venue, report, 0));
-        SlicedJobs jobs = new SlicedJobs(time);
         reconsidering =
-                new OrderWalk<>(jobs, List.of(ahead().orders().openByNumber().navigableKeySet()), number -> {
+                new OrderWalk<>(time, List.of(ahead().orders().openByNumber().navigableKeySet()), number -> {
                     attend(number);
                     return true;
                 });
         admission = new Admission(proposals.ledger(), liquidity, routing::waiting, time);
-        restingOrders = new RestingOrders(proposals, liquidity, routing, time, jobs, this::attend);
+        restingOrders = new RestingOrders(proposals, liquidity, routing, time, this::attend);
         strayPrices = new StrayPrices(liquidity::own);
         committed.followUps().strays().values().forEach(strayPrices::follow);
         List<Order> open = committed.orders().open().toList();

@@ -1,5 +1,6 @@
 package io.crossvenue.core.lead;
 
+import io.crossvenue.core.Time;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.function.Predicate;
@@ -7,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Visits the members of some sorted sets as a sliced job, one set after another. The sets may change between steps. */
 final class OrderWalk<T> {
-    private final SlicedJobs jobs;
+    private final Time time;
     private final List<? extends NavigableSet<T>> sets;
     private final Predicate<T> visit;
     private int set;
@@ -16,8 +17,8 @@ final class OrderWalk<T> {
     private boolean again;
 
     /** A visit returns false to skip the rest of its set. */
-    OrderWalk(SlicedJobs jobs, List<? extends NavigableSet<T>> sets, Predicate<T> visit) {
-        this.jobs = jobs;
+    OrderWalk(Time time, List<? extends NavigableSet<T>> sets, Predicate<T> visit) {
+        this.time = time;
         this.sets = sets;
         this.visit = visit;
     }
@@ -38,7 +39,7 @@ final class OrderWalk<T> {
         again = false;
         if (!walking) {
             walking = true;
-            jobs.run(this::step);
+            time.inSlices(this::step);
         }
     }
 

@@ -33,7 +33,6 @@ final class RestingOrders {
     private final Routing routing;
     private final Time time;
     private final LongConsumer attend;
-    private final SlicedJobs jobs;
     private final Expiries expiries;
     private final Map<String, OnContract> contracts = new LinkedHashMap<>();
     private final Map<Long, Place> places = new HashMap<>();
@@ -52,19 +51,19 @@ final class RestingOrders {
 
         final NavigableSet<Place> freeSells = queue();
         final OrderWalk<Place> attendFree =
-                new OrderWalk<>(jobs, List.of(freeBuys, freeSells), RestingOrders.this::attend);
-        final OrderWalk<Place> attendAll = new OrderWalk<>(jobs, List.of(buys, sells), RestingOrders.this::attend);
+                new OrderWalk<>(time, List.of(freeBuys, freeSells), RestingOrders.this::attend);
+        final OrderWalk<Place> attendAll = new OrderWalk<>(time, List.of(buys, sells), RestingOrders.this::attend);
         /** Starts again at each change, so that new size is offered to the boldest orders first. */
-        final OrderWalk<Place> reviewFirst = new OrderWalk<>(jobs, List.of(buys, sells), RestingOrders.this::review);
+        final OrderWalk<Place> reviewFirst = new OrderWalk<>(time, List.of(buys, sells), RestingOrders.this::review);
         /** Runs to its end, so that a long queue's last orders get their turn however often the books change. */
-        final OrderWalk<Place> reviewAll = new OrderWalk<>(jobs, List.of(buys, sells), RestingOrders.this::review);
+        final OrderWalk<Place> reviewAll = new OrderWalk<>(time, List.of(buys, sells), RestingOrders.this::review);
 
         /** Those that never take, and must stay short of the other side. */
         final NavigableSet<Place> postedBuys = queue();
 
         final NavigableSet<Place> postedSells = queue();
         final OrderWalk<Place> guardPosted =
-                new OrderWalk<>(jobs, List.of(postedBuys, postedSells), RestingOrders.this::guard);
+                new OrderWalk<>(time, List.of(postedBuys, postedSells), RestingOrders.this::guard);
 
         final OwnSizes ownSizes;
         Time.Alarm round = Time.Alarm.NONE;
@@ -128,20 +127,13 @@ final class RestingOrders {
         }
     }
 
-    RestingOrders(
-            Proposals proposals,
-            Liquidity liquidity,
-            Routing routing,
-            Time time,
-            SlicedJobs jobs,
-            LongConsumer attend) {
+    RestingOrders(Proposals proposals, Liquidity liquidity, Routing routing, Time time, LongConsumer attend) {
         this.proposals = proposals;
         this.liquidity = liquidity;
         this.routing = routing;
         this.time = time;
         this.attend = attend;
-        this.jobs = jobs;
-        expiries = new Expiries(time, jobs, attend);
+        expiries = new Expiries(time, attend);
     }
 
     /** Follows an order as it is made, amended and finished. */

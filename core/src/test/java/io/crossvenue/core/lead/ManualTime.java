@@ -4,12 +4,14 @@ import io.crossvenue.core.Time;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 
 /** A clock that moves only when told. */
 final class ManualTime implements Time {
     static final long START_MICROS = 1_800_000_000_000_000L;
 
     private final TreeMap<Long, Deque<Runnable[]>> alarms = new TreeMap<>();
+    private SlicedJobs jobs = new SlicedJobs(this);
     private long nowNs;
     long skewMicros;
     int alarmsSet;
@@ -36,6 +38,11 @@ final class ManualTime implements Time {
         return () -> slot[0] = () -> {};
     }
 
+    @Override
+    public void inSlices(BooleanSupplier step) {
+        jobs.run(step);
+    }
+
     void advance(long millis, Runnable afterEach) {
         long end = nowNs + millis * MILLIS;
         while (!alarms.isEmpty() && alarms.firstKey() <= end) {
@@ -48,5 +55,6 @@ final class ManualTime implements Time {
 
     void dropAlarms() {
         alarms.clear();
+        jobs = new SlicedJobs(this);
     }
 }

@@ -18,6 +18,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -107,6 +108,11 @@ class HttpLineTest implements TraderLine.Listener {
 
     /** A loop whose timers fall due only when the test runs them. */
     private record HeldTimers(Loop real, BlockingQueue<Runnable> timers) implements Loop {
+        @Override
+        public void inSlices(BooleanSupplier step) {
+            real.inSlices(step);
+        }
+
         @Override
         public long nowNs() {
             return real.nowNs();

@@ -1,6 +1,7 @@
 package io.crossvenue.platform.real;
 
 import io.crossvenue.platform.Loop;
+import io.crossvenue.platform.TimeBudget;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
@@ -11,9 +12,27 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 
 /** A Netty event loop whose failures halt the process, where Netty would log them and go on. */
-record NettyLoop(RealHost host, EventLoop eventLoop) implements Loop {
+final class NettyLoop implements Loop {
+    private final RealHost host;
+    private final EventLoop eventLoop;
+    private final TimeBudget budget = new TimeBudget(this);
+
+    NettyLoop(RealHost host, EventLoop eventLoop) {
+        this.host = host;
+        this.eventLoop = eventLoop;
+    }
+
+    RealHost host() {
+        return host;
+    }
+
+    EventLoop eventLoop() {
+        return eventLoop;
+    }
+
     @Override
     public long nowNs() {
         return System.nanoTime();
@@ -42,6 +61,11 @@ record NettyLoop(RealHost host, EventLoop eventLoop) implements Loop {
             ignoreIfStopped(e);
             return () -> {};
         }
+    }
+
+    @Override
+    public void inSlices(BooleanSupplier step) {
+        budget.run(step);
     }
 
     Bootstrap newClient() {

@@ -10,6 +10,7 @@ import io.crossvenue.router.venues.PullReport;
 import io.crossvenue.router.venues.SessionPull;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -63,6 +64,11 @@ final class Pull implements Time {
     @Override
     public Alarm after(long delayNs, Runnable task) {
         return loop.schedule(delayNs, task)::cancel;
+    }
+
+    @Override
+    public void inSlices(BooleanSupplier step) {
+        loop.inSlices(step);
     }
 
     private SessionPull logOn(String cluster, int shard, RouterSettings.VenueEndpoint venue) {

@@ -23,6 +23,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -199,6 +200,11 @@ public final class LeaderTerm implements Leader.Listener, Time {
     @Override
     public Alarm after(long delayNs, Runnable task) {
         return loop.schedule(delayNs, whileLeading(task))::cancel;
+    }
+
+    @Override
+    public void inSlices(BooleanSupplier step) {
+        loop.inSlices(() -> !over && step.getAsBoolean());
     }
 
     private void flush() {

@@ -5,10 +5,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.BooleanSupplier;
 
-/**
- * Runs jobs that visit many orders a slice at a time, so that requests, reports and Raft get turns in between. A small
- * job runs at once. When the slice is used up, jobs take their steps in turn, so a large one holds up no other.
- */
+/** Stands in for a loop's time budget, which the core cannot see: 250 steps a millisecond, in turns. */
 final class SlicedJobs {
     static final int STEPS_PER_SLICE = 250;
 

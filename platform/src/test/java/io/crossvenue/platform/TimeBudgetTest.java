@@ -1,0 +1,97 @@
+package io.crossvenue.platform;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.Test;
+
+class TimeBudgetTest implements Loop {
+    private final TimeBudget budget = new TimeBudget(this);
+    private final Deque<Runnable> timers = new ArrayDeque<>();
+    private final List<String> steps = new ArrayList<>();
+    private long nowNs;
+
+    @Test
+    void aSmallJobRunsAtOnceAndSetsNoTimer() {
+        inSlices(job("a", 3, 1_000));
+
+        assertThat(steps).hasSize(3);
+        assertThat(timers).isEmpty();
+    }
+
+    @Test
+    void manyJobsTogetherTakeOneShareAndThenTakeTurns() {
+        inSlices(job("a", 10, TimeBudget.SHARE_NS / 4));
+        inSlices(job("b", 10, TimeBudget.SHARE_NS / 4));
+        assertThat(steps).containsExactly("a", "a", "a", "a");
+
+        steps.clear();
+        timers.remove().run();
+        assertThat(steps).containsExactly("a", "b", "a", "b");
+        assertThat(nowNs).isEqualTo(TimeBudget.PERIOD_NS + TimeBudget.SHARE_NS);
+    }
+
+    @Test
+    void jobsOfOneLongStepEachLetTheLoopReadBetweenThem() {
+        inSlices(job("a", 1, 3 * TimeBudget.PERIOD_NS));
+        inSlices(job("b", 1, 3 * TimeBudget.PERIOD_NS));
+        assertThat(steps).containsExactly("a");
+
+        timers.remove().run();
+        assertThat(steps).containsExactly("a", "b");
+    }
+
+    @Test
+    void stepsThatTakeNoTimeAreCounted() {
+        inSlices(job("a", 3 * TimeBudget.STEPS_MAX, 0));
+        assertThat(steps).hasSize(TimeBudget.STEPS_MAX);
+
+        while (!timers.isEmpty()) {
+            timers.remove().run();
+        }
+        assertThat(steps).hasSize(3 * TimeBudget.STEPS_MAX);
+    }
+
+    private BooleanSupplier job(String name, int count, long stepNs) {
+        int[] left = {count};
+        return () -> {
+            steps.add(name);
+            nowNs += stepNs;
+            return --left[0] > 0;
+        };
+    }
+
+    @Override
+    public long nowNs() {
+        return nowNs;
+    }
+
+    @Override
+    public long wallMicros() {
+        return 0;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        task.run();
+    }
+
+    @Override
+    public Timer schedule(long delayNs, Runnable task) {
+        long dueNs = nowNs + delayNs;
+        timers.add(() -> {
+            nowNs = dueNs;
+            task.run();
+        });
+        return () -> {};
+    }
+
+    @Override
+    public void inSlices(BooleanSupplier step) {
+        budget.run(step);
+    }
+}
