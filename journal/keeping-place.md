@@ -37,3 +37,20 @@ colleague's, and the loss was not.
 
 A second field for "what holds it up" would have left `reason: trader` on a cancel that waits for a halt. Every view prints
 `reason`, and "paused (trader)" reads as done, so the halt takes its place until the order ends.
+
+## Figures
+
+Simulated `desk-peak`, means. The newer side also has the other fixes of that day.
+
+| | p99, ms | `fillShare` | `orderFillShare` | `surplusCents` | `restingFillShare` |
+|---|--:|--:|--:|--:|--:|
+| 0.2.0, one router, 32 s, seeds 9201 to 9208 | 52.7 | 0.885 | 0.961 | 2.327 | 0.851 |
+| With these changes | 52.8 | 0.889 | 0.964 | 2.335 | 0.843 |
+| 0.2.0, as shipped, seeds 9101 to 9103 | 53.0 | 0.896 | 0.970 | 2.394 | 0.844 |
+| With these changes | 53.7 | 0.891 | 0.970 | 2.385 | 0.839 |
+
+`fillShare` and surplus move both ways. `restingFillShare` is lower in both sets, by two standard errors in the larger. The
+longer reservation may be the cause, since it holds colleagues back; that was not tested.
+
+`BaselineTest` wants splitting to save 5% more than one venue, over 8 seeds. Over 48 the ratio was 1.071 before this change and
+1.073 after. Its blocks of 8 ran from 1.02 to 1.15, and the first block went from 1.031 to 1.056, so any change of schedule can tip it.
