@@ -278,6 +278,17 @@ public final class Cluster {
         return this;
     }
 
+    /** Lets the heartbeats' allowance come down to what a calm network needs. */
+    Cluster settled() {
+        world.runFor(Duration.ofSeconds(35));
+        return this;
+    }
+
+    /** Blocks the thread of the router's first shard, as a backlog would. Its other threads run on. */
+    void stallShard(int router, Duration time) {
+        ledger(router).onLoop(() -> world.block(time));
+    }
+
     private boolean isReady(Run process) {
         return !process.ledgers.isEmpty()
                 && process.ledgers.entrySet().stream()

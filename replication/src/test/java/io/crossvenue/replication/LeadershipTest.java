@@ -57,10 +57,10 @@ class LeadershipTest {
     }
 
     @Test
-    void shortPausesOfTheLeaderAndLongOnesOfAFollowerCauseNoElection() {
+    void shortStallsOfTheLeaderAndLongPausesOfAFollowerCauseNoElection() {
         Cluster cluster = Cluster.running(3).warm();
         for (int round = 0; round < 20; round++) {
-            cluster.host(cluster.leader()).pauseFor(Duration.ofMillis(120));
+            cluster.stallShard(cluster.leader(), Duration.ofMillis(120));
             cluster.commit(20).host(cluster.follower(1 + round % 2)).pauseFor(Duration.ofSeconds(3));
             cluster.commit(20).world.runFor(Duration.ofMillis(3517));
         }
@@ -112,6 +112,15 @@ class LeadershipTest {
         cluster.world.runFor(Duration.ofMillis(11));
 
         assertThat(leader.count).isEqualTo(before + 2);
+    }
+
+    @Test
+    void followersApplyAnEntryWithoutWaitingForTheNextOrForAHeartbeat() {
+        Cluster cluster = Cluster.running(3).awaitReady();
+        for (int entry = 0; entry < 10; entry++) {
+            cluster.commit(1).world.runFor(Duration.ofMillis(1));
+            assertThat(cluster.ledger(cluster.follower(1)).count).isEqualTo(51 + entry);
+        }
     }
 
     @Test

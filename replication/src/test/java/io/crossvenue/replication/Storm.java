@@ -152,7 +152,13 @@ final class Storm {
             case 3 -> host.atStep((at, peer) -> at == step, random.nextInt(10), host::kill);
             case 4 -> host.atStep((at, peer) -> at == step, random.nextInt(10), () -> powerOff(router));
             case 5 -> during(host::pause, host::resume);
-            case 6 -> cut(machine, machines.get(random.nextInt(machines.size())));
+            case 6 -> {
+                if (random.nextBoolean()) {
+                    cut(machine, machines.get(random.nextInt(machines.size())));
+                } else {
+                    leaveOnlyLinksOf(machines.get(random.nextInt(machines.size())));
+                }
+            }
             case 7 -> isolate(machine);
             case 8 ->
                 during(() -> machine.disk().setFull(true), () -> machine.disk().setFull(false));
@@ -295,6 +301,18 @@ final class Storm {
     private boolean isWholeAgain(int router) {
         threats.removeIf(threat -> !threat.lasts.getAsBoolean());
         return cluster.hasRecovered(router) && threats.stream().noneMatch(threat -> threat.router == router);
+    }
+
+    /** The hub first falls behind, so it can win only with another's log. */
+    private void leaveOnlyLinksOf(Machine hub) {
+        machines.forEach(other -> partition(hub, other, other == hub ? 0 : 60));
+        world.runFor(Duration.ofMillis(random.nextInt(50)));
+        int millis = random.nextInt(3000);
+        for (Machine one : machines) {
+            machines.stream()
+                    .filter(other -> one != hub && other != hub && other != one)
+                    .forEach(other -> partition(one, other, millis));
+        }
     }
 
     private void isolate(Machine machine) {

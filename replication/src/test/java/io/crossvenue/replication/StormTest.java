@@ -25,6 +25,8 @@ class StormTest {
                     ReplicationEvent.RECOVERED_PEER_LOG,
                     ReplicationEvent.SNAPSHOT_FETCHED,
                     ReplicationEvent.FOLLOWER_REWOUND,
+                    ReplicationEvent.LOG_RELAYED,
+                    ReplicationEvent.LEADER_PROCESS_SILENT,
                     ReplicationEvent.PEER_MOVED,
                     ReplicationEvent.DISK_FAILED,
                     ReplicationEvent.HANDED_OVER)

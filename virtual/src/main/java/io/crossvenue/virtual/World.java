@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -70,6 +71,11 @@ public final class World {
     /** Runs a task of the driver's, outside every process. */
     public Loop.Timer schedule(long delayNs, Runnable task) {
         return at(nowNs() + Math.max(0, delayNs), null, task);
+    }
+
+    /** Keeps the thread whose task is running busy for this long. Its process's other threads run on. */
+    public void block(Duration time) {
+        Objects.requireNonNull(running, "no task is running").block(time.toNanos());
     }
 
     public void runFor(Duration time) {

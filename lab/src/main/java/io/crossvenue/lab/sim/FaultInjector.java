@@ -84,6 +84,8 @@ final class FaultInjector {
             case MAJORITY_KILLED -> () -> killMajority(shard);
             case ISOLATED -> () -> strike(kind, victim.get(), cluster::isolate);
             case ONE_WAY_PARTITION -> () -> strike(kind, victim.get(), this::cutOneWay);
+            case LINK_CUT -> () -> strike(kind, victim.get(), router -> cluster.cutFrom(router, List.of(someone)));
+            case ONLY_ONE_REACHES_ALL -> () -> strike(kind, someone, this::cutAllButLinksOf);
             case CUT_FROM_A_VENUE ->
                 () -> strike(kind, victim.get(), router -> cutAnyWay(router.machine(), any(cluster.venues.machines())));
             case SKEWED_CLOCK ->
@@ -183,6 +185,15 @@ final class FaultInjector {
                 other -> deaf
                         ? cluster.cut(other.machine(), router.machine())
                         : cluster.cut(router.machine(), other.machine()));
+    }
+
+    /** The only router that can win an election is cut off for a moment first, so that its log is not the newest. */
+    private Runnable cutAllButLinksOf(SimRouter hub) {
+        List<SimRouter> others =
+                cluster.routers.stream().filter(router -> router != hub).toList();
+        Runnable lagEnds = cluster.isolate(hub);
+        world.schedule(between(1, 100), lagEnds);
+        return SimCluster.each(others, router -> cluster.cutFrom(router, others));
     }
 
     private Runnable cutAnyWay(Machine one, Machine other) {

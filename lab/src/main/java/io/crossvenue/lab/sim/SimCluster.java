@@ -120,7 +120,7 @@ final class SimCluster implements Timetable.Stage {
         return cutFrom(router, routers);
     }
 
-    private Runnable cutFrom(SimRouter router, List<SimRouter> others) {
+    Runnable cutFrom(SimRouter router, List<SimRouter> others) {
         return each(
                 others.stream().filter(other -> other != router).toList(),
                 other -> partition(router.machine(), other.machine()));

@@ -42,7 +42,7 @@ class SimulationTest {
             do: kill, target: 0, forSec: 1, disk: old          | ReplicationEvent.DISK_BEHIND_WITNESS
             do: kill, target: [0, 1], forSec: 1                | ReplicationEvent.REJOINED_ON_WITNESS
             do: venueIsolate, target: leader, forSec: 2        | RouterEvent.FEED_SILENT
-            do: pause, target: leader, forSec: 2               | ReplicationEvent.LEADER_SILENT
+            do: pause, target: leader, forSec: 2               | ReplicationEvent.LEADER_PROCESS_SILENT
             do: stop, target: leader, forSec: 2                | ReplicationEvent.REJOINED_ON_WITNESS
             do: stop, target: all, forSec: 0.1                 | ReplicationEvent.REJOINED_ON_WITNESS
             do: cut, target: leader, from: follower, forSec: 3 | ReplicationEvent.LINK_SILENT

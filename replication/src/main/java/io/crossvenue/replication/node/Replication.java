@@ -18,6 +18,7 @@ import io.crossvenue.replication.log.LogFormat;
 import io.crossvenue.replication.log.ReplicaCopy;
 import io.crossvenue.replication.log.Snapshot;
 import io.crossvenue.replication.log.Witness;
+import io.crossvenue.replication.peer.Heartbeats;
 import io.crossvenue.replication.peer.Identity;
 import io.crossvenue.replication.peer.PeerPort;
 import io.crossvenue.replication.peer.Peers;
@@ -86,6 +87,8 @@ public final class Replication implements AutoCloseable {
                             this::identify,
                             () -> LOG.warn(
                                     "{} is empty. Asking the other routers for the cluster's identity", dataDir));
+            new Heartbeats(host.newLoop("heartbeats"), options.electionTimeout(), this::processSilent)
+                    .start(port, membership);
             port.open();
         } catch (RuntimeException e) {
             folder.close();
@@ -184,6 +187,10 @@ public final class Replication implements AutoCloseable {
     public void close() {
         replicas.forEach(ShardReplica::close);
         folder.close();
+    }
+
+    private void processSilent(int router, long forNs) {
+        replicas.forEach(replica -> replica.processSilent(router, forNs));
     }
 
     private void write(Identity identity) {

@@ -64,6 +64,15 @@ final class ShardReplica implements Replica, AutoCloseable {
         load();
     }
 
+    /** Any thread may call it. */
+    void processSilent(int router, long forNs) {
+        group.loop().execute(() -> {
+            if (raft != null) {
+                raft.processSilent(router, forNs);
+            }
+        });
+    }
+
     private void load() {
         diskWorker.get(
                 () -> new Found(folder.load(() -> group.count(ReplicationEvent.TORN_TAIL_CUT)), witness.read()),

@@ -34,10 +34,15 @@ final class ElectionTimeouts {
                 * (ageNs < unrestUntilNs ? UNREST_FACTOR : ageNs < coldUntilNs ? COLD_FACTOR : 1);
     }
 
+    /** Whether leaders have lately fallen one after another, so that haste would only add to it. */
+    boolean isUnrest() {
+        return ageNs() < unrestUntilNs;
+    }
+
     void leaderFound(int inTerm) {
         long ageNs = ageNs();
-        coldUntilNs = Math.max(coldUntilNs, ageNs + COLD_LEADER_TIMEOUTS * group.timeoutNs());
         if (inTerm > term) {
+            coldUntilNs = Math.max(coldUntilNs, ageNs + COLD_LEADER_TIMEOUTS * group.timeoutNs());
             term = inTerm;
             if (ageNs < shortUntilNs) {
                 unrestUntilNs = ageNs + UNREST_TIMEOUTS * group.timeoutNs();

@@ -4,6 +4,10 @@ import io.crossvenue.platform.Loop;
 import io.crossvenue.replication.ReplicaGroup;
 import io.crossvenue.replication.ReplicationEvent;
 import io.crossvenue.replication.log.DurableLog;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,14 +28,34 @@ final class Elections {
     private final Runnable settle;
     private final RandomGenerator random;
     private final ElectionTimeouts timeouts;
+    private final LogRelay relay;
+
+    /** Pre-votes that were refused only because this replica still trusted its leader, with their times. */
+    private final Map<Integer, Early> early = new TreeMap<>();
+
+    /** Each gets one chance in a term, since a replica that reaches this one need not reach a majority. */
+    private final Set<Integer> gaveWayTo = new HashSet<>();
+
     private Loop.Timer turn = () -> {};
     private int knownLeader = -1;
     private int knownTerm;
     private int failedTerms;
     private int silentBeats;
+    private long heardLeaderAtNs;
+    private int lostLeader = -1;
+    private int canvasses;
+
+    private record Early(ReplicaMessage.RequestVote request, long atNs) {}
 
     /** @param settle to be run after a timer has moved the node */
-    Elections(ReplicaGroup group, MicroRaftNode node, ReplicaLinks links, DurableLog log, Runnable settle) {
+    Elections(
+            ReplicaGroup group,
+            MicroRaftNode node,
+            ReplicaLinks links,
+            DurableLog log,
+            LogRelay relay,
+            Runnable settle) {
+        this.relay = relay;
         this.group = group;
         this.node = node;
         this.links = links;
@@ -58,6 +82,19 @@ final class Elections {
 
     void heardLeader() {
         silentBeats = 0;
+        heardLeaderAtNs = group.loop().nowNs();
+    }
+
+    /** Whether it has asked for pre-votes for a whole timeout, in vain. */
+    boolean isStalled() {
+        return canvasses > ReplicaGroup.BEATS_IN_TIMEOUT;
+    }
+
+    /** The router's whole process has gone silent. That is ignored if this loop has heard from it more lately. */
+    void processSilent(int router, long forNs) {
+        if (router == knownLeader && group.loop().nowNs() - heardLeaderAtNs >= forNs && !timeouts.isUnrest()) {
+            loseLeader(ReplicationEvent.LEADER_PROCESS_SILENT, "has sent no heartbeat");
+        }
     }
 
     void beat() {
@@ -79,6 +116,9 @@ final class Elections {
         }
         knownLeader = node.leader();
         knownTerm = node.term();
+        lostLeader = -1;
+        canvasses = 0;
+        gaveWayTo.clear();
         if (knownLeader >= 0) {
             LOG.info("Shard {}: router {} leads in term {}", group.shard(), knownLeader, knownTerm);
             turn.cancel();
@@ -92,37 +132,71 @@ final class Elections {
         }
     }
 
-    /** Sees a preVote request before the node does. Returns false if the node must not answer it. */
-    boolean admits(int from, ReplicaMessage.RequestVote request) {
-        if (knownLeader >= 0 || request.term() <= node.term() || node.last().isAfter(request.last())) {
+    /** Has the node answer a request for a pre-vote, unless this replica has the better claim. */
+    void asked(int from, ReplicaMessage.RequestVote request) {
+        if (knownLeader >= 0) {
+            early.put(from, new Early(request, group.loop().nowNs()));
+        } else if (request.term() > node.term() && !weigh(from, request)) {
+            return;
+        }
+        node.handle(from, request);
+    }
+
+    /** Returns false if the request gets no answer. */
+    private boolean weigh(int from, ReplicaMessage.RequestVote request) {
+        if (node.last().isAfter(request.last())) {
+            if (lostLeader >= 0 && canvasses == 0 && gaveWayTo.isEmpty()) {
+                // The asker cannot win, so its turn need not be waited out.
+                standIn(Math.max(0, turnOf(group.self()) - turnOf(from) - 1) * turnNs());
+                lostLeader = -1;
+            }
             return true;
         }
         boolean tied = request.last().equals(node.last()) && request.term() == node.term() + 1;
-        if (tied && node.isCanvassing() && group.rank() < group.rankOf(from)) {
+        if (tied && node.isCanvassing() && !isStalled() && group.rank() < group.rankOf(from)) {
             node.canvass(); // Asks again, now that the other is ready to listen.
             return false;
         }
-        if (node.isCanvassing()) {
-            node.standDown(node.term());
+        if (gaveWayTo.add(from)) {
+            if (node.isCanvassing()) {
+                node.standDown(node.term());
+            }
+            standIn(patienceNs());
         }
-        standIn(patienceNs());
         return true;
     }
 
-    /** MicroRaft ignores the term of a refused preVote. If only the stale replica can win, no one ever would. */
-    void refused(ReplicaMessage.Vote vote) {
+    /** Hears a refused pre-vote. MicroRaft ignores its term: if only the stale replica can win, no one ever would. */
+    void refused(int from, ReplicaMessage.Vote vote) {
         if (knownLeader < 0 && vote.term() > node.term() + 1) {
             node.standDown(vote.term());
+        } else if (knownLeader < 0 && isStalled()) {
+            relay.ask(from);
         }
     }
 
     private void loseLeader(ReplicationEvent event, String how) {
-        LOG.warn("Shard {}: its leader, router {}, {}", group.shard(), knownLeader, how);
-        group.count(event);
-        int turnsBefore = group.rank() - (group.rankOf(knownLeader) < group.rank() ? 1 : 0);
+        lostLeader = knownLeader;
         knownLeader = -1;
         node.standDown(node.term());
-        standIn(turnsBefore * group.timeoutNs() / TURNS_IN_TIMEOUT);
+        standIn(turnOf(group.self()) * turnNs());
+        LOG.warn("Shard {}: its leader, router {}, {}", group.shard(), lostLeader, how);
+        group.count(event);
+        // Followers notice a few milliseconds apart. The first need not wait a beat to ask again.
+        for (Map.Entry<Integer, Early> each : early.entrySet()) {
+            if (group.loop().nowNs() - each.getValue().atNs <= group.beatNs()) {
+                asked(each.getKey(), each.getValue().request);
+            }
+        }
+        early.clear();
+    }
+
+    private int turnOf(int router) {
+        return group.rankOf(router) - (group.rankOf(lostLeader) < group.rankOf(router) ? 1 : 0);
+    }
+
+    private long turnNs() {
+        return group.timeoutNs() / TURNS_IN_TIMEOUT;
     }
 
     private void standIn(long delayNs) {
@@ -133,7 +207,11 @@ final class Elections {
     /** A preVote costs nothing, so it is repeated every beat. */
     private void stand() {
         standIn(group.beatNs());
-        if (links.reachesMajority() && log.isDurable()) {
+        if (!links.reachesMajority() && node.isCanvassing()) {
+            canvasses = 0;
+            node.standDown(node.term());
+        } else if (links.reachesMajority() && log.isDurable()) {
+            canvasses++;
             if (node.isCandidate()) {
                 node.standDown(node.term());
             }

@@ -5,7 +5,6 @@ import io.crossvenue.replication.ReplicationEvent;
 import io.crossvenue.replication.log.Position;
 import io.crossvenue.replication.log.RaftEntry;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 
@@ -29,6 +28,7 @@ final class FollowerReplicator {
     private boolean probing;
     private long flow = 1;
     private long queryRoundSent;
+    private long commitIndexSent;
     private int silentBeats;
 
     private record Sent(long lastIndex, int bytes) {}
@@ -84,6 +84,17 @@ final class FollowerReplicator {
         if (queryRoundSent < node.queryRound()) {
             heartbeat();
         }
+        tellCommit();
+    }
+
+    /** A follower shows traders what it has applied, so it does not wait for the next entry to hear of a commit. */
+    private void tellCommit() {
+        long index = Math.min(node.commitIndex(), nextIndex - 1);
+        Position committed = probing || index <= commitIndexSent ? null : node.positionAt(index);
+        if (committed != null) {
+            commitIndexSent = index;
+            links.send(follower, new ReplicaMessage.Committed(committed));
+        }
     }
 
     void answered(ReplicaMessage.Appended answer) {
@@ -123,19 +134,16 @@ final class FollowerReplicator {
     }
 
     private void sendEntries(Position base) {
-        List<RaftEntry> entries = new ArrayList<>();
-        int bytes = 0;
-        for (long last = node.last().index(); nextIndex <= last && bytes < MESSAGE_BYTES; nextIndex++) {
-            RaftEntry entry = node.entryAt(nextIndex);
-            entries.add(entry);
-            bytes += entry.encodedBytes();
-        }
+        List<RaftEntry> entries = node.entriesAfter(base.index(), MESSAGE_BYTES);
+        int bytes = RaftEntry.encodedBytes(entries);
+        nextIndex += entries.size();
         unanswered.add(new Sent(nextIndex - 1, bytes));
         unansweredBytes += bytes;
         send(base, entries);
     }
 
     private void send(Position base, List<RaftEntry> entries) {
+        commitIndexSent = Math.min(node.commitIndex(), base.index() + entries.size());
         links.send(
                 follower,
                 new ReplicaMessage.Append(node.term(), base, node.commitIndex(), node.queryRound(), flow, entries));

@@ -8,8 +8,10 @@ import io.crossvenue.replication.log.Position;
 import io.crossvenue.replication.log.RaftEntry;
 import io.crossvenue.replication.raft.ReplicaMessage.Append;
 import io.crossvenue.replication.raft.ReplicaMessage.Appended;
+import io.crossvenue.replication.raft.ReplicaMessage.Committed;
 import io.crossvenue.replication.raft.ReplicaMessage.Greeting;
 import io.crossvenue.replication.raft.ReplicaMessage.Known;
+import io.crossvenue.replication.raft.ReplicaMessage.LogTail;
 import io.crossvenue.replication.raft.ReplicaMessage.Mismatch;
 import io.crossvenue.replication.raft.ReplicaMessage.Offer;
 import io.crossvenue.replication.raft.ReplicaMessage.Reclaim;
@@ -17,6 +19,7 @@ import io.crossvenue.replication.raft.ReplicaMessage.RequestVote;
 import io.crossvenue.replication.raft.ReplicaMessage.TakeOver;
 import io.crossvenue.replication.raft.ReplicaMessage.Vote;
 import io.crossvenue.replication.raft.ReplicaMessage.VoteKind;
+import io.crossvenue.replication.raft.ReplicaMessage.WantLog;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.stream.Stream;
@@ -33,6 +36,9 @@ final class MessageCodec {
     private static final byte OFFER = 8;
     private static final byte RECLAIM = 9;
     private static final byte KNOWN = 10;
+    private static final byte COMMITTED = 11;
+    private static final byte WANT_LOG = 12;
+    private static final byte LOG_TAIL = 13;
     /** An append's fields before its entries. No other message is longer. */
     private static final int FIXED_BYTES = 1 + Integer.BYTES + Position.BYTES + 3 * Long.BYTES;
 
@@ -41,7 +47,9 @@ final class MessageCodec {
     private MessageCodec() {}
 
     static byte[] encode(ReplicaMessage message) {
-        int entryBytes = message instanceof Append append ? RaftEntry.encodedBytes(append.entries()) : 0;
+        int entryBytes = message instanceof Append append
+                ? RaftEntry.encodedBytes(append.entries())
+                : message instanceof LogTail tail ? RaftEntry.encodedBytes(tail.entries()) : 0;
         int knownBytes = message instanceof Known known
                 ? known.generations().size() * Long.BYTES + known.doubts().encodedBytes()
                 : 0;
@@ -62,6 +70,14 @@ final class MessageCodec {
                     .putLong(m.index())
                     .putLong(m.query())
                     .putLong(m.flow());
+        } else if (message instanceof Committed m) {
+            m.position().write(to.put(COMMITTED));
+        } else if (message instanceof WantLog m) {
+            m.last().write(to.put(WANT_LOG));
+            to.putLong(m.commitIndex());
+        } else if (message instanceof LogTail m) {
+            m.base().write(to.put(LOG_TAIL));
+            RaftEntry.writeAll(to.putLong(m.commitIndex()), m.entries());
         } else if (message instanceof Mismatch m) {
             to.put(MISMATCH)
                     .putInt(m.term())
@@ -109,6 +125,12 @@ final class MessageCodec {
                 new RequestVote(BinaryFields.oneOf(from, VOTE_KINDS), BinaryFields.natural(from), Position.read(from));
             case VOTE -> new Vote(BinaryFields.flag(from), BinaryFields.natural(from), BinaryFields.flag(from));
             case TAKE_OVER -> new TakeOver(BinaryFields.natural(from), Position.read(from));
+            case COMMITTED -> new Committed(Position.read(from));
+            case WANT_LOG -> new WantLog(Position.read(from), BinaryFields.naturalLong(from));
+            case LOG_TAIL -> {
+                Position base = Position.read(from);
+                yield new LogTail(base, BinaryFields.naturalLong(from), RaftEntry.readAll(from, base.term()));
+            }
             case OFFER -> new Offer(Position.read(from));
             case GREETING -> new Greeting(BinaryFields.naturalLong(from), BinaryFields.naturalLong(from));
             case RECLAIM -> new Reclaim();

@@ -15,11 +15,13 @@ import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.LeaderState;
 import io.microraft.impl.state.RaftState;
 import io.microraft.model.log.BaseLogEntry;
+import io.microraft.model.log.LogEntry;
 import io.microraft.model.log.RaftGroupMembersView;
 import io.microraft.model.log.SnapshotEntry;
 import io.microraft.model.message.RaftMessage;
 import io.microraft.persistence.RestoredRaftState;
 import io.microraft.transport.Transport;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
@@ -99,6 +101,11 @@ final class MicroRaftNode {
         return state.role() == RaftRole.CANDIDATE;
     }
 
+    /** Whether it follows no one and is no candidate. */
+    boolean isAdrift() {
+        return leader() < 0 && !isCandidate();
+    }
+
     boolean isCanvassing() {
         return state.preCandidateState() != null;
     }
@@ -124,8 +131,51 @@ final class MicroRaftNode {
         return index == state.log().snapshotIndex() ? snapshot() : null;
     }
 
-    RaftEntry entryAt(long index) {
-        return (RaftEntry) state.log().getLogEntry(index).getOperation();
+    boolean holds(Position position) {
+        return position.equals(positionAt(position.index()));
+    }
+
+    /** The entries after the index, up to the one that reaches this many bytes. */
+    List<RaftEntry> entriesAfter(long index, int bytesMax) {
+        List<RaftEntry> entries = new ArrayList<>();
+        long lastIndex = state.log().lastLogOrSnapshotIndex();
+        for (long next = index + 1, bytes = 0; next <= lastIndex && bytes < bytesMax; next++) {
+            RaftEntry entry = (RaftEntry) state.log().getLogEntry(next).getOperation();
+            entries.add(entry);
+            bytes += entry.encodedBytes();
+        }
+        return entries;
+    }
+
+    /**
+     * Takes part of another replica's log in place of whatever differs from it. Returns false if nothing was taken.
+     *
+     * @param entries must end after this log does
+     */
+    boolean adopt(Position base, List<RaftEntry> entries, long commitIndex) {
+        if (!holds(base)) {
+            return false;
+        }
+        List<LogEntry> numbered = MicroRaftTranslator.logEntries(base, entries);
+        int shared = 0;
+        while (holds(positionOf(numbered.get(shared)))) {
+            shared++;
+        }
+        long firstIndex = numbered.get(shared).getIndex();
+        // Half of the room is taken at most, so that it can still open a term of its own.
+        int end = Math.min(numbered.size(), shared + state.log().availableCapacity() / 2);
+        if (firstIndex <= commitIndex()
+                || end == shared
+                || !positionOf(numbered.get(end - 1)).isAfter(last())) {
+            return false;
+        }
+        standDown(numbered.get(end - 1).getTerm());
+        if (firstIndex <= last().index()) {
+            state.log().truncateEntriesFrom(firstIndex);
+        }
+        state.log().appendEntries(numbered.subList(shared, end));
+        commitUpTo(Math.min(commitIndex, last().index()));
+        return true;
     }
 
     /** Returns false if the log has no room. */

@@ -28,6 +28,7 @@ public final class RaftReplica {
     private final ReplicaLinks links;
     private final RaftSender raftSender;
     private final MicroRaftNode node;
+    private final LogRelay relay;
     private final Elections elections;
     private final PreferredLeader preferredLeader;
     private @Nullable Leadership leadership;
@@ -55,7 +56,8 @@ public final class RaftReplica {
         links = new ReplicaLinks(group, log, new Inputs());
         raftSender = new RaftSender(log, links);
         node = new MicroRaftNode(group, restored, log, applier, raftSender::add);
-        elections = new Elections(group, node, links, log, this::settle);
+        relay = new LogRelay(group, node, links, snapshots);
+        elections = new Elections(group, node, links, log, relay, this::settle);
         preferredLeader = new PreferredLeader(group);
     }
 
@@ -81,6 +83,12 @@ public final class RaftReplica {
         snapshots.stop();
         node.standDown(node.term());
         followRole();
+    }
+
+    /** The router's process has sent no heartbeat for too long, and nothing else for this long at least. */
+    public void processSilent(int router, long forNs) {
+        elections.processSilent(router, forNs);
+        settle();
     }
 
     public void stepDown(long term) {
@@ -139,7 +147,12 @@ public final class RaftReplica {
             List<Integer> missing = group.others().stream()
                     .filter(router -> !links.isLinked(router))
                     .toList();
-            return links.reachesMajority() ? "an election" : "a majority; there is no link to " + port.explain(missing);
+            if (!links.reachesMajority()) {
+                return "a majority; there is no link to " + port.explain(missing);
+            }
+            return elections.isStalled() && !missing.isEmpty()
+                    ? "a leader that it can reach; there is no link to " + port.explain(missing)
+                    : "an election";
         } else if (node.leads()) {
             return leadership != null && leadership.isServing() ? "" : "a majority to sync the first entry of its term";
         } else if (snapshots.isFetching()) {
@@ -294,8 +307,16 @@ public final class RaftReplica {
         public void received(int router, ReplicaMessage message) {
             if (message instanceof ReplicaMessage.Append append) {
                 follow(router, append);
+            } else if (message instanceof ReplicaMessage.Committed committed) {
+                if (router == node.leader()) {
+                    node.commitIfHeld(committed.position());
+                }
+            } else if (message instanceof ReplicaMessage.WantLog request) {
+                relay.answer(router, request);
+            } else if (message instanceof ReplicaMessage.LogTail tail) {
+                relay.take(tail);
             } else if (message instanceof ReplicaMessage.Offer offer) {
-                if (router == node.leader() && !node.commitIfHeld(offer.snapshot())) {
+                if ((router == node.leader() || node.isAdrift()) && !node.commitIfHeld(offer.snapshot())) {
                     snapshots.fetch(router, RaftReplica.this::install);
                 }
             } else if (hasSpentVote(router, message)) {
@@ -303,10 +324,11 @@ public final class RaftReplica {
             } else if (message instanceof ReplicaMessage.Reclaim) {
                 ifLeading(leading -> leading.handOver(follower -> follower == router));
             } else if (message instanceof ReplicaMessage.Vote vote && vote.preVote() && !vote.granted()) {
-                elections.refused(vote);
-            } else if (!(message instanceof ReplicaMessage.RequestVote request
-                            && request.kind() == ReplicaMessage.VoteKind.PRE_VOTE)
-                    || elections.admits(router, request)) {
+                elections.refused(router, vote);
+            } else if (message instanceof ReplicaMessage.RequestVote request
+                    && request.kind() == ReplicaMessage.VoteKind.PRE_VOTE) {
+                elections.asked(router, request);
+            } else {
                 node.handle(router, message);
                 ifLeading(leading -> leading.received(router, message));
             }

@@ -25,6 +25,15 @@ sealed interface ReplicaMessage {
     /** The follower lacks the base, and wants the entries from {@code nextIndex} on. */
     record Mismatch(int term, long nextIndex, long query, long flow) implements ReplicaMessage {}
 
+    /** The leader has committed up to here, and has no entries to say so with. It is not answered. */
+    record Committed(Position position) implements ReplicaMessage {}
+
+    /** A replica that cannot get elected asks for a newer log than its own. */
+    record WantLog(Position last, long commitIndex) implements ReplicaMessage {}
+
+    /** Some or all of that log, from a replica that does not lead. */
+    record LogTail(Position base, long commitIndex, List<RaftEntry> entries) implements ReplicaMessage {}
+
     /** Asks for a vote. */
     record RequestVote(VoteKind kind, int term, Position last) implements ReplicaMessage {}
 
@@ -34,7 +43,7 @@ sealed interface ReplicaMessage {
     /** The leader asks a follower whose log ends here to stand at once. */
     record TakeOver(int term, Position last) implements ReplicaMessage {}
 
-    /** The leader no longer has the entries that the follower needs, but has a snapshot to fetch. */
+    /** The sender no longer has the entries that the receiver needs, but has a snapshot to fetch. */
     record Offer(Position snapshot) implements ReplicaMessage {}
 
     /** The replica that should lead the shard is back, and asks to. */

@@ -29,6 +29,9 @@ class MessageCodecTest {
                 new ReplicaMessage.Vote(true, 6, false),
                 new ReplicaMessage.TakeOver(5, position),
                 new ReplicaMessage.Offer(position),
+                new ReplicaMessage.Committed(position),
+                new ReplicaMessage.WantLog(position, 60),
+                new ReplicaMessage.LogTail(position, 69, List.of(new RaftEntry(4, new byte[] {1, 2}))),
                 new ReplicaMessage.Known(
                         List.of(7L, 8L, 9L), Doubts.of(new HistoryDoubt(HistoryDoubt.Kind.LOSS, 5, "lost"))),
                 new ReplicaMessage.Reclaim());

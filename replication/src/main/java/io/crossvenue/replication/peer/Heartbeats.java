@@ -1,0 +1,119 @@
+package io.crossvenue.replication.peer;
+
+import io.crossvenue.platform.Loop;
+import io.crossvenue.replication.Membership;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Heartbeats between the processes that share a shard, on a thread that does nothing else. A busy shard does not delay
+ * them, so their silence can be judged much sooner than a leader's. It leads only to a pre-vote, and so has no part in
+ * safety.
+ */
+public final class Heartbeats {
+    private static final String SERVICE = "replication/heartbeat";
+    private static final int BEATS_IN_TIMEOUT = 20;
+    private static final byte[] BEAT = {0};
+
+    private final Loop loop;
+    private final long timeoutNs;
+    private final Map<Integer, End> ends = new TreeMap<>();
+    private final Listener listener;
+
+    /** Called on the heartbeats' thread. */
+    public interface Listener {
+        /**
+         * The router has been silent for too long. This is repeated with each beat for one election timeout, since what
+         * it sent earlier may still be waiting on other threads. Whoever has heard from it within a beat should wait.
+         */
+        void silent(int router, long beatNs);
+    }
+
+    public Heartbeats(Loop loop, Duration electionTimeout, Listener listener) {
+        this.listener = listener;
+        this.loop = loop;
+        this.timeoutNs = electionTimeout.toNanos();
+    }
+
+    /** Of each pair, the lower number dials. */
+    public void start(Peers peers, Membership membership) {
+        List<Integer> partners = IntStream.range(0, membership.shards())
+                .filter(membership::holds)
+                .mapToObj(membership::replicasOf)
+                .flatMap(List::stream)
+                .filter(router -> router != membership.self())
+                .distinct()
+                .toList();
+        if (!partners.isEmpty()) {
+            peers.serve(SERVICE, loop, End::new);
+            loop.execute(() -> {
+                partners.stream()
+                        .filter(router -> router > membership.self())
+                        .forEach(router -> peers.keepLinked(router, SERVICE, loop, new End()));
+                beat();
+            });
+        }
+    }
+
+    private long beatNs() {
+        return timeoutNs / BEATS_IN_TIMEOUT;
+    }
+
+    private void beat() {
+        loop.schedule(beatNs(), this::beat);
+        for (End end : ends.values()) {
+            end.beat();
+        }
+    }
+
+    /** It goes on judging after its link has closed, until another link to that router opens. */
+    private final class End implements Link.Handler {
+        private @Nullable Link link;
+        private Silence silence = new Silence(beatNs(), timeoutNs, loop.nowNs());
+        private int router;
+
+        @Override
+        public void opened(Link opened) {
+            link = opened;
+            router = opened.router();
+            silence = new Silence(beatNs(), timeoutNs, loop.nowNs());
+            End earlier = ends.put(router, this);
+            if (earlier != null && earlier != this && earlier.link != null) {
+                earlier.link.close();
+            }
+        }
+
+        @Override
+        public void received(byte[] frame) {
+            silence.heard(loop.nowNs());
+        }
+
+        @Override
+        public void closed() {
+            link = null;
+        }
+
+        void beat() {
+            if (link != null) {
+                link.send(BEAT);
+                link.flush();
+            }
+            long leftNs = judge();
+            if (leftNs > 0 && leftNs < beatNs()) {
+                loop.schedule(leftNs, this::judge);
+            }
+        }
+
+        private long judge() {
+            long leftNs = silence.leftNs(loop.nowNs());
+            if (leftNs <= 0 && leftNs > -timeoutNs) {
+                listener.silent(router, beatNs());
+            }
+            return leftNs;
+        }
+    }
+}

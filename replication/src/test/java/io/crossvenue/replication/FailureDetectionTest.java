@@ -1,0 +1,114 @@
+package io.crossvenue.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossvenue.virtual.Conditions;
+import io.crossvenue.virtual.Delay;
+import java.time.Duration;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** All times here are the simulator's. */
+class FailureDetectionTest {
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void aLeaderThatLosesPowerIsReplacedWithinFiftyMilliseconds(int routers) {
+        for (int seed = 0; seed < 8; seed++) {
+            Cluster cluster = new Cluster(seed, routers, 1, routers, Cluster.SMALL)
+                    .startAll()
+                    .settled()
+                    .commit(20 + 3 * seed);
+            cluster.world.runFor(Duration.ofMillis(seed));
+            cluster.machine(cluster.leader()).powerOff();
+
+            assertThat(isElectedWithin(cluster, 50)).as("seed %d", seed).isTrue();
+        }
+    }
+
+    @Test
+    void aFollowerThatLacksTheLastEntryDoesNotHoldUpTheElection() {
+        Cluster cluster = Cluster.running(3).settled();
+        int leader = cluster.leader();
+        cluster.world.cut(cluster.machine(leader), cluster.machine(cluster.follower(1)));
+        cluster.commit(1).machine(leader).powerOff();
+
+        assertThat(isElectedWithin(cluster, 50)).isTrue();
+    }
+
+    @Test
+    void aLeaderWhoseShardIsStuckIsReplacedThoughItsProcessRuns() {
+        Cluster cluster = Cluster.running(3).settled();
+        cluster.stallShard(cluster.leader(), Duration.ofSeconds(10));
+
+        assertThat(isElectedWithin(cluster, 300)).isTrue();
+    }
+
+    @Test
+    void aColdProcessMayPauseForLong() {
+        Cluster cluster = Cluster.running(3);
+        for (int second = 0; second < 20; second++) {
+            cluster.host(cluster.leader()).pauseFor(Duration.ofMillis(120));
+            cluster.commit(5).world.runFor(Duration.ofSeconds(1));
+        }
+
+        assertThat(terms(cluster)).hasSize(1);
+    }
+
+    @Test
+    void pausesThatGrowWithTheBookOrComeMinutesApartCauseNoElection() {
+        Cluster cluster = Cluster.running(3).settled();
+        for (int millis = 20; millis <= 120; millis += 10) {
+            cluster.host(cluster.leader()).pauseFor(Duration.ofMillis(millis));
+            cluster.commit(5).world.runFor(Duration.ofSeconds(2));
+        }
+        cluster.world.runFor(Duration.ofMinutes(2));
+        cluster.host(cluster.leader()).pauseFor(Duration.ofMillis(110));
+        cluster.commit(5);
+
+        assertThat(terms(cluster)).hasSize(1);
+    }
+
+    @Test
+    void aLongPauseDoesNotSlowTheNextFailover() {
+        Cluster cluster = Cluster.running(3).settled();
+        IntStream.range(0, 3).forEach(router -> cluster.host(router).pauseFor(Duration.ofMillis(400)));
+        cluster.warm().warm().commit(5);
+        assertThat(terms(cluster)).as("nobody blames another for its own pause").hasSize(1);
+
+        cluster.host(cluster.leader()).pause();
+
+        assertThat(isElectedWithin(cluster, 50)).isTrue();
+    }
+
+    @Test
+    void distantSitesWithJitterCauseNoElectionAndStillFailOverQuickly() {
+        Cluster cluster = new Cluster(1, 3, 1, 3, Cluster.SMALL);
+        Conditions calm = Conditions.CALM;
+        cluster.world.setConditions(
+                new Conditions(Delay.micros(15_000, 35_000), calm.handoff(), calm.worker(), calm.sync(), 0));
+        cluster.startAll().settled();
+        for (int round = 0; round < 200; round++) {
+            cluster.host(cluster.leader()).pauseFor(Duration.ofMillis(15));
+            cluster.commit(1).world.runFor(Duration.ofSeconds(3));
+        }
+        assertThat(terms(cluster)).hasSize(1);
+
+        cluster.machine(cluster.leader()).powerOff();
+
+        assertThat(isElectedWithin(cluster, 330))
+                .as("three round trips follow the silence")
+                .isTrue();
+    }
+
+    private static boolean isElectedWithin(Cluster cluster, int millis) {
+        int known = terms(cluster).size();
+        return cluster.world.runUntil(() -> terms(cluster).size() > known, Duration.ofMillis(millis));
+    }
+
+    private static Set<Long> terms(Cluster cluster) {
+        return cluster.referees.get(0).terms;
+    }
+}
