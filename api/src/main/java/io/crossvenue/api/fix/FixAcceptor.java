@@ -40,7 +40,8 @@ public final class FixAcceptor implements AutoCloseable {
                 CutOff.watch(room.apiThread(), () -> room.empty(CutOff.WHY));
             });
         }
-        listener = host.network(tls).listen(apiThreads.get(0).loop(), address, Door::new);
+        listener = host.network(tls)
+                .listen(apiThreads.stream().map(ApiThread::loop).toList(), address, Door::new);
     }
 
     /** Binds before it returns. Call it from outside any loop. */
@@ -77,14 +78,23 @@ public final class FixAcceptor implements AutoCloseable {
         }
     }
 
+    private synchronized Room nextRoom() {
+        Room room = rooms.get(nextRoom);
+        nextRoom = (nextRoom + 1) % rooms.size();
+        return room;
+    }
+
+    private synchronized long newConnectionId() {
+        return random.nextLong() | 1;
+    }
+
     /** Passes a new connection on, before any of its bytes. */
     private final class Door implements Connection.Handler {
         @Override
         public void opened(Connection connection) {
-            Room room = rooms.get(nextRoom);
-            nextRoom = (nextRoom + 1) % rooms.size();
+            Room room = nextRoom();
             ClientConnection client =
-                    new ClientConnection(host, room.apiThread(), counts, room.saver(), random.nextLong() | 1, left -> {
+                    new ClientConnection(host, room.apiThread(), counts, room.saver(), newConnectionId(), left -> {
                         room.clients().remove(left);
                         counts.removeConnection(left.evict());
                     });

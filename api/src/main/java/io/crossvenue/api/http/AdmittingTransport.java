@@ -1,5 +1,6 @@
 package io.crossvenue.api.http;
 
+import io.crossvenue.platform.real.HandshakeQueue;
 import io.crossvenue.platform.real.PendingConnections;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -11,20 +12,27 @@ import io.vertx.core.net.TcpConfig;
 import io.vertx.core.spi.transport.Transport;
 import org.jspecify.annotations.Nullable;
 
-/** Vert.x's own transport, with a {@link PendingConnections} on its port. Vert.x itself tells of a connection only after TLS. */
-record AdmittingTransport(Transport own, PendingConnections pendingConnections)
-        implements Transport, io.vertx.core.transport.Transport {
-    static AdmittingTransport of(PendingConnections pendingConnections) {
+/** Vert.x's own transport, with the handlers that every port of a router has. TLS is below Vert.x, which knows nothing of it. */
+record AdmittingTransport(
+        Transport own,
+        PendingConnections pendingConnections,
+        @Nullable HandshakeQueue tls) implements Transport, io.vertx.core.transport.Transport {
+    static AdmittingTransport of(PendingConnections pendingConnections, @Nullable HandshakeQueue tls) {
         io.vertx.core.transport.Transport preferred = io.vertx.core.transport.Transport.nativeTransport();
         return new AdmittingTransport(
-                (preferred != null && preferred.available() ? preferred : NIO).implementation(), pendingConnections);
+                (preferred != null && preferred.available() ? preferred : NIO).implementation(),
+                pendingConnections,
+                tls);
     }
 
     @Override
     public ChannelFactory<? extends ServerChannel> serverChannelFactory(boolean domainSocket) {
         return () -> {
             ServerChannel port = own.serverChannelFactory(domainSocket).newChannel();
-            port.pipeline().addFirst(pendingConnections);
+            port.pipeline().addLast(pendingConnections);
+            if (tls != null) {
+                port.pipeline().addLast(tls);
+            }
             return port;
         };
     }

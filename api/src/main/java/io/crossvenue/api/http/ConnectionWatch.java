@@ -30,7 +30,7 @@ final class ConnectionWatch {
     /**
      * How long a client may take.
      *
-     * @param first for its TLS handshake, and then again for the head of its first request
+     * @param first for its TLS handshake and the head of its first request
      * @param next from an answer until the whole head of the next request
      * @param body for each MiB of a body, or part of one
      */

@@ -3,7 +3,7 @@ package io.crossvenue.api.http;
 import io.crossvenue.api.ApiThread;
 import io.crossvenue.api.metrics.Metrics;
 import io.crossvenue.platform.Address;
-import io.crossvenue.platform.Tls;
+import io.crossvenue.platform.real.HandshakeQueue;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
@@ -19,14 +19,11 @@ import io.vertx.core.http.HttpServer;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.internal.ContextInternal;
-import io.vertx.core.net.PemKeyCertOptions;
 import io.vertx.core.net.impl.ConnectionBase;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -55,9 +52,9 @@ public final class HttpApi implements AutoCloseable {
             Function<EventLoop, ApiThread> apiThreads, LocalRouter local, Capacity capacity, Metrics metrics) {}
 
     /** Binds before it returns. Port 0 picks a free one, and suits only a single loop. */
-    public HttpApi(Address address, @Nullable Tls tls, int loops, Parts parts) {
+    public HttpApi(Address address, @Nullable HandshakeQueue tls, int loops, Parts parts) {
         vertx = Vertx.builder()
-                .withTransport(AdmittingTransport.of(parts.capacity().pendingConnections()))
+                .withTransport(AdmittingTransport.of(parts.capacity().pendingConnections(), tls))
                 .with(new VertxOptions()
                         .setEventLoopPoolSize(loops)
                         .setWorkerPoolSize(WORKERS)
@@ -68,8 +65,7 @@ public final class HttpApi implements AutoCloseable {
         parts.capacity().report(parts.metrics());
         try {
             for (int i = 0; i < loops; i++) {
-                vertx.deployVerticle(context -> listen(
-                                context, options(address, tls, parts.capacity().patience()), parts))
+                vertx.deployVerticle(context -> listen(context, options(address), parts))
                         .toCompletionStage()
                         .toCompletableFuture()
                         .join();
@@ -106,8 +102,8 @@ public final class HttpApi implements AutoCloseable {
                 .onSuccess(servers::add);
     }
 
-    private static HttpServerOptions options(Address address, @Nullable Tls tls, ConnectionWatch.Patience patience) {
-        HttpServerOptions options = new HttpServerOptions()
+    private static HttpServerOptions options(Address address) {
+        return new HttpServerOptions()
                 .setHost(address.host())
                 .setPort(address.port())
                 .setAcceptBacklog(BACKLOG)
@@ -118,16 +114,6 @@ public final class HttpApi implements AutoCloseable {
                 .setPerFrameWebSocketCompressionSupported(false)
                 .setPerMessageWebSocketCompressionSupported(false)
                 .setWebSocketSubProtocols(List.of(BearerKey.SUBPROTOCOL));
-        if (tls != null) {
-            options.setSsl(true)
-                    .setSslHandshakeTimeout(patience.first().toMillis())
-                    .setSslHandshakeTimeoutUnit(TimeUnit.MILLISECONDS)
-                    .setEnabledSecureTransportProtocols(Set.of("TLSv1.3", "TLSv1.2"))
-                    .setKeyCertOptions(new PemKeyCertOptions()
-                            .setCertPath(String.valueOf(tls.certificate()))
-                            .setKeyPath(String.valueOf(tls.key())));
-        }
-        return options;
     }
 
     /** It outlives a WebSocket's upgrade, which the connection and its handlers do not. */

@@ -1,6 +1,7 @@
 package io.crossvenue.api.http;
 
 import io.crossvenue.core.venue.Guarantees;
+import io.crossvenue.platform.real.TlsProvider;
 import io.crossvenue.router.front.Front;
 import io.crossvenue.router.venues.PullReport;
 import java.util.List;
@@ -18,6 +19,10 @@ public interface LocalRouter {
 
     /** The base URL of every router, this one included, by id. */
     Map<Integer, String> urls();
+
+    /** Null if the cluster has no TLS. */
+    @Nullable
+    TlsProvider tlsProvider();
 
     CompletableFuture<List<Front.ReplicaView>> replicas();
 

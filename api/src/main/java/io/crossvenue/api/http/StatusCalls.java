@@ -2,8 +2,10 @@ package io.crossvenue.api.http;
 
 import io.crossvenue.api.ApiThread;
 import io.crossvenue.api.json.HealthJson;
+import io.crossvenue.api.json.Words;
 import io.crossvenue.api.metrics.Metrics;
 import io.crossvenue.core.desk.Desk;
+import io.crossvenue.platform.real.TlsProvider;
 import io.crossvenue.replication.NextStep;
 import io.crossvenue.replication.ReplicaStatus;
 import io.crossvenue.router.front.Front;
@@ -26,6 +28,7 @@ final class StatusCalls {
     }
 
     CompletableFuture<HttpAnswer> status(HttpCall call) {
+        TlsProvider tls = local.tlsProvider();
         return replicas()
                 .thenApply(replicas -> HttpAnswer.ok(
                         replicas,
@@ -33,6 +36,7 @@ final class StatusCalls {
                                 .flag("ready", whyNotReady(shards).isEmpty())
                                 .flag("serving", apiThread.front().ready())
                                 .time("time", apiThread.front().clockMicros())
+                                .text("tls", tls == null ? "off" : Words.of(tls))
                                 .list("shards", shards, HealthJson::replica)
                                 .list(
                                         "routers",

@@ -8,6 +8,7 @@ import io.crossvenue.config.Keys;
 import io.crossvenue.core.venue.Guarantees;
 import io.crossvenue.platform.Address;
 import io.crossvenue.platform.real.RealHost;
+import io.crossvenue.platform.real.TlsProvider;
 import io.crossvenue.router.front.Front;
 import io.crossvenue.router.venues.PullReport;
 import java.io.IOException;
@@ -111,6 +112,11 @@ final class TestServer implements LocalRouter, AutoCloseable {
     @Override
     public Map<Integer, String> urls() {
         return Map.of(1, PEER);
+    }
+
+    @Override
+    public TlsProvider tlsProvider() {
+        return null;
     }
 
     @Override

@@ -6,6 +6,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import java.security.cert.CertificateException;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -37,8 +38,10 @@ final class ChannelHandshake extends ChannelInboundHandlerAdapter {
         if (cause instanceof NotSslRecordException || cause.getCause() instanceof NotSslRecordException) {
             return "the other end is not using TLS";
         }
+        // BoringSSL's own message for a bad certificate does not say what is wrong with it.
+        Throwable told = cause.getCause() instanceof CertificateException certificate ? certificate : cause;
         String message =
-                Objects.requireNonNullElse(cause.getMessage(), cause.getClass().getSimpleName());
+                Objects.requireNonNullElse(told.getMessage(), told.getClass().getSimpleName());
         return NETTY_DETAIL.matcher(message).replaceAll("");
     }
 

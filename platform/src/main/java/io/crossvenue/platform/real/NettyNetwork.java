@@ -13,13 +13,22 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultithreadEventLoopGroup;
 import io.netty.channel.RecvByteBufAllocator;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
-import io.netty.handler.ssl.SslContext;
+import io.netty.util.concurrent.ImmediateExecutor;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.util.Collection;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Supplier;
@@ -32,28 +41,41 @@ record NettyNetwork(@Nullable TlsContexts tls, Executor resolver) implements Net
 
     @Override
     public Listener listen(Loop loop, Address address, Supplier<Connection.Handler> handlers) {
-        NettyLoop owner = (NettyLoop) loop;
-        SslContext secure = tls == null ? null : tls.server();
+        return listen(List.of(loop), address, handlers);
+    }
+
+    @Override
+    public Listener listen(List<Loop> loops, Address address, Supplier<Connection.Handler> handlers) {
+        NettyLoop owner = (NettyLoop) loops.get(0);
+        Map<EventLoop, NettyLoop> serving = new LinkedHashMap<>();
+        loops.stream().map(NettyLoop.class::cast).forEach(loop -> serving.put(loop.eventLoop(), loop));
+        HandshakeQueue handshakes = tls == null ? null : tls.newPort();
         int places = OpenFiles.pendingMax(OpenFiles.max());
         PendingConnections pendingConnections = new PendingConnections(() -> places);
         ChannelFuture bound = new ServerBootstrap()
-                .group(owner.eventLoop())
+                .group(owner.eventLoop(), inRotation(serving.keySet()))
                 .channel(owner.usesEpoll() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true)
-                .handler(pendingConnections)
+                .handler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel port) {
+                        port.pipeline().addLast(pendingConnections);
+                        if (handshakes != null) {
+                            port.pipeline().addLast(handshakes);
+                        }
+                    }
+                })
                 .childOption(ChannelOption.TCP_NODELAY, true)
                 .childOption(ChannelOption.SO_KEEPALIVE, true)
                 .childOption(ChannelOption.RECVBUF_ALLOCATOR, oneReadEachTurn())
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
-                        if (secure != null) {
-                            channel.pipeline().addLast(secure.newHandler(channel.alloc()));
-                        }
+                        NettyLoop loop = Objects.requireNonNull(serving.get(channel.eventLoop()));
                         channel.pipeline()
                                 .addLast(
                                         new PendingExit(pendingConnections),
-                                        new ChannelHandshake(owner, handlers, why -> {}));
+                                        new ChannelHandshake(loop, handlers, why -> {}));
                     }
                 })
                 .bind(address.host(), address.port())
@@ -104,6 +126,16 @@ record NettyNetwork(@Nullable TlsContexts tls, Executor resolver) implements Net
                         opening.fail(ChannelHandshake.describe(result.cause()));
                     }
                 });
+    }
+
+    private static EventLoopGroup inRotation(Collection<EventLoop> loops) {
+        Iterator<EventLoop> each = loops.iterator();
+        return new MultithreadEventLoopGroup(loops.size(), ImmediateExecutor.INSTANCE) {
+            @Override
+            protected EventLoop newChild(Executor unused, Object... arguments) {
+                return each.next();
+            }
+        };
     }
 
     /** At most 64 KiB. Netty would take 16 such reads from one busy socket before it turned to the next. */

@@ -51,6 +51,21 @@ public final class RealHost implements Host, AutoCloseable {
     private final Map<Enum<?>, LongAdder> counts = new ConcurrentHashMap<>();
     private final Disk disk = new FileDisk();
     private volatile long skewMicros;
+    private volatile TlsProvider tlsProvider = TlsProvider.JDK;
+
+    /** For the networks and ports that are made from now on. It is the JDK until then. */
+    public void useTls(TlsProvider provider) {
+        tlsProvider = provider;
+    }
+
+    public TlsProvider tlsProvider() {
+        return tlsProvider;
+    }
+
+    /** For a caller that listens with Netty's own codecs. */
+    public HandshakeQueue newTlsPort(Tls tls) {
+        return new TlsContexts(tls, tlsProvider).newPort();
+    }
 
     @Override
     public Loop newLoop(String name) {
@@ -91,7 +106,7 @@ public final class RealHost implements Host, AutoCloseable {
 
     @Override
     public Network network(@Nullable Tls tls) {
-        return new NettyNetwork(tls == null ? null : new TlsContexts(tls), resolver);
+        return new NettyNetwork(tls == null ? null : new TlsContexts(tls, tlsProvider), resolver);
     }
 
     @Override

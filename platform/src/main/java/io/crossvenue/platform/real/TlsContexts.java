@@ -19,7 +19,7 @@ final class TlsContexts {
     private final SslContext client;
     private final @Nullable SslContext server;
 
-    TlsContexts(Tls tls) {
+    TlsContexts(Tls tls, TlsProvider provider) {
         Path certificate = tls.certificate();
         Path key = tls.key();
         if ((certificate == null) != (key == null)) {
@@ -27,6 +27,7 @@ final class TlsContexts {
         }
         try {
             SslContextBuilder asClient = SslContextBuilder.forClient()
+                    .sslProvider(provider.netty)
                     .protocols(PROTOCOLS)
                     .endpointIdentificationAlgorithm("HTTPS")
                     .trustManager(tls.authority().toFile());
@@ -36,6 +37,7 @@ final class TlsContexts {
                 asClient.keyManager(certificate.toFile(), key.toFile());
                 KeyPairCheck.require(certificate, key);
                 server = SslContextBuilder.forServer(certificate.toFile(), key.toFile())
+                        .sslProvider(provider.netty)
                         .protocols(PROTOCOLS)
                         .trustManager(tls.authority().toFile())
                         .clientAuth(tls.mutual() ? ClientAuth.REQUIRE : ClientAuth.NONE)
@@ -52,10 +54,10 @@ final class TlsContexts {
         return client.newHandler(ByteBufAllocator.DEFAULT, address.host(), address.port());
     }
 
-    SslContext server() {
+    HandshakeQueue newPort() {
         if (server == null) {
             throw new IllegalArgumentException("listening with TLS needs a certificate and its key");
         }
-        return server;
+        return new HandshakeQueue(server);
     }
 }

@@ -4,7 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossvenue.platform.Address;
+import io.crossvenue.platform.Loop;
 import io.crossvenue.platform.Tls;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.channel.local.LocalChannel;
+import io.netty.channel.local.LocalIoHandler;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -13,15 +24,26 @@ import java.nio.file.Path;
 import java.security.KeyStore;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
 
 @Timeout(60)
+@ParameterizedClass
+@EnumSource(TlsProvider.class)
 class TlsTest {
     private static final String PASSWORD = "password";
 
@@ -34,6 +56,10 @@ class TlsTest {
     private final RealHost host = new RealHost();
     private final RecordingHandler server = new RecordingHandler();
     private final RecordingHandler client = new RecordingHandler();
+
+    TlsTest(TlsProvider provider) {
+        host.useTls(provider);
+    }
 
     @BeforeAll
     static void makeCertificates() throws Exception {
@@ -127,6 +153,69 @@ class TlsTest {
         connect(null, ours);
 
         assertThat(client.closed.get()).isEqualTo("TLS handshake failed: the other end is not using TLS");
+    }
+
+    @Test
+    void aPortsLoopsShareItsHandshakes() throws Exception {
+        BlockingQueue<Thread> openedOn = new LinkedBlockingQueue<>();
+        Address address = host.network(ours)
+                .listen(List.of(host.newLoop("one"), host.newLoop("two")), new Address("127.0.0.1", 0), () -> {
+                    openedOn.add(Thread.currentThread());
+                    return new RecordingHandler();
+                })
+                .address();
+        Loop dialling = host.newLoop("client");
+
+        host.network(ours).connect(dialling, address, new RecordingHandler());
+        host.network(ours).connect(dialling, address, new RecordingHandler());
+
+        assertThat(openedOn.take()).isNotEqualTo(openedOn.take());
+    }
+
+    @Test
+    void theNewestHelloIsAnsweredFirstAndOneWhoHasHungUpNever() throws Exception {
+        EventLoopGroup loop = new MultiThreadIoEventLoopGroup(1, LocalIoHandler.newFactory());
+        EmbeddedChannel port = new EmbeddedChannel(host.newTlsPort(ours));
+        Set<String> answered = new LinkedHashSet<>();
+        Map<String, Channel> accepted = new LinkedHashMap<>();
+        for (String name : List.of("oldest", "gone", "newest")) {
+            accepted.put(name, new LocalChannel() {
+                @Override
+                public boolean isActive() {
+                    return isOpen();
+                }
+            });
+            accepted.get(name).config().setAutoRead(false);
+            accepted.get(name).pipeline().addFirst(new ChannelOutboundHandlerAdapter() {
+                @Override
+                public void read(ChannelHandlerContext context) {}
+
+                @Override
+                public void write(ChannelHandlerContext context, Object bytes, ChannelPromise promise) {
+                    if (((ByteBuf) bytes).isReadable()) {
+                        answered.add(name);
+                    }
+                    ((ByteBuf) bytes).release();
+                    promise.setSuccess();
+                }
+            });
+            port.writeInbound(accepted.get(name));
+            loop.register(accepted.get(name)).sync();
+        }
+        TlsContexts dialling = new TlsContexts(ours, TlsProvider.JDK);
+        ByteBuf hello = new EmbeddedChannel(dialling.newClient(new Address("127.0.0.1", 1))).readOutbound();
+
+        loop.submit(() -> {
+                    accepted.values().forEach(channel -> channel.pipeline().fireChannelRead(hello.copy()));
+                    return accepted.get("gone").pipeline().firstContext().close();
+                })
+                .sync();
+        while (loop.submit(() -> !answered.contains("oldest")).get()) {
+            Thread.sleep(5);
+        }
+
+        assertThat(loop.submit(() -> List.copyOf(answered)).get()).containsExactly("newest", "oldest");
+        loop.shutdownGracefully(0, 1, TimeUnit.SECONDS).sync();
     }
 
     @Test

@@ -5,6 +5,7 @@ import io.crossvenue.config.Keys;
 import io.crossvenue.config.RouterConfig;
 import io.crossvenue.core.venue.Guarantees;
 import io.crossvenue.platform.real.RealHost;
+import io.crossvenue.platform.real.TlsProvider;
 import io.crossvenue.router.RouterSettings;
 import io.crossvenue.router.front.Front;
 import io.crossvenue.router.node.Router;
@@ -55,6 +56,11 @@ final class OwnRouter implements LocalRouter, LocalRouter.FaultHooks {
         Map<Integer, String> urls = new TreeMap<>();
         IntStream.range(0, config.routers().size()).forEach(each -> urls.put(each, config.httpUrl(each)));
         return urls;
+    }
+
+    @Override
+    public @Nullable TlsProvider tlsProvider() {
+        return config.usesTls() ? host.tlsProvider() : null;
     }
 
     @Override

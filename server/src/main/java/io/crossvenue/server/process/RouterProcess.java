@@ -11,6 +11,7 @@ import io.crossvenue.core.lead.Tactics;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.platform.Tls;
 import io.crossvenue.platform.real.RealHost;
+import io.crossvenue.platform.real.TlsProvider;
 import io.crossvenue.router.RouterSettings;
 import io.crossvenue.router.archive.OrderStore;
 import io.crossvenue.router.node.Router;
@@ -62,6 +63,7 @@ public final class RouterProcess implements AutoCloseable {
         long startedNs = System.nanoTime();
         RouterSettings settings = config.settings(id);
         config.startFiles(id).forEach(this::sync);
+        host.useTls(TlsProvider.fastest(settings.dataDir()));
         Router router = new Router(host, settings, Tactics.STANDARD, this::openStore);
         stops.addLast(router::close);
         router.onFinished(order -> {
@@ -77,7 +79,7 @@ public final class RouterProcess implements AutoCloseable {
                 Math.max(1, Math.min(API_THREADS_MAX, Runtime.getRuntime().availableProcessors() / 2));
         HttpApi http = new HttpApi(
                 entry.http(),
-                httpTls,
+                httpTls == null ? null : host.newTlsPort(httpTls),
                 apiThreads,
                 new HttpApi.Parts(
                         eventLoop -> {
