@@ -207,7 +207,7 @@ class TlsTest {
 
         loop.submit(() -> {
                     accepted.values().forEach(channel -> channel.pipeline().fireChannelRead(hello.copy()));
-                    return accepted.get("gone").pipeline().firstContext().close();
+                    PendingConnections.drop(accepted.get("gone"));
                 })
                 .sync();
         while (loop.submit(() -> !answered.contains("oldest")).get()) {
