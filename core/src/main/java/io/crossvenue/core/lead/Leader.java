@@ -17,11 +17,9 @@ import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.Outcome;
-import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.plan.ListingState;
-import io.crossvenue.core.plan.MergedBook;
 import io.crossvenue.core.plan.Quote;
 import io.crossvenue.core.settle.Gateway;
 import io.crossvenue.core.settle.QueryPace;
@@ -45,7 +43,6 @@ import org.jspecify.annotations.Nullable;
  * leave once their entry has come back committed. None of its own state is replicated, and a successor needs none of it.
  */
 public final class Leader {
-    private static final int BOOK_DEPTH = 100;
 
     /** A kill switch or a new term touches every open order, and Raft's heartbeats must get a turn meanwhile. */
     private static final int DECISIONS_MAX = 1_000;
@@ -271,13 +268,6 @@ public final class Leader {
     public Quote quote(String contract, Terms terms) {
         admission.booksOf(contract, terms);
         return routing.survey.quote(contract, terms);
-    }
-
-    public MergedBook book(String contract, Outcome outcome) {
-        return new MergedBook(
-                liquidity.levels(liquidity.books(contract), outcome, Side.SELL, BOOK_DEPTH),
-                liquidity.levels(liquidity.books(contract), outcome, Side.BUY, BOOK_DEPTH),
-                liquidity.books(contract).stream().map(routing.survey::state).toList());
     }
 
     /** Listings whose venues do not know their symbols, where that looks like a mistake. */

@@ -25,7 +25,6 @@ import io.crossvenue.core.plan.Offer;
 import io.crossvenue.core.settle.Availability;
 import io.crossvenue.core.settle.Gateway;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -213,20 +212,6 @@ final class Liquidity {
             }
         }
         return null;
-    }
-
-    /** Displayed levels that a taker on this side would meet, to that depth on each book, best net price first. */
-    List<Level> levels(List<Book> books, Outcome outcome, Side taker, int depth) {
-        List<Level> levels = new ArrayList<>();
-        for (Book book : books) {
-            Ladder ladder = book.side(outcome.side(taker, Outcome.YES).opposite());
-            ListingRules rules = rules(book);
-            for (int rank = 0; rank < Math.min(depth, ladder.depth()); rank++) {
-                levels.add(Offer.level(book, rules, outcome, taker, ladder.price(rank), ladder.size(rank)));
-            }
-        }
-        levels.sort(Comparator.comparingLong(level -> taker.cost(level.netMicros())));
-        return levels;
     }
 
     /** Whether children have often found less than the books showed, of late. */

@@ -1,7 +1,6 @@
 package io.crossvenue.core.lead;
 
 import io.crossvenue.core.desk.Contract;
-import io.crossvenue.core.desk.ListingRules;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.market.Ladder;
 import io.crossvenue.core.money.Dollars;
@@ -67,23 +66,9 @@ final class MarketSurvey {
                 .toList());
     }
 
-    /** A contract with no symbols of its own is expected to be unknown on some venues, but not on all. */
     ListingState state(Book book) {
         Contract contract = proposals.ledger().desk().contract(book.contract());
-        boolean unknown = book.state() == Book.State.UNLISTED
-                && ((contract != null && !contract.listings().isEmpty())
-                        || liquidity.books(book.contract()).stream()
-                                .allMatch(other -> other.state() == Book.State.UNLISTED));
-        ListingRules rules = liquidity.rules(book);
-        return new ListingState(
-                book.contract(),
-                book.venue(),
-                book.listing().symbol(),
-                book.state(),
-                book.feed().halted(),
-                rules.tick(),
-                Math.max(1, rules.minRestingSize()),
-                unknown);
+        return ListingState.of(book, liquidity.books(book.contract()), contract, liquidity.rules(book));
     }
 
     private SteppingAside.Choice choose(String contract, Terms terms) {

@@ -43,6 +43,14 @@ public final class Ladder {
         return 0;
     }
 
+    /** Its best levels as they are now. */
+    public Ladder copy(int depthMax) {
+        Ladder copy = new Ladder(sign < 0);
+        copy.depth = Math.min(depth, depthMax);
+        copy.levels = Arrays.copyOf(levels, copy.depth);
+        return copy;
+    }
+
     void clear() {
         depth = 0;
     }

@@ -13,7 +13,7 @@ import io.crossvenue.core.session.FixSession;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What a front asks of a shard's leader. An {@code owner} limits a call to that trader's orders, unless it is empty. */
+/** What a front asks of a shard's leader or, inside a {@link Read}, of any replica. An {@code owner} limits a call to that trader's orders, unless it is empty. */
 public sealed interface Call {
     /** Whether it can change anything, so that an unanswered attempt leaves its outcome unknown. */
     default boolean writes() {
@@ -29,6 +29,11 @@ public sealed interface Call {
                 || this instanceof Revise
                 || this instanceof StageDesk
                 || this instanceof AwaitDesk;
+    }
+
+    /** Whether a replica may drop it, if it has not yet begun on it and its caller has gone. */
+    default boolean droppable() {
+        return this instanceof Submit || !writes();
     }
 
     /** Answered with {@link Notice.One}. */
@@ -64,7 +69,7 @@ public sealed interface Call {
      */
     record Finished(long afterVersion, int limit, long tradedSinceMicros) implements Call {}
 
-    /** Answered with {@link Notice.Changes}, again and again, until the link closes or the leader stops leading. */
+    /** Answered with {@link Notice.Changes}, again and again, until it is abandoned or refused. */
     record Follow(String trader, long afterVersion) implements Call {
         /** In place of a version: whatever is in memory. */
         public static final long FROM_NOW = -1;
@@ -83,8 +88,17 @@ public sealed interface Call {
         }
     }
 
-    /** Ends the {@link Follow} with the same id. Not answered. */
-    record Unfollow(String trader) implements Call {}
+    /** Nobody awaits the call with the same id any more. Not answered. */
+    record Abandon() implements Call {}
+
+    /** Answered with {@link Notice.Confirmed}. */
+    record ReadIndex() implements Call {}
+
+    /**
+     * A {@link Get}, {@link Newest}, {@link Finished}, {@link Follow} or {@link ShowBook}. Any replica answers it, once it
+     * has applied this version of the orders and this one of the desk.
+     */
+    record Read(long version, DeskVersion desk, Call query) implements Call {}
 
     /** Answered with {@link Notice.BookIs}. */
     record ShowBook(String contract, Outcome outcome) implements Call {}

@@ -1,6 +1,7 @@
 package io.crossvenue.router.call;
 
 import io.crossvenue.core.Refusal;
+import io.crossvenue.core.Time;
 import io.crossvenue.core.desk.DeskVersion;
 import io.crossvenue.core.lead.ShardHealth;
 import io.crossvenue.core.order.Order;
@@ -16,7 +17,7 @@ public sealed interface Notice {
     long id();
 
     /**
-     * Sent when a link opens, when leadership, venue contact or a leader's desk changes, and every second.
+     * Sent when a link opens, when leadership, venue contact or the replica's desk changes, and ten times a second.
      *
      * @param leadingTerm 0 unless it takes calls
      * @param version every change through this one has been sent to those who follow
@@ -30,7 +31,12 @@ public sealed interface Notice {
             VenueContact contact,
             DeskVersion desk,
             boolean reopening)
-            implements Notice {}
+            implements Notice {
+        public static final long EVERY_NS = 100 * Time.MILLIS;
+    }
+
+    /** A read index: a majority has just confirmed the leader, and this was all that it had committed. */
+    record Confirmed(long id, long version, DeskVersion desk) implements Notice {}
 
     /** The call was not looked at. */
     record NotLeading(long id) implements Notice {}

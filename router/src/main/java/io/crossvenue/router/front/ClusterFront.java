@@ -23,6 +23,8 @@ import io.crossvenue.platform.Loop;
 import io.crossvenue.replication.Membership;
 import io.crossvenue.replication.peer.Peers;
 import io.crossvenue.router.call.Call;
+import io.crossvenue.router.call.CallEnvelope;
+import io.crossvenue.router.call.MessageLink;
 import io.crossvenue.router.call.Notice;
 import io.crossvenue.router.clock.MajorityClock;
 import java.util.ArrayList;
@@ -34,11 +36,10 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** A {@link Front} that sends each request to the leader of its shard, on this router or another alike. */
+/** A {@link Front} that sends each change to the leader of its shard, and each read to one of the shard's replicas. */
 public final class ClusterFront implements Front {
     private static final int PAGE_MAX = 1_000;
 
-    private final Membership membership;
     private final MajorityClock clock;
     private final List<ShardClient> shards = new ArrayList<>();
     private final List<Runnable> deskListeners = new ArrayList<>();
@@ -46,9 +47,12 @@ public final class ClusterFront implements Front {
     private String cluster = "";
     private Desk desk = Desk.EMPTY;
 
-    public ClusterFront(Host host, Loop loop, Membership membership, MajorityClock clock) {
+    /** The replicas on this router. */
+    public interface OwnReplicas {
+        void keepLinked(int shard, Loop loop, MessageLink.Handler<Notice, CallEnvelope> handler);
+    }
 
-        this.membership = membership;
+    public ClusterFront(Host host, Loop loop, Membership membership, MajorityClock clock) {
         this.clock = clock;
         deskCalls = new DeskCalls(
                 loop,
@@ -57,16 +61,14 @@ public final class ClusterFront implements Front {
                 (shard, by, call) -> call(shard, by, call, Notice.DeskAt.class),
                 () -> desk);
         for (int shard = 0; shard < membership.shards(); shard++) {
-            shards.add(new ShardClient(host, loop, shard));
+            shards.add(new ShardClient(host, loop, membership, shard));
         }
     }
 
     /** Call it on the loop, once the cluster's identity is known. */
-    public void link(String identity, Peers peers) {
+    public void link(String identity, Peers peers, OwnReplicas own) {
         cluster = identity;
-        for (int shard = 0; shard < shards.size(); shard++) {
-            shards.get(shard).link(peers, membership.replicasOf(shard));
-        }
+        shards.forEach(shard -> shard.link(peers, own));
     }
 
     /** Call it on the loop. */
@@ -127,7 +129,12 @@ public final class ClusterFront implements Front {
 
     @Override
     public CompletableFuture<Order> order(Trader viewer, OrderRef order) {
-        return map(one(shardOf(order), viewer.name(), new Call.Get(owner(viewer), order)), Accepted::order);
+        return read(
+                shardOf(order),
+                viewer.name(),
+                new Call.Get(owner(viewer), order),
+                ShardReads.CONFIRMED,
+                one -> ((Notice.One) one).order());
     }
 
     @Override
@@ -188,9 +195,7 @@ public final class ClusterFront implements Front {
 
     @Override
     public CompletableFuture<MergedBook> book(String contract, Outcome outcome) {
-        return map(
-                call(shardOf(contract), "", new Call.ShowBook(contract, outcome), Notice.BookIs.class),
-                Notice.BookIs::book);
+        return read(shardOf(contract), "", new Call.ShowBook(contract, outcome), 0, is -> ((Notice.BookIs) is).book());
     }
 
     @Override
@@ -259,7 +264,7 @@ public final class ClusterFront implements Front {
 
     private CompletableFuture<List<Order>> orders(int shard, Call call) {
         String by = call instanceof Call.Newest list ? list.owner() : "";
-        return map(call(shard, by, call, Notice.Many.class), Notice.Many::orders);
+        return read(shard, by, call, ShardReads.CONFIRMED, many -> ((Notice.Many) many).orders());
     }
 
     private List<Long> positions(Cursor from, long start) {
@@ -273,17 +278,30 @@ public final class ClusterFront implements Front {
     }
 
     private CompletableFuture<Accepted> one(int shard, String by, Call call) {
-        return map(call(shard, by, call, Notice.One.class), answer -> new Accepted(answer.order(), answer.changed()));
+        return on(shard, client -> client.calls.call(by, call, ClusterFront::accepted));
+    }
+
+    private static Accepted accepted(Notice answer) {
+        Notice.One one = (Notice.One) answer;
+        return new Accepted(one.order(), one.changed());
     }
 
     private <T extends Notice> CompletableFuture<T> call(int shard, String by, Call call, Class<T> answer) {
+        return on(shard, client -> client.calls.call(by, call, answer::cast));
+    }
+
+    private <T> CompletableFuture<T> read(int shard, String by, Call query, long version, Function<Notice, T> result) {
+        return on(shard, client -> client.reads.read(by, query, version, result));
+    }
+
+    private <T> CompletableFuture<T> on(int shard, Function<ShardClient, CompletableFuture<T>> request) {
         if (cluster.isEmpty()) {
             return CompletableFuture.failedFuture(
                     new Refusal(Kind.UNAVAILABLE, "this router is still recovering from its peers"));
         } else if (shard < 0 || shard >= shards.size()) {
             return CompletableFuture.failedFuture(new Refusal(Kind.NOT_FOUND, "unknown order"));
         }
-        return shards.get(shard).call(by, desk.version(), call, answer);
+        return request.apply(shards.get(shard));
     }
 
     private int shardOf(OrderRef order) {
@@ -297,7 +315,7 @@ public final class ClusterFront implements Front {
     }
 
     private static <T, R> CompletableFuture<R> map(CompletableFuture<T> future, Function<T, R> change) {
-        CompletableFuture<R> mapped = new CompletableFuture<>();
+        CompletableFuture<R> mapped = future.newIncompleteFuture();
         Futures.when(future, value -> mapped.complete(change.apply(value)), mapped::completeExceptionally);
         return mapped;
     }

@@ -26,7 +26,11 @@ final class Futures {
     }
 
     static <T> CompletableFuture<List<T>> all(List<CompletableFuture<T>> parts) {
-        return CompletableFuture.allOf(parts.toArray(CompletableFuture[]::new))
-                .thenApply(none -> parts.stream().map(CompletableFuture::join).toList());
+        CompletableFuture<List<T>> all = new PendingAnswer<>(() -> parts.forEach(PendingAnswer::abandon));
+        when(
+                CompletableFuture.allOf(parts.toArray(CompletableFuture[]::new)),
+                none -> all.complete(parts.stream().map(CompletableFuture::join).toList()),
+                all::completeExceptionally);
+        return all;
     }
 }

@@ -26,16 +26,16 @@ final class OrderStream implements Front.Subscription {
     @Override
     public void close() {
         closed = true;
-        shards.forEach(shard -> shard.client.unfollow(trader, shard.id));
+        shards.forEach(shard -> shard.unfollow.run());
     }
 
     private Cursor cursor() {
         return new Cursor(shards.stream().map(shard -> shard.told).toList());
     }
 
-    private final class OnShard implements ShardClient.Follower {
+    private final class OnShard implements ShardReads.Follower {
         final ShardClient client;
-        long id;
+        Runnable unfollow = () -> {};
 
         /** Where to go on from. */
         long heard;
@@ -59,7 +59,9 @@ final class OrderStream implements Front.Subscription {
         public void lost() {
             caughtUp = false;
             if (!closed) {
-                id = client.follow(trader, heard, this);
+                // Once it has caught up it need only not go back, which takes no leader.
+                unfollow = client.reads.follow(
+                        new Call.Follow(trader, heard), everCaughtUp ? heard : ShardReads.CONFIRMED, this);
             }
         }
 

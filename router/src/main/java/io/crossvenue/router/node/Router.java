@@ -15,7 +15,11 @@ import io.crossvenue.router.RouterSettings;
 import io.crossvenue.router.archive.Archive;
 import io.crossvenue.router.archive.OrderStore;
 import io.crossvenue.router.archive.ShardArchive;
+import io.crossvenue.router.call.CallEnvelope;
 import io.crossvenue.router.call.DeskNews;
+import io.crossvenue.router.call.DirectLink;
+import io.crossvenue.router.call.MessageLink;
+import io.crossvenue.router.call.Notice;
 import io.crossvenue.router.call.VenueContact;
 import io.crossvenue.router.clock.ClusterClock;
 import io.crossvenue.router.front.ClusterFront;
@@ -51,6 +55,7 @@ public final class Router {
     private static final class Held {
         final int number;
         final Loop loop;
+        final CompletableFuture<Shard> started = new CompletableFuture<>();
 
         @Nullable
         Shard shard;
@@ -114,8 +119,17 @@ public final class Router {
                 loop,
                 context.settings().membership(),
                 context.clock().ofCluster());
-        whenIdentified(loop, cluster -> front.link(cluster, replication.peers()));
+        whenIdentified(loop, cluster -> front.link(cluster, replication.peers(), this::linkToOwn));
         return front;
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // The task runs on the loop, where a failure halts the process.
+    private void linkToOwn(int number, Loop loop, MessageLink.Handler<Notice, CallEnvelope> handler) {
+        int self = context.settings().membership().self();
+        Held own =
+                held.stream().filter(each -> each.number == number).findFirst().orElseThrow();
+        own.started.thenAccept(shard ->
+                own.loop.execute(() -> DirectLink.keepLinked(self, loop, handler, own.loop, shard::acceptFront)));
     }
 
     /** Hears each order that finishes on a replica here, on that shard's thread, and again when the log is replayed. */
@@ -221,6 +235,7 @@ public final class Router {
                 archive,
                 order -> finished.accept(order));
         each.shard = shard;
+        each.started.complete(shard);
         followDesk(each.loop, shard::deskHeard);
     }
 

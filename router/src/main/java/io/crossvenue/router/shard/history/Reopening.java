@@ -7,7 +7,7 @@ import io.crossvenue.core.lead.ShardHealth;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.ledger.HistoryIntegrity;
 import io.crossvenue.core.ledger.Ledger;
-import io.crossvenue.router.shard.leader.Caller;
+import io.crossvenue.router.call.Caller;
 import io.crossvenue.router.shard.leader.LeaderTerm;
 import io.crossvenue.router.shard.leader.RouterContext;
 import java.util.ArrayList;

@@ -2,7 +2,6 @@ package io.crossvenue.router.shard.leader;
 
 import io.crossvenue.core.Invariant;
 import io.crossvenue.core.Refusal;
-import io.crossvenue.core.Time;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.order.Holding;
 import io.crossvenue.core.order.OrderKey;
@@ -10,34 +9,28 @@ import io.crossvenue.platform.Host;
 import io.crossvenue.router.RouterEvent;
 import io.crossvenue.router.archive.Archive;
 import io.crossvenue.router.archive.FinishedOrders;
+import io.crossvenue.router.call.Caller;
+import io.crossvenue.router.shard.reads.ArchiveReader;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * Reads the archive on a leader's behalf. An order is always in the ledger or the archive, but may move while a read is
- * under way. So a read counts only if the archive had then reached all that the ledger has evicted by now.
- */
+/** Reads the archive on a leader's behalf, beside the ledger that holds its proposals. */
 public final class ArchiveLookup {
     private static final Logger LOG = LoggerFactory.getLogger(ArchiveLookup.class);
-    private static final long RETRY_NS = 10 * Time.MILLIS;
-    private static final int TRIES = 100;
 
     private final Host host;
     private final LeaderTerm term;
     private final Archive archive;
+    private final ArchiveReader reader;
 
     public ArchiveLookup(Host host, LeaderTerm term, Archive archive) {
         this.host = host;
         this.term = term;
         this.archive = archive;
-    }
-
-    /** Hears a read, and the archive's position for it. It may throw a {@link Refusal}. */
-    public interface Then<T> {
-        void accept(T found, long through);
+        reader = new ArchiveReader(host, archive, this::evicted, term::after);
     }
 
     /** What the archive would say of a key that it surely lacks. Null if it has to be read. */
@@ -46,13 +39,18 @@ public final class ArchiveLookup {
         return through >= evicted() && !archive.mayHold(key) ? new Command.Checked(through, Holding.NONE) : null;
     }
 
-    public <T> void read(Caller caller, Function<FinishedOrders, T> read, Then<T> then) {
-        read(read, (found, through) -> orRefuse(caller, () -> then.accept(found, through)), caller::refuse, TRIES);
+    /** What follows may throw a {@link Refusal}. It does not follow if the caller has gone. */
+    public <T> void read(Caller caller, Function<FinishedOrders, T> read, ArchiveReader.Then<T> then) {
+        reader.read(
+                read,
+                () -> term.leading() && !caller.gone(),
+                (found, through) -> orRefuse(caller, () -> then.accept(found, through)),
+                caller::refuse);
     }
 
     /** For the leader's own use. */
-    public <T> void read(Function<FinishedOrders, T> read, Then<T> then, Consumer<Refusal> failed) {
-        read(read, then, failed, TRIES);
+    public <T> void read(Function<FinishedOrders, T> read, ArchiveReader.Then<T> then, Consumer<Refusal> failed) {
+        reader.read(read, term::leading, then, failed);
     }
 
     /** A refusal waits like any answer, since it may rest on something not yet committed. */
@@ -74,29 +72,11 @@ public final class ArchiveLookup {
         caller.refuse(new Refusal(
                 halfDone ? Refusal.Kind.OUTCOME_UNKNOWN : Refusal.Kind.UNAVAILABLE,
                 "the shard's leader failed on this request, and has logged why"));
-        caller.link().flush();
+        caller.flush();
         if (failure instanceof Invariant.Broken) {
             throw failure;
         } else if (halfDone) {
             term.stepDown();
-        }
-    }
-
-    private <T> void read(Function<FinishedOrders, T> read, Then<T> then, Consumer<Refusal> failed, int tries) {
-        long through = archive.storedThrough();
-        Runnable again = () -> {
-            host.count(RouterEvent.ARCHIVE_CHECK_REPEATED);
-            if (tries > 1) {
-                term.after(RETRY_NS, () -> read(read, then, failed, tries - 1));
-            } else {
-                failed.accept(
-                        new Refusal(Refusal.Kind.UNAVAILABLE, "the leader's archive of finished orders is behind"));
-            }
-        };
-        Consumer<T> done = found -> term.whileLeading(through >= evicted() ? () -> then.accept(found, through) : again)
-                .run();
-        if (through < evicted() || !archive.read(read, done)) {
-            again.run();
         }
     }
 

@@ -97,7 +97,7 @@ public final class LeaderTerm implements Leader.Listener, Time {
                                 this,
                                 leader.gateway(name),
                                 context.dialer(loop, shard, venue, terms.logonName()),
-                                task -> replica.confirmLeader(number, whileLeading(task)),
+                                this::whenConfirmed,
                                 text -> alert(name, text)));
             }
         }
@@ -112,6 +112,11 @@ public final class LeaderTerm implements Leader.Listener, Time {
     public void whenCommitted(Runnable task) {
         waiting.add(task);
         entryWanted();
+    }
+
+    /** Runs the task once a majority has confirmed this leader. Unlike {@link #whenCommitted}, it hurries no entry. */
+    public void whenConfirmed(Runnable task) {
+        replica.confirmLeader(number, whileLeading(task));
     }
 
     /** Sends each order's newest child, before any time is spent on telling traders. */
@@ -139,6 +144,10 @@ public final class LeaderTerm implements Leader.Listener, Time {
     /** For a leader whose own state can no longer be trusted. What it has not yet handed to the log is dropped. */
     public void stepDown() {
         replica.stepDown(number);
+    }
+
+    boolean leading() {
+        return !over;
     }
 
     boolean overloaded() {
@@ -235,7 +244,7 @@ public final class LeaderTerm implements Leader.Listener, Time {
             }
         } else if (!tasks.isEmpty()) {
             // Nothing to log, so no commit will show that we still lead.
-            Runnable confirm = () -> replica.confirmLeader(number, whileLeading(() -> tasks.forEach(Runnable::run)));
+            Runnable confirm = () -> whenConfirmed(() -> tasks.forEach(Runnable::run));
             if (inFlight.isEmpty()) {
                 confirm.run();
             } else {

@@ -17,7 +17,10 @@ import io.crossvenue.core.order.Stop;
 import io.crossvenue.platform.Host;
 import io.crossvenue.router.RouterEvent;
 import io.crossvenue.router.call.Call;
+import io.crossvenue.router.call.Caller;
 import io.crossvenue.router.call.Notice;
+import io.crossvenue.router.shard.reads.CommittedLedger;
+import io.crossvenue.router.shard.reads.OrderSearch;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiConsumer;
@@ -28,14 +31,15 @@ import org.jspecify.annotations.Nullable;
 public final class OrderHandler {
     private final Host host;
     private final LeaderTerm term;
-    private final Ledger committed;
+    private final CommittedLedger committed;
     private final ArchiveLookup lookup;
     private final EntryDeadline deadline;
 
     /** What the archive has under an id, and the trader's holding. */
     private record Stored(@Nullable Order order, Holding holding) {}
 
-    public OrderHandler(Host host, LeaderTerm term, Ledger committed, ArchiveLookup lookup, EntryDeadline deadline) {
+    public OrderHandler(
+            Host host, LeaderTerm term, CommittedLedger committed, ArchiveLookup lookup, EntryDeadline deadline) {
         this.host = host;
         this.term = term;
         this.committed = committed;
@@ -93,10 +97,6 @@ public final class OrderHandler {
                     orders -> orders.holding(call.trader(), call.contract()),
                     (stored, through) -> answer.accept(stored));
         }
-    }
-
-    public void get(Caller caller, Call.Get call) {
-        find(caller, call.owner(), call.order(), order -> answer(caller, order, false));
     }
 
     public void cancel(Caller caller, Call.Cancel call) {
@@ -188,39 +188,22 @@ public final class OrderHandler {
                 });
     }
 
-    /** Another trader's order is as unknown as one that does not exist. */
     private void find(Caller caller, String owner, OrderRef ref, Consumer<Order> then) {
-        Consumer<@Nullable Order> visible = order -> {
-            if (order == null || !(owner.isEmpty() || owner.equals(order.key().trader()))) {
-                throw new Refusal(Kind.NOT_FOUND, "unknown order");
-            }
-            then.accept(order);
-        };
-        Order known = inMemory(ref);
+        OrderSearch search = new OrderSearch(ahead().ids(), owner, ref);
+        Order known = search.in(ahead().orders());
         if (known != null) {
-            visible.accept(known);
-            return;
+            then.accept(search.result(known, Optional.empty()));
+        } else {
+            lookup.read(
+                    caller,
+                    search::stored,
+                    (stored, through) -> then.accept(search.result(search.in(ahead().orders()), stored)));
         }
-        long number = ref instanceof OrderRef.ById byId ? ahead().ids().number(byId.orderId()) : -1;
-        lookup.read(
-                caller,
-                orders -> Optional.ofNullable(
-                        ref instanceof OrderRef.ByKey byKey
-                                ? orders.byKey(byKey.key())
-                                : number > 0 ? orders.byNumber(number) : null),
-                (stored, through) -> visible.accept(
-                        Optional.ofNullable(inMemory(ref)).or(() -> stored).orElse(null)));
-    }
-
-    private @Nullable Order inMemory(OrderRef ref) {
-        return ref instanceof OrderRef.ByKey byKey
-                ? ahead().orders().byKey(byKey.key())
-                : ahead().orders().byNumber(ahead().ids().number(((OrderRef.ById) ref).orderId()));
     }
 
     private void answer(Caller caller, Order order, boolean changed) {
         term.whenCommitted(() -> {
-            Order now = committed.orders().byNumber(order.number());
+            Order now = committed.byNumber(order.number());
             Invariant.check(now != null || order.isFinal(), "an open order is missing from the ledger");
             caller.tell(new Notice.One(caller.id(), now == null ? order : now, changed));
         });

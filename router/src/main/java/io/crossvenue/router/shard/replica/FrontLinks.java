@@ -1,70 +1,62 @@
 package io.crossvenue.router.shard.replica;
 
-import io.crossvenue.core.Time;
 import io.crossvenue.platform.Loop;
-import io.crossvenue.replication.peer.Link;
-import io.crossvenue.router.Codec;
+import io.crossvenue.router.call.Call;
 import io.crossvenue.router.call.CallEnvelope;
-import io.crossvenue.router.call.Inbox;
+import io.crossvenue.router.call.Caller;
+import io.crossvenue.router.call.LinkedFront;
+import io.crossvenue.router.call.MessageLink;
 import io.crossvenue.router.call.Notice;
-import io.crossvenue.router.shard.leader.Caller;
-import io.crossvenue.router.shard.leader.SlicedTasks;
+import io.crossvenue.router.call.WireCodec;
+import io.crossvenue.router.shard.reads.ReplicaReads;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The fronts that are linked to one replica. It tells them whether it leads, and passes on their calls. */
+/** The fronts that are linked to one replica. It tells them where it stands, and passes on their calls. */
 final class FrontLinks {
-    private static final long ROLE_EVERY_NS = 1_000 * Time.MILLIS;
-
     private final Loop loop;
     private final Supplier<Notice.Role> role;
     private final Supplier<@Nullable LeaderService> service;
-    private final SlicedTasks reads;
-    private final Set<Link> links = new LinkedHashSet<>();
+    private final ReplicaReads reads;
+    private final Executor sliced;
+    private final Set<LinkedFront> fronts = new LinkedHashSet<>();
 
-    FrontLinks(Loop loop, Supplier<Notice.Role> role, Supplier<@Nullable LeaderService> service) {
+    FrontLinks(
+            Loop loop,
+            Executor sliced,
+            Supplier<Notice.Role> role,
+            Supplier<@Nullable LeaderService> service,
+            ReplicaReads reads) {
         this.loop = loop;
+        this.sliced = sliced;
         this.role = role;
         this.service = service;
-        reads = new SlicedTasks(loop);
-        loop.schedule(ROLE_EVERY_NS, this::repeat);
+        this.reads = reads;
+        loop.schedule(Notice.Role.EVERY_NS, this::repeat);
     }
 
     void announce() {
-        byte[] frame = Codec.encode(role.get());
-        List.copyOf(links).forEach(link -> link.send(frame));
+        Notice now = role.get();
+        byte[] frame = WireCodec.encode(now);
+        List.copyOf(fronts).forEach(front -> front.link().send(now, frame));
     }
 
-    Link.Handler accept() {
-        return new Inbox<>(CallEnvelope.class) {
-            @Override
-            protected void linked(Link link) {
-                links.add(link);
-                link.send(Codec.encode(role.get()));
-            }
-
-            @Override
-            protected void received(Link link, CallEnvelope envelope) {
-                Caller caller = new Caller(link, envelope);
-                if (envelope.call().writes()) {
-                    take(caller); // New orders have a queue of their own, and a cancel waits for nothing.
-                } else {
-                    reads.run(() -> take(caller));
-                }
-            }
-
-            @Override
-            protected void unlinked(Link link) {
-                links.remove(link);
-                reads.run(() -> forget(link));
-            }
-        };
+    /** The fronts take what the term left unanswered to the next leader. */
+    void termEnded() {
+        fronts.forEach(front -> front.abandon(call -> !(call instanceof Call.Read)));
+        announce();
     }
 
-    private void take(Caller caller) {
+    MessageLink.Handler<CallEnvelope, Notice> accept() {
+        return new Calls();
+    }
+
+    private void toLeader(Caller caller) {
         LeaderService leading = service.get();
         if (leading == null) {
             caller.tell(new Notice.NotLeading(caller.id()));
@@ -73,15 +65,43 @@ final class FrontLinks {
         }
     }
 
-    private void forget(Link link) {
-        LeaderService leading = service.get();
-        if (leading != null) {
-            leading.lists.linkClosed(link);
-        }
-    }
-
     private void repeat() {
         announce();
-        loop.schedule(ROLE_EVERY_NS, this::repeat);
+        loop.schedule(Notice.Role.EVERY_NS, this::repeat);
+    }
+
+    private final class Calls implements MessageLink.Handler<CallEnvelope, Notice> {
+        private @Nullable LinkedFront front;
+
+        @Override
+        public void linked(MessageLink<Notice> link) {
+            front = new LinkedFront(link);
+            fronts.add(front);
+            link.send(role.get());
+        }
+
+        @Override
+        public void received(CallEnvelope envelope) {
+            LinkedFront from = Objects.requireNonNull(front);
+            Call call = envelope.call();
+            if (call instanceof Call.Abandon) {
+                from.abandon(envelope.id());
+                return;
+            }
+            Caller caller = from.caller(envelope);
+            if (call instanceof Call.Read) {
+                reads.take(caller);
+            } else if (call.writes() || call instanceof Call.ReadIndex || call instanceof Call.ShowDesk) {
+                toLeader(caller); // New orders have a queue of their own, and a cancel waits for nothing.
+            } else {
+                sliced.execute(() -> toLeader(caller));
+            }
+        }
+
+        @Override
+        public void unlinked() {
+            fronts.remove(front);
+            Objects.requireNonNull(front).abandon(call -> true);
+        }
     }
 }

@@ -4,9 +4,7 @@ import io.crossvenue.core.Refusal;
 import io.crossvenue.core.Refusal.Kind;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.desk.Desk;
-import io.crossvenue.core.desk.DeskChanges;
 import io.crossvenue.core.desk.DeskVersion;
-import io.crossvenue.core.desk.Revision;
 import io.crossvenue.core.lead.HealthCheck;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.ledger.Ledger;
@@ -15,12 +13,12 @@ import io.crossvenue.core.market.Market;
 import io.crossvenue.router.RouterEvent;
 import io.crossvenue.router.archive.Archive;
 import io.crossvenue.router.call.Call;
+import io.crossvenue.router.call.Caller;
 import io.crossvenue.router.call.Notice;
 import io.crossvenue.router.shard.desk.DeskKeeper;
 import io.crossvenue.router.shard.history.HistoryCheck;
 import io.crossvenue.router.shard.history.VenueHalts;
 import io.crossvenue.router.shard.leader.ArchiveLookup;
-import io.crossvenue.router.shard.leader.Caller;
 import io.crossvenue.router.shard.leader.ClockAlerts;
 import io.crossvenue.router.shard.leader.EntryDeadline;
 import io.crossvenue.router.shard.leader.Housekeeping;
@@ -28,8 +26,8 @@ import io.crossvenue.router.shard.leader.LeaderTerm;
 import io.crossvenue.router.shard.leader.OrderHandler;
 import io.crossvenue.router.shard.leader.OrderQueue;
 import io.crossvenue.router.shard.leader.RouterContext;
-import io.crossvenue.router.shard.reads.OrderLists;
-import java.util.List;
+import io.crossvenue.router.shard.reads.CommittedLedger;
+import io.crossvenue.router.shard.reads.SharedConfirmations;
 import java.util.function.Predicate;
 
 /** Takes the fronts' calls for one term, and hands each to the part that answers it. */
@@ -38,7 +36,6 @@ final class LeaderService {
     private static final int DESK_POLLS = 1_000;
 
     final LeaderTerm term;
-    final OrderLists lists;
     final HistoryCheck history;
     final DeskKeeper desk;
 
@@ -48,6 +45,7 @@ final class LeaderService {
     private final ArchiveLookup lookup;
     private final OrderHandler orders;
     private final OrderQueue<Caller> queue;
+    private final SharedConfirmations confirmations;
 
     LeaderService(RouterContext context, LeaderTerm term, Ledger committed, Market market, Archive archive) {
         this.context = context;
@@ -58,10 +56,9 @@ final class LeaderService {
         orders = new OrderHandler(
                 context.host(),
                 term,
-                committed,
+                new CommittedLedger(() -> committed),
                 lookup,
                 new EntryDeadline(term, archive, context.settings().archive().retentionMillis()));
-        lists = new OrderLists(context.host(), term, committed, lookup);
         new Housekeeping(context.settings(), term, committed, archive).start();
         if (committed.ids().shard() == 0) {
             new ClockAlerts(term, context.clock().wrong()).start();
@@ -70,6 +67,9 @@ final class LeaderService {
         history = new HistoryCheck(context, term, committed, lookup);
         new VenueHalts(context, term, committed, lookup, history::unknownChild).start();
         queue = new OrderQueue<>(term, this::serve, this::shed);
+        confirmations = new SharedConfirmations(term, term::whenConfirmed);
+        // Only then are this term's versions above those of any history that was lost.
+        term.whenCommitted(confirmations::start);
     }
 
     /** Only new orders queue. A repeat of one that is in memory adds no work, and is never shed. */
@@ -100,7 +100,7 @@ final class LeaderService {
                 own -> own.revision() > 0
                         && own.past().supersedes(caller.envelope().desk()),
                 () -> lookup.orRefuse(caller, () -> {
-                    checkKey(caller);
+                    caller.checkKey(committed.desk());
                     dispatch(caller, caller.envelope().call());
                 }),
                 DESK_POLLS);
@@ -114,8 +114,9 @@ final class LeaderService {
             orders.fence(caller, fence);
         } else if (call instanceof Call.Cancel cancel) {
             orders.cancel(caller, cancel);
-        } else if (call instanceof Call.Get get) {
-            orders.get(caller, get);
+        } else if (call instanceof Call.ReadIndex) {
+            confirmations.whenConfirmed(() -> caller.tell(new Notice.Confirmed(
+                    id, committed.version(), committed.desk().version())));
         } else if (call instanceof Call.Amend amend) {
             orders.amend(caller, amend);
         } else if (call instanceof Call.Settle settle) {
@@ -125,14 +126,6 @@ final class LeaderService {
         } else if (call instanceof Call.Waive waive) {
             term.leader.propose(new Command.Waive(waive.venue(), caller.by()));
             tell(caller, new Notice.Saved(id));
-        } else if (call instanceof Call.Newest newest) {
-            lists.newest(caller, newest);
-        } else if (call instanceof Call.Finished finished) {
-            lists.finished(caller, finished);
-        } else if (call instanceof Call.Follow follow) {
-            lists.follow(caller, follow);
-        } else if (call instanceof Call.Unfollow unfollow) {
-            lists.unfollow(caller, unfollow);
         } else if (call instanceof Call.OpenSession open) {
             Notice was = new Notice.SessionWas(id, term.leader.ahead().session(open.id()));
             term.leader.propose(new Command.OpenSession(open.id(), open.connection(), open.reset()));
@@ -140,8 +133,6 @@ final class LeaderService {
         } else if (call instanceof Call.SaveSessions save) {
             term.leader.propose(new Command.SaveSessions(save.sessions()));
             tell(caller, new Notice.Saved(id));
-        } else if (call instanceof Call.ShowBook show) {
-            tell(caller, new Notice.BookIs(id, term.leader.book(show.contract(), show.outcome())));
         } else if (call instanceof Call.ShowQuote show) {
             orders.quote(caller, show);
         } else if (call instanceof Call.ShowHealth) {
@@ -158,7 +149,8 @@ final class LeaderService {
             Relisting.check(term.leader.ahead(), check.contracts());
             tellDesk(caller);
         } else if (call instanceof Call.ShowDesk) {
-            tellDesk(caller);
+            confirmations.whenConfirmed(
+                    () -> caller.tell(new Notice.DeskAt(id, committed.desk().version())));
         } else {
             DeskVersion awaited = ((Call.AwaitDesk) call).version();
             withDesk(caller, own -> own.past().includes(awaited), () -> tellDesk(caller), DESK_POLLS);
@@ -167,26 +159,14 @@ final class LeaderService {
 
     /** A front can hear of a new contract or limit a moment before this shard has it. */
     private void withDesk(Caller caller, Predicate<Desk> recent, Runnable then, int polls) {
-        if (recent.test(committed.desk())) {
+        if (caller.gone()) {
+            context.host().count(RouterEvent.ABANDONED_CALL_DROPPED);
+        } else if (recent.test(committed.desk())) {
             then.run();
         } else if (polls > 0) {
             term.after(DESK_POLL_NS, () -> withDesk(caller, recent, then, polls - 1));
         } else {
             caller.refuse(new Refusal(Kind.UNAVAILABLE, "the shard has not yet copied the desk's newest revision"));
-        }
-    }
-
-    /** A router that is cut off from shard 0 must not go on honouring a revoked key. */
-    private void checkKey(Caller caller) {
-        Desk own = committed.desk();
-        DeskVersion seen = caller.envelope().desk();
-        boolean routersOwn = seen.revision() == 0 && own.trader(caller.by()) == null;
-        if (caller.by().isEmpty() || routersOwn || seen.equals(own.version())) {
-            return;
-        }
-        List<Revision> unseen = own.past().since(seen);
-        if (unseen == null || unseen.stream().anyMatch(each -> DeskChanges.mayRevoke(each.change(), caller.by()))) {
-            throw new Refusal(Kind.UNAVAILABLE, "this router has not yet heard of a change to your keys");
         }
     }
 

@@ -25,6 +25,8 @@ import io.crossvenue.router.archive.Archive;
 import io.crossvenue.router.archive.Gap;
 import io.crossvenue.router.call.CallEnvelope;
 import io.crossvenue.router.call.DeskNews;
+import io.crossvenue.router.call.EncodedLink;
+import io.crossvenue.router.call.MessageLink;
 import io.crossvenue.router.call.Notice;
 import io.crossvenue.router.call.VenueContact;
 import io.crossvenue.router.shard.desk.DeskSource;
@@ -32,11 +34,14 @@ import io.crossvenue.router.shard.leader.ArchiveCheck;
 import io.crossvenue.router.shard.leader.LeaderTerm;
 import io.crossvenue.router.shard.leader.RouterContext;
 import io.crossvenue.router.shard.leader.VenueReach;
+import io.crossvenue.router.shard.reads.CommittedLedger;
+import io.crossvenue.router.shard.reads.ReplicaReads;
 import io.crossvenue.router.venues.FeedReader;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -60,6 +65,7 @@ public final class Shard implements StateMachine {
     private final List<FeedReader> feeds;
     private final Effects effects = new Effects();
     private final DeskSource deskSource;
+    private final ReplicaReads reads;
     private final FrontLinks fronts;
     private final VenueReach reach;
     private final Replica replica;
@@ -104,10 +110,24 @@ public final class Shard implements StateMachine {
                         .toList(),
                 new Reach());
         reach.start(replication.peers(), ids.shard());
-        fronts = new FrontLinks(loop, this::role, () -> service);
+        Executor sliced = new SlicedTasks(loop);
+        reads = new ReplicaReads(
+                context.host(),
+                loop,
+                sliced,
+                new CommittedLedger(() -> ledger),
+                archive,
+                market,
+                () -> context.clock().ofShard(ids.shard()).micros());
+        fronts = new FrontLinks(loop, sliced, this::role, () -> service, reads);
         replica = replication.join(ids.shard(), loop, this);
         check = new StateCheck(context, loop, replica, replication.peers(), ledger);
-        replication.peers().serve(CallEnvelope.service(ids.shard()), loop, fronts::accept);
+        replication
+                .peers()
+                .serve(
+                        CallEnvelope.service(ids.shard()),
+                        loop,
+                        () -> EncodedLink.handler(CallEnvelope.class, fronts.accept()));
         if (ids.shard() == 0) {
             replication.peers().serve(DeskNews.SERVICE, loop, deskSource::accept);
         }
@@ -115,6 +135,11 @@ public final class Shard implements StateMachine {
 
     public Replica replica() {
         return replica;
+    }
+
+    /** For one link from a front on this router. */
+    public MessageLink.Handler<CallEnvelope, Notice> acceptFront() {
+        return fronts.accept();
     }
 
     public VenueContact venueContact() {
@@ -142,10 +167,12 @@ public final class Shard implements StateMachine {
         if (leading != null) {
             Invariant.check(term == leading.term.number, "a leader applied an entry of another term");
             leading.term.send(applied.accepted());
-            leading.lists.publish(applied.changed());
-            if (applied.rulesChanged()) {
-                fronts.announce(); // Before any answer, so that a front knows when its desk is behind.
-            }
+        }
+        reads.applied(applied.changed());
+        if (applied.rulesChanged()) {
+            fronts.announce(); // Before any answer or later change, so that a front knows when its desk is behind.
+        }
+        if (leading != null) {
             leading.term.applied();
         }
         for (PackedOrder ended : applied.ended()) {
@@ -156,6 +183,7 @@ public final class Shard implements StateMachine {
             }
         }
         check.applied(applied);
+        reads.resume();
     }
 
     @Override
@@ -173,6 +201,11 @@ public final class Shard implements StateMachine {
         archive.restored(ledger.evictedThrough());
         ledger.orders().finished().forEach(archive::add);
         followDesk();
+        reads.restored();
+        loop.execute(() -> {
+            fronts.announce();
+            reads.resume();
+        });
     }
 
     @Override
@@ -251,7 +284,7 @@ public final class Shard implements StateMachine {
             LOG.info("Shard {}: no longer leading", ids.shard());
             service.term.end();
             service = null;
-            fronts.announce();
+            fronts.termEnded();
         }
     }
 
@@ -291,7 +324,7 @@ public final class Shard implements StateMachine {
         return new Notice.Role(
                 0,
                 service == null ? 0 : service.term.number,
-                ledger.version(),
+                reads.publishedVersion(),
                 replica.status(),
                 reach.own(),
                 ledger.desk().version(),

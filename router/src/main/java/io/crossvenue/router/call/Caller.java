@@ -1,0 +1,93 @@
+package io.crossvenue.router.call;
+
+import io.crossvenue.core.Refusal;
+import io.crossvenue.core.desk.Desk;
+import io.crossvenue.core.desk.DeskChanges;
+import io.crossvenue.core.desk.DeskVersion;
+import io.crossvenue.core.desk.Revision;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** Where one call's answer goes. */
+public final class Caller {
+    private final LinkedFront front;
+    private final CallEnvelope envelope;
+    private Runnable whenGone = () -> {};
+    private boolean gone;
+
+    Caller(LinkedFront front, CallEnvelope envelope) {
+        this.front = front;
+        this.envelope = envelope;
+    }
+
+    public CallEnvelope envelope() {
+        return envelope;
+    }
+
+    public long id() {
+        return envelope.id();
+    }
+
+    public String by() {
+        return envelope.by();
+    }
+
+    /** Whether nobody awaits the answer any more. It is never true of a call that is not {@link Call#droppable}. */
+    public boolean gone() {
+        return gone;
+    }
+
+    /** Replaces any earlier task. */
+    public void whenGone(Runnable task) {
+        whenGone = task;
+    }
+
+    /** The call's last answer. */
+    public void tell(Notice notice) {
+        front.answered(this);
+        tellAndGoOn(notice);
+    }
+
+    /** The same, for an answer that is costly to make and rests on nothing that may change. */
+    public void tellLazily(Supplier<Notice> notice) {
+        front.answered(this);
+        front.link().sendLazily(notice);
+    }
+
+    /** Returns false if the call had to be refused instead. */
+    public boolean tellAndGoOn(Notice notice) {
+        if (front.link().send(notice)) {
+            return true;
+        }
+        Refusal.Kind kind = envelope.call().writes() ? Refusal.Kind.OUTCOME_UNKNOWN : Refusal.Kind.UNAVAILABLE;
+        refuse(new Refusal(kind, "an order has too many fills to be sent to another router"));
+        return false;
+    }
+
+    public void refuse(Refusal refusal) {
+        tell(new Notice.Refused(envelope.id(), refusal.kind(), refusal.detail()));
+    }
+
+    public void flush() {
+        front.link().flush();
+    }
+
+    /** A router that is cut off from shard 0 must not go on honouring a revoked key. */
+    public void checkKey(Desk committed) {
+        DeskVersion seen = envelope.desk();
+        if (by().isEmpty()
+                || seen.equals(committed.version())
+                || (seen.revision() == 0 && committed.trader(by()) == null)) {
+            return; // The last is a router's call in its own name.
+        }
+        List<Revision> unseen = committed.past().since(seen);
+        if (unseen == null || unseen.stream().anyMatch(each -> DeskChanges.mayRevoke(each.change(), by()))) {
+            throw new Refusal(Refusal.Kind.UNAVAILABLE, "this router has not yet heard of a change to your keys");
+        }
+    }
+
+    void leave() {
+        gone = true;
+        whenGone.run();
+    }
+}

@@ -1,0 +1,218 @@
+package io.crossvenue.router.front;
+
+import io.crossvenue.core.Refusal;
+import io.crossvenue.core.Refusal.Kind;
+import io.crossvenue.core.Time;
+import io.crossvenue.platform.Host;
+import io.crossvenue.platform.Loop;
+import io.crossvenue.router.RouterEvent;
+import io.crossvenue.router.call.Call;
+import io.crossvenue.router.call.CallEnvelope;
+import io.crossvenue.router.call.Notice;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** One front's calls to one shard's leader. Those that are unanswered go again to its successor, which every call is made to bear. */
+final class LeaderCalls {
+    /** How long a call or a read waits for its answer. */
+    static final long PATIENCE_NS = 4_000 * Time.MILLIS;
+
+    static final long CHECK_NS = 50 * Time.MILLIS;
+    static final int PENDING_MAX = 20_000;
+
+    /** Long enough for an election. After that, calls are refused at once until there is a leader. */
+    private static final long LEADERLESS_NS = 1_500 * Time.MILLIS;
+
+    private final Host host;
+    private final Loop loop;
+    private final int shard;
+    private final ShardLinks links;
+    private final Map<Long, Pending<?>> pending = new LinkedHashMap<>();
+    private final Throttle throttle;
+    private int submits;
+    private long leaderlessSinceNs;
+    private boolean checking;
+
+    private final class Pending<T> {
+        final CallEnvelope envelope;
+        final byte[] frame;
+        final long sinceNs;
+        final Function<Notice, T> result;
+        final CompletableFuture<T> answer = new PendingAnswer<>(() -> abandon(this));
+
+        /** Attempts that a leader may have acted on. */
+        int unanswered;
+
+        Pending(CallEnvelope envelope, long sinceNs, Function<Notice, T> result) {
+            this.envelope = envelope;
+            frame = CallEncoder.encode(envelope);
+            this.sinceNs = sinceNs;
+            this.result = result;
+        }
+
+        boolean isSubmit() {
+            return envelope.call() instanceof Call.Submit;
+        }
+
+        void complete(Notice notice) {
+            answer.complete(result.apply(notice));
+        }
+    }
+
+    LeaderCalls(Host host, Loop loop, int shard, ShardLinks links) {
+        this.host = host;
+        this.loop = loop;
+        this.shard = shard;
+        this.links = links;
+        leaderlessSinceNs = loop.nowNs();
+        throttle = new Throttle(loop.nowNs());
+    }
+
+    <T> CompletableFuture<T> call(String by, Call call, Function<Notice, T> result) {
+        long nowNs = loop.nowNs();
+        Pending<T> sent;
+        try {
+            sent = new Pending<>(
+                    new CallEnvelope(links.nextId(), by, links.desk().version(), call), nowNs, result);
+        } catch (Refusal refusal) {
+            return CompletableFuture.failedFuture(refusal);
+        }
+        // What may be dropped cannot take all the room from cancels and operators, nor keep reads from their index.
+        boolean yields = (call.droppable() || call instanceof Call.Amend || call instanceof Call.Fence)
+                && !(call instanceof Call.ReadIndex || call instanceof Call.ShowDesk);
+        if (pending.size() >= (yields ? 1 : call instanceof Call.Cancel ? 2 : 3) * PENDING_MAX) {
+            host.count(RouterEvent.OVERLOADED);
+            fail(sent, new Refusal(Kind.UNAVAILABLE, "this router has too many calls waiting for shard " + shard));
+        } else if (givenUp()) {
+            fail(sent, noLeader());
+        } else if (sent.isSubmit() && !throttle.admits(submits, nowNs)) {
+            host.count(RouterEvent.OVERLOADED);
+            fail(sent, overloaded());
+        } else {
+            pending.put(sent.envelope.id(), sent);
+            submits += sent.isSubmit() ? 1 : 0;
+            send(sent);
+            checkSoon();
+        }
+        return sent.answer;
+    }
+
+    void leaderChanged() {
+        if (links.leader() == null) {
+            leaderlessSinceNs = loop.nowNs();
+            return;
+        }
+        for (Pending<?> call : pending.values()) {
+            if (call.unanswered > 0) {
+                host.count(RouterEvent.CALL_REPEATED_TO_NEW_LEADER);
+            }
+            send(call);
+        }
+    }
+
+    boolean vouchedFor(long id) {
+        Pending<?> call = pending.get(id);
+        return call != null && (!call.envelope.by().isEmpty() || call.envelope.call() instanceof Call.ReadIndex);
+    }
+
+    void heard(Notice notice) {
+        Pending<?> call = pending.get(notice.id());
+        if (call == null) {
+            return;
+        } else if (notice instanceof Notice.NotLeading) {
+            call.unanswered--;
+        } else if (notice instanceof Notice.Refused refused) {
+            remove(call);
+            call.unanswered--;
+            fail(call, new Refusal(refused.kind(), refused.detail()));
+        } else if (notice instanceof Notice.Shed) {
+            remove(call);
+            call.unanswered--;
+            throttle.shed(submits, loop.nowNs());
+            fail(call, overloaded());
+        } else {
+            remove(call);
+            if (call.isSubmit()) {
+                throttle.taken();
+            }
+            call.complete(notice);
+        }
+    }
+
+    private void send(Pending<?> call) {
+        LinkedReplica leader = links.leader();
+        if (leader != null) {
+            call.unanswered++;
+            leader.link.send(call.envelope, call.frame);
+        }
+    }
+
+    private void remove(Pending<?> call) {
+        pending.remove(call.envelope.id());
+        submits -= call.isSubmit() ? 1 : 0;
+    }
+
+    private void abandon(Pending<?> call) {
+        if (call.envelope.call().droppable()) {
+            giveUp(call, new Refusal(Kind.UNAVAILABLE, "the caller has gone"));
+        }
+    }
+
+    private void giveUp(Pending<?> call, Refusal refusal) {
+        if (pending.containsKey(call.envelope.id())) {
+            remove(call);
+            LinkedReplica leader = links.leader();
+            if (leader != null && call.envelope.call().droppable()) {
+                leader.abandon(call.envelope.id());
+            }
+            fail(call, refusal);
+        }
+    }
+
+    /** Safety rule 8: once any attempt may have been appended, the only refusals are those that speak for all attempts. */
+    private void fail(Pending<?> call, Refusal refusal) {
+        boolean forAllAttempts = refusal.kind() == Kind.NEVER_ENTERED || refusal.kind() == Kind.FORGOTTEN;
+        if (call.unanswered > 0 && call.envelope.call().writes() && !forAllAttempts) {
+            host.count(RouterEvent.OUTCOME_UNKNOWN);
+            call.answer.completeExceptionally(
+                    new Refusal(Kind.OUTCOME_UNKNOWN, "it may have been saved, so repeat it: " + refusal.detail()));
+        } else {
+            call.answer.completeExceptionally(refusal);
+        }
+    }
+
+    private void checkSoon() {
+        if (!checking && !pending.isEmpty()) {
+            checking = true;
+            loop.schedule(CHECK_NS, this::check);
+        }
+    }
+
+    private void check() {
+        checking = false;
+        List<Pending<?>> late = pending.values().stream()
+                .takeWhile(call -> givenUp() || loop.nowNs() - call.sinceNs > PATIENCE_NS)
+                .toList();
+        late.forEach(call -> giveUp(
+                call,
+                links.leader() == null
+                        ? noLeader()
+                        : new Refusal(Kind.UNAVAILABLE, "the leader of shard " + shard + " did not answer in time")));
+        checkSoon();
+    }
+
+    private boolean givenUp() {
+        return links.leader() == null && loop.nowNs() - leaderlessSinceNs > LEADERLESS_NS;
+    }
+
+    private Refusal overloaded() {
+        return new Refusal(Kind.UNAVAILABLE, "shard " + shard + " has more new orders than it can take");
+    }
+
+    private Refusal noLeader() {
+        return new Refusal(Kind.UNAVAILABLE, "shard " + shard + " has no leader in reach of this router");
+    }
+}

@@ -1,0 +1,78 @@
+package io.crossvenue.router.shard.reads;
+
+import io.crossvenue.core.desk.Desk;
+import io.crossvenue.core.ledger.Ledger;
+import io.crossvenue.core.ledger.OrderTable;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderIds;
+import java.util.Iterator;
+import java.util.NavigableMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What may be shown to traders: a replica's ledger, which holds only committed entries, with no way to change it. A
+ * leader's copy with its proposals is a plain {@link Ledger}, and nothing in this package accepts one.
+ */
+public final class CommittedLedger {
+    private final Supplier<Ledger> ledger;
+
+    /** A snapshot replaces the replica's ledger, so it is asked for each time. */
+    public CommittedLedger(Supplier<Ledger> ledger) {
+        this.ledger = ledger;
+    }
+
+    public long version() {
+        return ledger.get().version();
+    }
+
+    public Desk desk() {
+        return ledger.get().desk();
+    }
+
+    public @Nullable Order byNumber(long number) {
+        return ledger.get().orders().byNumber(number);
+    }
+
+    long evictedThrough() {
+        return ledger.get().evictedThrough();
+    }
+
+    OrderIds ids() {
+        return ledger.get().ids();
+    }
+
+    @Nullable
+    Order find(OrderSearch search) {
+        return search.in(ledger.get().orders());
+    }
+
+    /** With numbers below the one given, highest first. An empty owner stands for everyone, and for open orders. */
+    Iterator<Order> newest(String owner, boolean openOnly, long beforeNumber) {
+        OrderTable orders = ledger.get().orders();
+        NavigableMap<Long, Order> byNumber = owner.isEmpty()
+                ? orders.openByNumber()
+                : openOnly
+                        ? orders.indexesOf(owner).openByNumber()
+                        : orders.indexesOf(owner).byNumber();
+        return byNumber.headMap(beforeNumber, false).descendingMap().values().iterator();
+    }
+
+    /** In version order. */
+    Iterator<Order> changedAfter(String trader, long version) {
+        return ledger.get()
+                .orders()
+                .indexesOf(trader)
+                .byVersion()
+                .tailMap(version, false)
+                .values()
+                .iterator();
+    }
+
+    /** In version order. */
+    Iterator<Order> finishedAfter(long version) {
+        return ledger.get().orders().finished().stream()
+                .filter(order -> order.version() > version)
+                .iterator();
+    }
+}

@@ -1,0 +1,152 @@
+package io.crossvenue.router.shard.reads;
+
+import io.crossvenue.core.Invariant;
+import io.crossvenue.core.Refusal;
+import io.crossvenue.core.Refusal.Kind;
+import io.crossvenue.core.desk.Desk;
+import io.crossvenue.core.market.Market;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.plan.BookCopy;
+import io.crossvenue.platform.Host;
+import io.crossvenue.platform.Loop;
+import io.crossvenue.router.RouterEvent;
+import io.crossvenue.router.archive.Archive;
+import io.crossvenue.router.archive.FinishedOrders;
+import io.crossvenue.router.call.Call;
+import io.crossvenue.router.call.Caller;
+import io.crossvenue.router.call.Notice;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Answers fronts' reads on any replica, leader or not, once it has applied as much as each read asks for. */
+public final class ReplicaReads {
+    private static final Logger LOG = LoggerFactory.getLogger(ReplicaReads.class);
+
+    private final Host host;
+    private final CommittedLedger committed;
+    private final Market market;
+    private final LongSupplier clockMicros;
+    private final Executor sliced;
+    private final ArchiveReader archive;
+    private final StreamFollowers followers = new StreamFollowers();
+    private final OrderLists lists;
+    private final Set<Caller> early = new LinkedHashSet<>();
+    private long publishedVersion;
+
+    /** @param sliced runs a task when the loop has time for it */
+    public ReplicaReads(
+            Host host,
+            Loop loop,
+            Executor sliced,
+            CommittedLedger committed,
+            Archive archive,
+            Market market,
+            LongSupplier clockMicros) {
+        this.host = host;
+        this.sliced = sliced;
+        this.committed = committed;
+        this.market = market;
+        this.clockMicros = clockMicros;
+        this.archive = new ArchiveReader(host, archive, committed::evictedThrough, loop::schedule);
+        lists = new OrderLists(host, committed, followers, this::readArchive);
+    }
+
+    /** The call is a {@link Call.Read}. */
+    public void take(Caller caller) {
+        sliced.execute(() -> attempt(caller, () -> answer(caller, read(caller).query())));
+    }
+
+    /** An entry has been applied. Its changes are in version order. */
+    public void applied(Collection<Order> changed) {
+        publishedVersion = committed.version();
+        followers.publish(changed, publishedVersion);
+    }
+
+    /** Takes up the reads that were waiting for what has been applied by now. */
+    public void resume() {
+        if (!early.isEmpty()) {
+            List<Caller> due = early.stream().filter(this::reached).toList();
+            due.forEach(early::remove);
+            due.forEach(this::take);
+        }
+    }
+
+    /** A snapshot has replaced the ledger, and no stream was told what that changed. */
+    public void restored() {
+        followers.dismissAll();
+        publishedVersion = committed.version();
+    }
+
+    /** Every change through this version has been sent to those who follow. */
+    public long publishedVersion() {
+        return publishedVersion;
+    }
+
+    private boolean reached(Caller caller) {
+        Desk desk = committed.desk();
+        return committed.version() >= read(caller).version()
+                && desk.revision() > 0
+                && desk.past().supersedes(read(caller).desk());
+    }
+
+    private void attempt(Caller caller, Runnable work) {
+        if (caller.gone()) {
+            host.count(RouterEvent.ABANDONED_CALL_DROPPED);
+        } else if (reached(caller)) {
+            orRefuse(caller, work);
+        } else {
+            early.add(caller);
+            caller.whenGone(() -> early.remove(caller));
+        }
+    }
+
+    private void orRefuse(Caller caller, Runnable work) {
+        try {
+            caller.checkKey(committed.desk());
+            work.run();
+        } catch (Refusal refusal) {
+            caller.refuse(refusal);
+        } catch (Invariant.Broken broken) {
+            throw broken;
+        } catch (RuntimeException failure) {
+            LOG.error("A read failed", failure);
+            host.count(RouterEvent.CALL_FAILED);
+            caller.refuse(new Refusal(Kind.UNAVAILABLE, "a replica failed on this request, and has logged why"));
+        }
+    }
+
+    private void answer(Caller caller, Call query) {
+        if (query instanceof Call.ShowBook show) {
+            BookCopy copy = new BookCopy(market.books(show.contract()), committed.desk(), clockMicros.getAsLong());
+            caller.tellLazily(() -> new Notice.BookIs(caller.id(), copy.merged(show.outcome())));
+        } else if (query instanceof Call.Get get) {
+            lists.get(caller, get);
+        } else if (query instanceof Call.Newest newest) {
+            lists.newest(caller, newest);
+        } else if (query instanceof Call.Finished finished) {
+            lists.finished(caller, finished);
+        } else {
+            lists.follow(caller, (Call.Follow) query);
+        }
+    }
+
+    private <T> void readArchive(Caller caller, Function<FinishedOrders, T> read, Consumer<T> then) {
+        archive.read(
+                read,
+                () -> !caller.gone(),
+                (found, through) -> attempt(caller, () -> then.accept(found)),
+                caller::refuse);
+    }
+
+    private static Call.Read read(Caller caller) {
+        return (Call.Read) caller.envelope().call();
+    }
+}
