@@ -7,6 +7,12 @@
       <pattern>%d{yyyy-MM-dd'T'HH:mm:ss.SSS'Z', UTC} %-5level [%thread] %logger{0}: %msg%n</pattern>
     </encoder>
   </appender>
+  <!-- The throwaway routers of a rehearsal would log as real ones do. -->
+  <turboFilter class="ch.qos.logback.classic.turbo.MDCFilter">
+    <MDCKey>rehearsal</MDCKey>
+    <Value>true</Value>
+    <OnMatch>DENY</OnMatch>
+  </turboFilter>
   <logger name="io.crossvenue" level="${CROSSVENUE_LOG:-INFO}"/>
   <logger name="io.microraft" level="ERROR"/>
   <!-- Vert.x calls every connection that the other end resets an error. -->

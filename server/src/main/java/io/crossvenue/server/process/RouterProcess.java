@@ -15,7 +15,6 @@ import io.crossvenue.platform.real.TlsProvider;
 import io.crossvenue.router.RouterSettings;
 import io.crossvenue.router.archive.OrderStore;
 import io.crossvenue.router.node.Router;
-import io.crossvenue.router.shard.leader.LeaderDryRun;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -99,23 +98,17 @@ public final class RouterProcess implements AutoCloseable {
 
         if (config.membership(id).replicas() > 1) {
             stops.push(() -> handOver(router));
-            startDryRun();
+            stops.push(new BackgroundRehearsal(() -> isReady(router))::close);
         }
         LOG.info("Router {} serves {}, and FIX on {}", id, config.httpUrl(id), fix.address());
     }
 
-    /** Nothing waits for it, and its failure would cost only speed, so it is not one of the host's threads. */
-    private static void startDryRun() {
-        Thread thread = new Thread(
-                () -> {
-                    long startedNs = System.nanoTime();
-                    LeaderDryRun.run();
-                    LOG.info("The leader's dry run took {} ms", (System.nanoTime() - startedNs) / 1_000_000);
-                },
-                "dry-run");
-        thread.setDaemon(true);
-        thread.setUncaughtExceptionHandler((failed, cause) -> LOG.warn("The leader's dry run failed", cause));
-        thread.start();
+    private static boolean isReady(Router router) {
+        return router.localReplicas()
+                .thenApply(replicas ->
+                        replicas.stream().allMatch(replica -> replica.status().ready()))
+                .completeOnTimeout(false, SECOND_NS, TimeUnit.NANOSECONDS)
+                .join();
     }
 
     /** A router that loses its configuration in a power cut does not come back. Read-only file systems refuse a sync. */

@@ -1,0 +1,18 @@
+package io.crossvenue.server.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossvenue.router.rehearsal.Rehearsal;
+import org.junit.jupiter.api.Test;
+
+/** It is here because this module, like a router, has the built-in adapter on its class path. */
+class RehearsalTest {
+    @Test
+    void everyOrderEndsAndManyTradeThroughSixTakeovers() {
+        Rehearsal.Result result = new Rehearsal().run(() -> {});
+
+        assertThat(result.terms()).isGreaterThanOrEqualTo(7);
+        assertThat(result.ordersEnded()).isEqualTo(1_500);
+        assertThat(result.filled()).isGreaterThan(200_000);
+    }
+}

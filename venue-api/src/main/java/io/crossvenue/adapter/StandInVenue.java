@@ -1,0 +1,16 @@
+package io.crossvenue.adapter;
+
+/**
+ * A make-believe venue, with which a router rehearses leading so that its code and an adapter's are compiled before a
+ * takeover. Routers find these with {@link java.util.ServiceLoader}. An adapter need not have one.
+ */
+public interface StandInVenue {
+    /** It lists every symbol, with prices around this one, in ten-thousandths of a dollar. */
+    int MID_PRICE = 5_000;
+
+    /**
+     * Listens at the addresses given, and returns a new adapter that will speak to it. Both may use only this loop and
+     * this network, which are in memory.
+     */
+    VenueAdapter open(VenueAccess inMemory);
+}
