@@ -4,7 +4,6 @@ import io.crossvenue.core.Refusal;
 import io.crossvenue.core.Refusal.Kind;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.desk.Limits;
-import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.market.Market;
 import io.crossvenue.core.money.Dollars;
@@ -37,7 +36,7 @@ final class Admission {
     /** An amendment is refused unless the order has room for this many more children, so that it can be carried out. */
     private static final int CHILDREN_FOR_AN_AMENDMENT = 100;
 
-    private final Ledger ledger;
+    private final Proposals proposals;
     private final Liquidity liquidity;
     private final IntSupplier waiting;
     private final Time time;
@@ -45,8 +44,8 @@ final class Admission {
 
     private record Rate(int perSec, TokenBucket bucket) {}
 
-    Admission(Ledger ledger, Liquidity liquidity, IntSupplier waiting, Time time) {
-        this.ledger = ledger;
+    Admission(Proposals proposals, Liquidity liquidity, IntSupplier waiting, Time time) {
+        this.proposals = proposals;
         this.liquidity = liquidity;
         this.waiting = waiting;
         this.time = time;
@@ -55,10 +54,10 @@ final class Admission {
     void submit(OrderKey key, Terms terms) {
         List<Book> books = booksOf(key.contract(), terms);
         rate(key.trader());
-        if (ledger.orders().openCount() >= OPEN_ORDERS_MAX) {
+        if (proposals.ledger().orders().openCount() >= OPEN_ORDERS_MAX) {
             throw new Refusal(Kind.UNAVAILABLE, "this shard already has " + OPEN_ORDERS_MAX + " open orders");
         }
-        if (ledger.orders().finished().size() >= FINISHED_ORDERS_MAX) {
+        if (proposals.ledger().orders().finished().size() >= FINISHED_ORDERS_MAX) {
             throw new Refusal(Kind.UNAVAILABLE, "this shard's archive of finished orders is behind");
         }
         if (Market.closed(books)) {
@@ -97,17 +96,18 @@ final class Admission {
     }
 
     List<Book> booksOf(String contract, Terms terms) {
-        if (ledger.desk().contract(contract) == null) {
+        if (proposals.ledger().desk().contract(contract) == null) {
             throw new Refusal(Kind.INVALID, "unknown contract '" + contract + "'");
         }
         for (String venue : terms.options().venues()) {
-            Refusal.require(ledger.desk().venue(venue) != null, "venues names the unknown venue '" + venue + "'");
+            Refusal.require(
+                    proposals.ledger().desk().venue(venue) != null, "venues names the unknown venue '" + venue + "'");
         }
         return liquidity.books(contract, terms);
     }
 
     private void rate(String trader) {
-        int perSec = ledger.desk().limitsOf(trader).messagesPerSec();
+        int perSec = proposals.ledger().desk().limitsOf(trader).messagesPerSec();
         if (perSec == 0) {
             return;
         }
@@ -124,7 +124,7 @@ final class Admission {
 
     /** With nothing to trade against, the best price on the order's own side stands in. An empty market checks nothing, and the desk's own orders are no market. */
     void distance(OrderKey key, Terms terms) {
-        int allowed = ledger.desk().limitsOf(key.trader()).distance();
+        int allowed = proposals.ledger().desk().limitsOf(key.trader()).distance();
         if (allowed == 0) {
             return;
         }

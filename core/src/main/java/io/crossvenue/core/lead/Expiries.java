@@ -21,6 +21,7 @@ final class Expiries {
     private Time.Alarm alarm = Time.Alarm.NONE;
     private long alarmNs = OrderWork.NEVER;
     private boolean expiring;
+    private boolean started;
 
     private record Due(long atMicros, long order) {}
 
@@ -29,11 +30,21 @@ final class Expiries {
         this.attend = attend;
     }
 
+    /** Until now no timer is set, and the clock is not read: a standby may not know the time. */
+    void start() {
+        started = true;
+        if (!queue.isEmpty()) {
+            wakeBy(queue.first().atMicros);
+        }
+    }
+
     /** A time of 0 never comes. */
     void add(long order, long expireAtMicros) {
         if (expireAtMicros != 0) {
             enqueue(new Due(expireAtMicros, order));
-            wakeBy(expireAtMicros);
+            if (started) {
+                wakeBy(expireAtMicros);
+            }
         }
     }
 

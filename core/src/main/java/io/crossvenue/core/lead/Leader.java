@@ -1,5 +1,6 @@
 package io.crossvenue.core.lead;
 
+import io.crossvenue.core.Invariant;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.RoutingEvent;
 import io.crossvenue.core.Time;
@@ -49,7 +50,9 @@ public final class Leader {
 
     private static final int INHERITED_PER_TURN = 5_000;
 
-    private final long term;
+    /** Orders that only rest are looked at once the calls that waited for this leader have been served. */
+    private static final long RECONSIDER_MANY_AFTER_NS = 500 * Time.MILLIS;
+
     private final int shards;
     private final Time time;
     private final Tactics tactics;
@@ -60,7 +63,6 @@ public final class Leader {
     private final Admission admission;
     private final Routing routing;
     private final RestingOrders restingOrders;
-    private final OrderWalk<Long> reconsidering;
     private final CorrectionHandler corrections;
     private final StrayPrices strayPrices;
     private final QueryPace pace = new QueryPace();
@@ -69,9 +71,15 @@ public final class Leader {
     /** Immediate orders that would otherwise wait behind more than a turn's decisions. */
     private final Set<Long> overtaking = new LinkedHashSet<>();
 
-    private final List<Long> inheritedImmediate = new ArrayList<>();
-    private Iterator<Order> toInherit;
-    private Iterator<Order> toWatch;
+    private final List<Long> inheritedUrgent = new ArrayList<>();
+    /** Null once the term has begun. */
+    private @Nullable Standby standby;
+
+    private long term;
+    private @Nullable OrderWalk<Long> reconsidering;
+    private Iterator<Order> toInherit = Collections.emptyIterator();
+    private Iterator<Order> toWatch = toInherit;
+    private boolean inheritedMany;
     private boolean pressing;
     private boolean resuming;
 
@@ -95,12 +103,17 @@ public final class Leader {
     /** Takes over from a ledger that holds every entry of earlier terms. */
     public Leader(
             Ledger committed, Market market, int shards, long term, Time time, Tactics tactics, Listener listener) {
-        this.term = term;
+        this(committed, market, shards, time, tactics, listener);
+        begin(term);
+    }
+
+    /** Stands by on a follower. Until {@link #begin}, it takes only {@link #prepareNext} and {@link #follow}. */
+    public Leader(Ledger committed, Market market, int shards, Time time, Tactics tactics, Listener listener) {
         this.shards = shards;
         this.time = time;
         this.tactics = tactics;
         this.listener = listener;
-        proposals = new Proposals(committed.copy(new Changes()), time, listener::entryWanted);
+        proposals = new Proposals(committed, time, listener::entryWanted);
         cancels = new CancelLog(committed, proposals, time, listener::whenCommitted);
         liquidity = new Liquidity(market, proposals, this::gateway, tactics, time);
         routing = new Routing(proposals, liquidity, tactics, time, listener::count, this::attend);
@@ -111,20 +124,37 @@ public final class Leader {
                 time,
                 listener,
                 (venue, report) -> new Reports().report(venue, report, 0));
-        reconsidering =
-                new OrderWalk<>(time, List.of(ahead().orders().openByNumber().navigableKeySet()), number -> {
-                    attend(number);
-                    return true;
-                });
-        admission = new Admission(proposals.ledger(), liquidity, routing::waiting, time);
+        admission = new Admission(proposals, liquidity, routing::waiting, time);
         restingOrders = new RestingOrders(proposals, liquidity, routing, time, this::attend);
         strayPrices = new StrayPrices(liquidity::own);
-        committed.followUps().strays().values().forEach(strayPrices::follow);
-        List<Order> open = committed.orders().open().toList();
+        standby = new Standby(committed, liquidity, restingOrders, time);
+    }
+
+    /** A step of a sliced job: while standing by, inherits one more of the orders that were open at the start. */
+    public boolean prepareNext() {
+        return standby != null && standby.prepareNext();
+    }
+
+    /** While standing by, it must hear of each order that an entry has changed. */
+    public void follow(Order committed) {
+        Objects.requireNonNull(standby).follow(committed);
+    }
+
+    /** Takes over, prepared or not. The committed ledger must hold every entry of earlier terms. */
+    public void begin(long number) {
+        Standby prepared = Objects.requireNonNull(standby);
+        standby = null;
+        term = number;
+        List<Order> open = prepared.rest();
+        inheritedMany = prepared.inherited() > DECISIONS_MAX;
+        proposals.begin(new Changes());
+        prepared.quietByVenue().forEach((venue, quiet) -> gateway(venue).inherit(quiet));
+        List<Stray> strays = List.copyOf(ahead().followUps().strays().values());
+        strays.forEach(strayPrices::follow);
         toInherit = open.iterator();
         toWatch = open.iterator();
         inheritMore();
-        committed.followUps().strays().values().forEach(corrections::chase);
+        strays.forEach(corrections::chase);
     }
 
     /**
@@ -143,10 +173,14 @@ public final class Leader {
             toInherit = Collections.emptyIterator();
             toWatch = toInherit;
             restingOrders.start();
-            reconsidering.start();
-            // An immediate order must not wait for its turn behind a large standing book.
-            inheritedImmediate.forEach(this::attend);
-            inheritedImmediate.clear();
+            if (inheritedMany) {
+                time.after(RECONSIDER_MANY_AFTER_NS, this::attendAll);
+            } else {
+                attendAll();
+            }
+            // An order that is under way must not wait for its turn behind a large standing book.
+            inheritedUrgent.forEach(this::attend);
+            inheritedUrgent.clear();
             listener.entryWanted();
         }
     }
@@ -163,6 +197,7 @@ public final class Leader {
     public Gateway gateway(String venue) {
         Gateway known = gateways.get(venue);
         if (known == null) {
+            Invariant.check(standby == null, "a standby has no dealings with venues");
             known = new Gateway(
                     Objects.requireNonNull(ahead().desk().venue(venue)),
                     shards,
@@ -256,7 +291,7 @@ public final class Leader {
     /** The desk, a halt or the books in use have changed. */
     public void reconsider() {
         ahead().desk().venues().forEach(venue -> gateway(venue.name()).revise(venue));
-        reconsidering.start();
+        attendAll();
     }
 
     /** Throws the refusal that a kill switch or one of the trader's limits would give this order. Nothing is used up. */
@@ -283,6 +318,17 @@ public final class Leader {
         restingOrders.close();
     }
 
+    private void attendAll() {
+        if (reconsidering == null) {
+            reconsidering = new OrderWalk<>(
+                    time, List.of(ahead().orders().openByNumber().navigableKeySet()), number -> {
+                        attend(number);
+                        return true;
+                    });
+        }
+        reconsidering.start();
+    }
+
     private void watchChildren(Order order) {
         routing.inherit(order);
         for (Child child : order.children()) {
@@ -302,8 +348,8 @@ public final class Leader {
             }
         }
         restingOrders.follow(order);
-        if (order.terms().immediate()) {
-            inheritedImmediate.add(order.number());
+        if (order.terms().immediate() || (inheritedMany && inheritedUrgent.size() < DECISIONS_MAX)) {
+            inheritedUrgent.add(order.number());
         }
     }
 

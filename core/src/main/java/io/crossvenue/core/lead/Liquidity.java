@@ -261,6 +261,12 @@ final class Liquidity {
         }
     }
 
+    /** Undoes {@link #opened}. */
+    void closed(Order order, Child child) {
+        own(order.key().contract()).remove(ownChild(order, child));
+        ownSizes(order.key().contract()).remove(child.id());
+    }
+
     /** Call it after each change to an order that may have resting children. */
     void resized(Order order) {
         OwnSizes sizes = ownSizes(order.key().contract());

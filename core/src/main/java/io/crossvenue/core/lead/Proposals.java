@@ -1,5 +1,6 @@
 package io.crossvenue.core.lead;
 
+import io.crossvenue.core.Invariant;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.ledger.CommandBatch;
@@ -16,16 +17,25 @@ import org.jspecify.annotations.Nullable;
  * Nothing in it may be told to anyone.
  */
 final class Proposals {
-    private final Ledger ahead;
     private final Time time;
     private final Runnable wanted;
+    /** Until {@link #begin}, the committed ledger itself. */
+    private Ledger ahead;
+
+    private boolean begun;
     private List<Command> batch = new ArrayList<>();
     private long batchMicros;
 
-    Proposals(Ledger ahead, Time time, Runnable wanted) {
-        this.ahead = ahead;
+    Proposals(Ledger committed, Time time, Runnable wanted) {
+        ahead = committed;
         this.time = time;
         this.wanted = wanted;
+    }
+
+    /** The committed ledger holds every entry of earlier terms. */
+    void begin(Ledger.Listener changes) {
+        ahead = ahead.copy(changes);
+        begun = true;
     }
 
     /** The ledger as it will be. */
@@ -43,6 +53,7 @@ final class Proposals {
 
     /** Returns whether the command changes anything, and logs it only if so. Throws the ledger's {@link Refusal}. */
     boolean propose(Command command) {
+        Invariant.check(begun, "a standby proposed a command");
         if (!ahead.apply(command, atMicros())) {
             return false;
         }

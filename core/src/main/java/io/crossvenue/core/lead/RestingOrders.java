@@ -173,13 +173,16 @@ final class RestingOrders {
         if (contract.buys.isEmpty() && contract.sells.isEmpty()) {
             contracts.remove(contract.name);
             contract.round.cancel();
-            liquidity.books(contract.name).forEach(book -> book.watch(null));
+            if (started) {
+                liquidity.books(contract.name).forEach(book -> book.watch(null));
+            }
         }
     }
 
     /** Until now no book is watched, so that a new leader's time goes to inheriting orders. */
     void start() {
         started = true;
+        expiries.start();
         contracts.values().forEach(this::round);
     }
 

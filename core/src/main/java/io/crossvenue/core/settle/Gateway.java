@@ -242,6 +242,11 @@ public final class Gateway {
         poller.inherited(new ChildWatch(order, child, time.nowNs()));
     }
 
+    /** Takes what a standby has gathered. Call it before any other child is known. */
+    public void inherit(QuietChildren quiet) {
+        poller.inherited(quiet);
+    }
+
     /** Logs the cancel, asks the venue for it once that has committed, and goes on asking until the child has ended. */
     public void cancel(String childId) {
         ChildWatch watch = poller.watch(childId);

@@ -45,7 +45,7 @@ final class StatusPoller {
     private final Gateway.Listener listener;
 
     /** Least recently heard of first. */
-    private final Map<String, ChildWatch> watches = new LinkedHashMap<>();
+    private Map<String, ChildWatch> watches = new LinkedHashMap<>();
 
     /** Those of the watches that need an answer. */
     private final Set<ChildWatch> waiting = new LinkedHashSet<>();
@@ -53,6 +53,7 @@ final class StatusPoller {
     private @Nullable VenueConnection session;
     private long nextQueryId;
     private boolean sweeping;
+    private Time.Alarm logonOverdue = Time.Alarm.NONE;
 
     StatusPoller(
             VenueTerms venue,
@@ -119,6 +120,26 @@ final class StatusPoller {
         }
     }
 
+    /** They count as waiting only if the logon fails, which saves a timer for each. */
+    void inherited(QuietChildren quiet) {
+        Invariant.check(watches.isEmpty(), "a standby's children would replace others");
+        watches = quiet.watches;
+        long sinceNs = time.nowNs();
+        logonOverdue = time.after(Gateway.STUCK_NS, () -> {
+            Iterator<ChildWatch> all = List.copyOf(watches.values()).iterator();
+            time.inSlices(() -> session == null && all.hasNext() && stuckSince(all.next(), sinceNs));
+        });
+    }
+
+    private boolean stuckSince(ChildWatch watch, long sinceNs) {
+        if (watch.waitingSinceNs == ChildWatch.NEVER && watch.equals(watches.get(watch.venueOrder.childId()))) {
+            watch.waitingSinceNs = sinceNs;
+            waiting.add(watch);
+            askNow(watch);
+        }
+        return true;
+    }
+
     /** The venue has told of the child, which the ledger now holds like this. */
     void heard(ChildWatch watch, Child child, boolean answer, Finality finality) {
         boolean justArrived = !watch.acknowledged;
@@ -144,8 +165,13 @@ final class StatusPoller {
     /** The child's cancel has committed. */
     void cancel(ChildWatch watch) {
         watch.cancelCommitted = true;
-        if (watch.equals(watches.get(watch.venueOrder.childId())) && !watch.ended && session != null) {
+        if (!watch.equals(watches.get(watch.venueOrder.childId())) || watch.ended) {
+            return;
+        }
+        if (session != null) {
             scheduler.cancel(watch);
+        } else if (watch.waitingSinceNs == ChildWatch.NEVER) {
+            await(watch, Gateway.STUCK_NS); // A standby's child, before the first logon, which sends the cancel.
         }
     }
 
@@ -180,6 +206,7 @@ final class StatusPoller {
     /** Reports may have been missed, so every child is asked about. */
     void connected(VenueConnection connection) {
         session = connection;
+        logonOverdue.cancel();
         health.connected();
         List<ChildWatch> written =
                 watches.values().stream().filter(watch -> watch.boundTo == null).toList();

@@ -49,6 +49,8 @@ final class TestShard implements Leader.Listener, Ledger.Listener {
     final ScriptedVenue b = new ScriptedVenue("B", this);
     final List<RoutingEvent> events = new ArrayList<>();
     Leader leader;
+    /** It has books of its own in a router. Here it watches none until it leads, so it can share them. */
+    private Leader standby = new Leader(ledger, market, 1, time, Tactics.STANDARD, this);
 
     /** While set, entries wait in the log uncommitted. */
     boolean logStalled;
@@ -90,16 +92,26 @@ final class TestShard implements Leader.Listener, Ledger.Listener {
 
     /** What is in the log commits, and nobody is left to send it. */
     void newLeader() {
+        takeOver();
+        a.logOn();
+        b.logOn();
+        commit();
+    }
+
+    /** The same, with no logon yet. */
+    void takeOver() {
         uncommitted.forEach(entry -> entry.commands().forEach(command -> ledger.apply(command, entry.atMicros())));
         uncommitted.clear();
         awaitingCommit.clear();
         accepted.clear();
         logStalled = false;
         time.dropAlarms();
-        leader = new Leader(ledger, market, 1, ++term, time, Tactics.STANDARD, this);
-        a.logOn();
-        b.logOn();
-        commit();
+        leader = standby;
+        leader.begin(++term);
+        standby = new Leader(ledger, market, 1, time, Tactics.STANDARD, this);
+        while (standby.prepareNext()) {
+            // Each call inherits an order.
+        }
     }
 
     /** Buys 100 at up to 0.52. */
@@ -201,7 +213,9 @@ final class TestShard implements Leader.Listener, Ledger.Listener {
     }
 
     @Override
-    public void changed(Order order) {}
+    public void changed(Order order) {
+        standby.follow(order);
+    }
 
     @Override
     public void accepted(Order order) {

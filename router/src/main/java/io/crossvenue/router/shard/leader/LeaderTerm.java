@@ -40,7 +40,6 @@ public final class LeaderTerm implements Leader.Listener, Time {
      */
     private static final long NEWS_HOLD_NS = 3 * Time.MILLIS;
 
-    public final long number;
     public final Leader leader;
 
     private final RouterContext context;
@@ -52,6 +51,9 @@ public final class LeaderTerm implements Leader.Listener, Time {
 
     /** For each entry that has not committed, the tasks that wait for it. */
     private final Deque<List<Runnable>> inFlight = new ArrayDeque<>();
+
+    /** 0 while it stands by. */
+    private long number;
 
     private List<Runnable> waiting = new ArrayList<>();
     private Unheld unheld = (order, venue, report, then) -> {};
@@ -65,15 +67,25 @@ public final class LeaderTerm implements Leader.Listener, Time {
         void find(long order, String venue, VenueReport.Found report, BiConsumer<@Nullable Order, Long> then);
     }
 
-    public LeaderTerm(RouterContext context, Loop loop, Replica replica, Ledger committed, Market market, long number) {
+    /** Stands by, on a follower, and inherits the open orders in slices. */
+    public LeaderTerm(RouterContext context, Loop loop, Replica replica, Ledger committed, Market market) {
         this.context = context;
         this.loop = loop;
         this.replica = replica;
-        this.number = number;
         shard = committed.ids().shard();
         clock = context.clock().ofShard(shard);
-        leader = new Leader(
-                committed, market, context.settings().membership().shards(), number, this, context.tactics(), this);
+        leader = new Leader(committed, market, context.settings().membership().shards(), this, context.tactics(), this);
+        inSlices(leader::prepareNext);
+    }
+
+    /** This replica has won the term, and has applied every entry of earlier ones. */
+    public void begin(long won) {
+        number = won;
+        leader.begin(won);
+    }
+
+    public long number() {
+        return number;
     }
 
     /** Logs on afresh to each venue that the desk and the configuration both have. */

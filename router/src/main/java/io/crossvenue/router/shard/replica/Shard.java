@@ -41,6 +41,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -73,6 +74,9 @@ public final class Shard implements StateMachine {
     private Ledger ledger;
     private Desk newestDesk = Desk.EMPTY;
     private @Nullable LeaderService service;
+    /** The term that this replica will lead in next. Null from its election until it stops leading. */
+    private @Nullable LeaderTerm standby;
+
     private long lastEntryMicros;
     /** Gives up a term that has not begun to serve. */
     private Runnable abandonStart = () -> {};
@@ -128,6 +132,7 @@ public final class Shard implements StateMachine {
                         CallEnvelope.service(ids.shard()),
                         loop,
                         () -> EncodedLink.handler(CallEnvelope.class, fronts.accept()));
+        standBy();
         if (ids.shard() == 0) {
             replication.peers().serve(DeskNews.SERVICE, loop, deskSource::accept);
         }
@@ -163,9 +168,12 @@ public final class Shard implements StateMachine {
         if (applied.rulesChanged()) {
             followDesk();
         }
+        if (standby != null) {
+            applied.changed().forEach(standby.leader::follow);
+        }
         LeaderService leading = service;
         if (leading != null) {
-            Invariant.check(term == leading.term.number, "a leader applied an entry of another term");
+            Invariant.check(term == leading.term.number(), "a leader applied an entry of another term");
             leading.term.send(applied.accepted());
         }
         reads.applied(applied.changed());
@@ -197,6 +205,7 @@ public final class Shard implements StateMachine {
         ledger = snapshot.length == 0
                 ? new Ledger(ids, effects)
                 : new Ledger(ids, Codec.decode(snapshot, LedgerState.class), effects);
+        standBy();
         check.restored(ledger);
         archive.restored(ledger.evictedThrough());
         ledger.orders().finished().forEach(archive::add);
@@ -239,7 +248,9 @@ public final class Shard implements StateMachine {
                 ids.shard(),
                 number,
                 ledger.orders().openCount());
-        LeaderTerm term = new LeaderTerm(context, loop, replica, ledger, market, number);
+        LeaderTerm term = Objects.requireNonNull(standby);
+        standby = null;
+        term.begin(number);
         abandonStart = term::end;
         serveOnceInherited(term);
     }
@@ -286,6 +297,16 @@ public final class Shard implements StateMachine {
             service = null;
             fronts.termEnded();
         }
+        if (standby == null) {
+            standBy();
+        }
+    }
+
+    private void standBy() {
+        if (standby != null) {
+            standby.end();
+        }
+        standby = new LeaderTerm(context, loop, replica, ledger, market);
     }
 
     /**
@@ -323,7 +344,7 @@ public final class Shard implements StateMachine {
     private Notice.Role role() {
         return new Notice.Role(
                 0,
-                service == null ? 0 : service.term.number,
+                service == null ? 0 : service.term.number(),
                 reads.publishedVersion(),
                 replica.status(),
                 reach.own(),

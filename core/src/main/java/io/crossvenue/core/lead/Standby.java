@@ -1,0 +1,150 @@
+package io.crossvenue.core.lead;
+
+import io.crossvenue.core.Time;
+import io.crossvenue.core.ledger.Ledger;
+import io.crossvenue.core.order.Child;
+import io.crossvenue.core.order.ChildState;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderIds;
+import io.crossvenue.core.settle.QuietChildren;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+
+/**
+ * Inherits a follower's open orders ahead of a takeover. An order that only rests goes into the leader's indexes now, and
+ * costs the takeover nothing. Of the others, which change too often to be worth it, only the numbers are kept. There
+ * is no gateway, timer or second ledger here, so a standby cannot send or propose anything.
+ */
+final class Standby {
+    private final Ledger committed;
+    private final Liquidity liquidity;
+    private final RestingOrders restingOrders;
+    private final Time time;
+    /** By number, the version that is in the indexes. */
+    private final Map<Long, Order> indexed = new HashMap<>();
+
+    private final Set<Long> active = new HashSet<>();
+    private final Map<String, QuietChildren> quietByVenue = new LinkedHashMap<>();
+    /** Those that were open when the standby was made, and have not been looked at. */
+    private Iterator<Order> unseen;
+
+    Standby(Ledger committed, Liquidity liquidity, RestingOrders restingOrders, Time time) {
+        this.committed = committed;
+        this.liquidity = liquidity;
+        this.restingOrders = restingOrders;
+        this.time = time;
+        unseen = committed.orders().open().toList().iterator();
+    }
+
+    /** Looks at one more order, and returns whether there was one. */
+    boolean prepareNext() {
+        if (!unseen.hasNext()) {
+            unseen = Collections.emptyIterator();
+            return false;
+        }
+        Order now = committed.orders().byNumber(unseen.next().number());
+        if (now != null) {
+            follow(now);
+        }
+        return true;
+    }
+
+    void follow(Order order) {
+        Long number = order.number();
+        if (OrderWork.patient(order.terms())) {
+            unindex(number);
+            restingOrders.follow(order);
+        }
+        if (order.isFinal()) {
+            active.remove(number);
+        } else if (onlyRests(order)) {
+            active.remove(number);
+            index(order);
+        } else {
+            active.add(number);
+        }
+    }
+
+    /** Ends the standby. Returns the open orders that it has not inherited, oldest first. */
+    List<Order> rest() {
+        // Logging a child's cancel changes no order.
+        for (String childId :
+                Objects.requireNonNull(committed.smallParts().history()).cancels()) {
+            long number = committed.ids().number(OrderIds.parentOf(childId));
+            unindex(number);
+            active.add(number);
+        }
+        unseen.forEachRemaining(order -> active.add(order.number()));
+        return active.stream()
+                .filter(number -> !indexed.containsKey(number))
+                .sorted()
+                .map(committed.orders()::byNumber)
+                .filter(order -> order != null && !order.isFinal())
+                .toList();
+    }
+
+    int inherited() {
+        return indexed.size();
+    }
+
+    Map<String, QuietChildren> quietByVenue() {
+        return quietByVenue;
+    }
+
+    private void index(Order order) {
+        indexed.put(order.number(), order);
+        for (Child child : order.children()) {
+            if (!child.settled()) {
+                liquidity.opened(order, child);
+                quietByVenue
+                        .computeIfAbsent(child.venue(), venue -> new QuietChildren())
+                        .add(order, child, time.nowNs());
+            }
+        }
+    }
+
+    private void unindex(Long number) {
+        Order order = indexed.remove(number);
+        for (Child child : order == null ? List.<Child>of() : order.children()) {
+            if (!child.settled()) {
+                liquidity.closed(Objects.requireNonNull(order), child);
+                Objects.requireNonNull(quietByVenue.get(child.venue())).remove(child.id());
+            }
+        }
+    }
+
+    /** All its open size is at venues, which have confirmed it, and it is not short of a price that it may be keeping. */
+    private static boolean onlyRests(Order order) {
+        if (order.terms().immediate()
+                || order.stop() != null
+                || order.amending() != null
+                || order.hold() != null
+                || order.unanswered()
+                || order.free() > 0) {
+            return false;
+        }
+        long withdrawnCost = Long.MIN_VALUE;
+        long restingCost = Long.MIN_VALUE;
+        for (Child child : order.children()) {
+            long cost = order.terms().side().cost(child.intent().price());
+            if (child.settled()) {
+                boolean withdrawn = child.intent().resting() && child.state() == ChildState.CANCELLED;
+                withdrawnCost = withdrawn ? cost : withdrawnCost;
+            } else if (child.state() == ChildState.WORKING
+                    && child.intent().resting()
+                    && child.itemised() >= child.filled()) {
+                restingCost = Math.max(restingCost, cost);
+            } else {
+                return false;
+            }
+        }
+        return restingCost >= withdrawnCost;
+    }
+}

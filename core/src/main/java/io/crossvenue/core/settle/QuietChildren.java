@@ -1,0 +1,22 @@
+package io.crossvenue.core.settle;
+
+import io.crossvenue.core.order.Child;
+import io.crossvenue.core.order.Order;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * One venue's children that rest with nothing outstanding, as a standby knows them from the log. It can send nothing.
+ * The {@link Gateway} of the term that the standby wins takes them all in one step.
+ */
+public final class QuietChildren {
+    final Map<String, ChildWatch> watches = new LinkedHashMap<>();
+
+    public void add(Order order, Child child, long nowNs) {
+        watches.put(child.id(), new ChildWatch(order, child, nowNs));
+    }
+
+    public void remove(String childId) {
+        watches.remove(childId);
+    }
+}
