@@ -4,6 +4,7 @@ import io.crossvenue.core.Refusal;
 import io.crossvenue.platform.Address;
 import io.crossvenue.platform.Tls;
 import io.crossvenue.replication.Membership;
+import io.crossvenue.router.AnswerOptions;
 import io.crossvenue.router.ArchiveOptions;
 import io.crossvenue.router.RouterSettings;
 import java.nio.file.Files;
@@ -135,7 +136,8 @@ public final class RouterConfig {
                 List.copyOf(venues),
                 () -> FirstDesk.read(dataDir(id)),
                 RouterSettings.KEEP_IN_MEMORY_MILLIS,
-                ArchiveOptions.DEFAULT.withRetentionMillis(file.retentionMillis()));
+                ArchiveOptions.DEFAULT.withRetentionMillis(file.retentionMillis()),
+                AnswerOptions.DEFAULT);
     }
 
     /** Refuses what the venue's adapter cannot work with. */

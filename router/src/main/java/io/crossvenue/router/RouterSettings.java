@@ -28,7 +28,8 @@ public record RouterSettings(
         List<VenueEndpoint> venues,
         Supplier<DeskChange> firstDesk,
         long keepInMemoryMillis,
-        ArchiveOptions archive) {
+        ArchiveOptions archive,
+        AnswerOptions answers) {
 
     public static final long KEEP_IN_MEMORY_MILLIS = 5_000;
 

@@ -3,6 +3,7 @@ package io.crossvenue.lab.sim;
 import io.crossvenue.lab.policy.Policy;
 import io.crossvenue.lab.scenario.Scenario;
 import io.crossvenue.replication.Options;
+import io.crossvenue.router.AnswerOptions;
 import io.crossvenue.router.ArchiveOptions;
 import io.crossvenue.router.RouterSettings;
 import io.crossvenue.virtual.Conditions;
@@ -21,6 +22,7 @@ public record Setup(
         Conditions conditions,
         Options replication,
         ArchiveOptions archive,
+        AnswerOptions answers,
         long keepInMemoryMillis,
         boolean varied,
         boolean burst) {
@@ -32,6 +34,7 @@ public record Setup(
                 Conditions.CALM,
                 Options.DEFAULT,
                 ArchiveOptions.DEFAULT,
+                AnswerOptions.DEFAULT,
                 RouterSettings.KEEP_IN_MEMORY_MILLIS,
                 false,
                 false);
@@ -44,6 +47,7 @@ public record Setup(
                 scenario.source().toString(),
                 conditions.toString(),
                 archive.toString(),
+                answers.toString(),
                 replication + ", finished orders kept in memory for " + keepInMemoryMillis + " ms");
     }
 }

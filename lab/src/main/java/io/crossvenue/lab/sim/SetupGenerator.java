@@ -6,6 +6,7 @@ import io.crossvenue.lab.scenario.Scenario;
 import io.crossvenue.lab.scenario.ScenarioEvent;
 import io.crossvenue.lab.scenario.ScenarioFile;
 import io.crossvenue.replication.Options;
+import io.crossvenue.router.AnswerOptions;
 import io.crossvenue.router.ArchiveOptions;
 import io.crossvenue.venue.config.Fault;
 import io.crossvenue.venue.config.Faults;
@@ -83,12 +84,14 @@ public final class SetupGenerator {
                     + ", orders: 150, withinMs: 20, side: buy}]");
         }
         base.venueNames().forEach(this::drawTerms);
+        AnswerOptions answers = new AnswerOptions(pick(1, 20, 200), pick(0, 0, 1_000), pick(0, 2, 32));
         return new Setup(
                 ScenarioFile.of(base.source(), sets),
                 policy,
                 conditions,
                 replication,
                 archive,
+                answers,
                 keepInMemoryMillis,
                 true,
                 burst);

@@ -193,7 +193,8 @@ final class SimCluster implements Timetable.Stage {
                 venues.endpoints(),
                 () -> firstDesk(setup.scenario()),
                 setup.keepInMemoryMillis(),
-                setup.archive());
+                setup.archive(),
+                setup.answers());
         return new SimRouter(world, machine, settings, setup.policy(), checker);
     }
 

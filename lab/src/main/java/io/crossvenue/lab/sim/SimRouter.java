@@ -200,7 +200,8 @@ final class SimRouter {
                 settings.venues(),
                 settings.firstDesk(),
                 settings.keepInMemoryMillis(),
-                archive);
+                archive,
+                settings.answers());
     }
 
     private void awaitRecovery(Incarnation started) {

@@ -30,6 +30,7 @@ import io.crossvenue.replication.Membership;
 import io.crossvenue.replication.Options;
 import io.crossvenue.replication.ReplicaStatus;
 import io.crossvenue.replication.node.Replication;
+import io.crossvenue.router.AnswerOptions;
 import io.crossvenue.router.ArchiveOptions;
 import io.crossvenue.router.RouterSettings;
 import io.crossvenue.router.archive.OrderStore;
@@ -361,7 +362,8 @@ final class Routers {
                         .toList(),
                 () -> desk,
                 0,
-                archive);
+                archive,
+                AnswerOptions.DEFAULT);
     }
 
     /** A router's machine, and the process on it. */

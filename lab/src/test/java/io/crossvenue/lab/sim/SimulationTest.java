@@ -102,6 +102,7 @@ class SimulationTest {
                         setup.conditions(),
                         setup.replication().withSync(false),
                         setup.archive(),
+                        setup.answers(),
                         setup.keepInMemoryMillis(),
                         true,
                         setup.burst()))

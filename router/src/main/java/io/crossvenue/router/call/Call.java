@@ -42,10 +42,10 @@ public sealed interface Call {
     /** Answered with {@link Notice.One} if the key names an order, and otherwise refused as never entered. */
     record Fence(OrderKey key, Terms terms, long staleAtMicros) implements Call {}
 
-    /** Answered with {@link Notice.One}. */
+    /** Answered with {@link Notice.One} or {@link Notice.OneAt}. */
     record Cancel(String owner, OrderRef order, @Nullable String cancelId) implements Call {}
 
-    /** Answered with {@link Notice.One}. */
+    /** Answered with {@link Notice.One} or {@link Notice.OneAt}. */
     record Amend(String owner, OrderRef order, Amendment amendment) implements Call {}
 
     /** Answered with {@link Notice.One}. */

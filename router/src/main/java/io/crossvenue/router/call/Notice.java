@@ -47,6 +47,9 @@ public sealed interface Notice {
     /** An order, and whether the call changed it. */
     record One(long id, Order order, boolean changed) implements Notice {}
 
+    /** In place of {@link One} for a large order, which any replica that has applied this version can give. */
+    record OneAt(long id, String orderId, long version, boolean changed) implements Notice {}
+
     /** A page of orders. */
     record Many(long id, List<Order> orders) implements Notice {}
 

@@ -15,7 +15,6 @@ final class CallEncoder {
 
     /** Throws a {@link Refusal} for a call that no leader could take. */
     static byte[] encode(CallEnvelope envelope) {
-        check(envelope.call());
         byte[] frame;
         try {
             frame = WireCodec.encode(envelope);
@@ -26,8 +25,8 @@ final class CallEncoder {
         return frame;
     }
 
-    /** A change to the desk is checked whole, before {@link DeskCalls} slices it. */
-    private static void check(Call call) {
+    /** Throws a {@link Refusal} for invalid terms. A change to the desk is checked whole, before {@link DeskCalls} slices it. */
+    static void check(Call call) {
         if (call instanceof Call.Submit submit) {
             submit.key().checked();
             submit.terms().checked();

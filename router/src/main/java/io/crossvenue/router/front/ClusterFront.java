@@ -22,6 +22,7 @@ import io.crossvenue.platform.Host;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.replication.Membership;
 import io.crossvenue.replication.peer.Peers;
+import io.crossvenue.router.RouterSettings;
 import io.crossvenue.router.call.Call;
 import io.crossvenue.router.call.CallEnvelope;
 import io.crossvenue.router.call.MessageLink;
@@ -44,6 +45,7 @@ public final class ClusterFront implements Front {
     private final List<ShardClient> shards = new ArrayList<>();
     private final List<Runnable> deskListeners = new ArrayList<>();
     private final DeskCalls deskCalls;
+    private final StreamHold hold;
     private String cluster = "";
     private Desk desk = Desk.EMPTY;
 
@@ -52,7 +54,9 @@ public final class ClusterFront implements Front {
         void keepLinked(int shard, Loop loop, MessageLink.Handler<Notice, CallEnvelope> handler);
     }
 
-    public ClusterFront(Host host, Loop loop, Membership membership, MajorityClock clock) {
+    public ClusterFront(Host host, Loop loop, RouterSettings settings, MajorityClock clock) {
+        Membership membership = settings.membership();
+        hold = new StreamHold(loop, settings.answers());
         this.clock = clock;
         deskCalls = new DeskCalls(
                 loop,
@@ -119,12 +123,16 @@ public final class ClusterFront implements Front {
 
     @Override
     public CompletableFuture<Accepted> cancel(Trader viewer, OrderRef order, @Nullable String cancelId) {
-        return one(shardOf(order), viewer.name(), new Call.Cancel(owner(viewer), order, cancelId));
+        return on(
+                shardOf(order),
+                client -> client.change(viewer.name(), new Call.Cancel(owner(viewer), order, cancelId)));
     }
 
     @Override
     public CompletableFuture<Accepted> amend(Trader viewer, OrderRef order, Amendment amendment) {
-        return one(shardOf(order), viewer.name(), new Call.Amend(owner(viewer), order, amendment));
+        return on(
+                shardOf(order),
+                client -> client.change(viewer.name(), new Call.Amend(owner(viewer), order, amendment)));
     }
 
     @Override
@@ -178,7 +186,14 @@ public final class ClusterFront implements Front {
 
     @Override
     public Subscription stream(String trader, Cursor from, StreamListener listener) {
-        return new OrderStream(trader, shards, positions(from, Call.Follow.FROM_NOW), listener);
+        return new OrderStream(
+                trader,
+                shards.stream()
+                        .<OrderStream.Source>map(shard -> shard.reads::follow)
+                        .toList(),
+                positions(from, Call.Follow.FROM_NOW),
+                hold,
+                listener);
     }
 
     @Override
@@ -278,12 +293,7 @@ public final class ClusterFront implements Front {
     }
 
     private CompletableFuture<Accepted> one(int shard, String by, Call call) {
-        return on(shard, client -> client.calls.call(by, call, ClusterFront::accepted));
-    }
-
-    private static Accepted accepted(Notice answer) {
-        Notice.One one = (Notice.One) answer;
-        return new Accepted(one.order(), one.changed());
+        return on(shard, client -> client.calls.call(by, call, ShardClient::accepted));
     }
 
     private <T extends Notice> CompletableFuture<T> call(int shard, String by, Call call, Class<T> answer) {

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** One front's calls to one shard's leader. Those that are unanswered go again to its successor, which every call is made to bear. */
 final class LeaderCalls {
@@ -32,6 +33,7 @@ final class LeaderCalls {
     private final ShardLinks links;
     private final Map<Long, Pending<?>> pending = new LinkedHashMap<>();
     private final Throttle throttle;
+    private final Refusal overloaded;
     private int submits;
     private long leaderlessSinceNs;
     private boolean checking;
@@ -69,35 +71,53 @@ final class LeaderCalls {
         this.links = links;
         leaderlessSinceNs = loop.nowNs();
         throttle = new Throttle(loop.nowNs());
+        overloaded = new Refusal(Kind.UNAVAILABLE, "shard " + shard + " has more new orders than it can take");
     }
 
     <T> CompletableFuture<T> call(String by, Call call, Function<Notice, T> result) {
         long nowNs = loop.nowNs();
+        CallEnvelope envelope =
+                new CallEnvelope(links.nextId(), by, links.desk().version(), call);
         Pending<T> sent;
         try {
-            sent = new Pending<>(
-                    new CallEnvelope(links.nextId(), by, links.desk().version(), call), nowNs, result);
-        } catch (Refusal refusal) {
-            return CompletableFuture.failedFuture(refusal);
+            CallEncoder.check(call);
+            Refusal noRoom = noRoom(call, nowNs);
+            if (noRoom != null) {
+                return CompletableFuture.failedFuture(noRoom);
+            }
+            sent = new Pending<>(envelope, nowNs, result);
+        } catch (Refusal invalid) {
+            return CompletableFuture.failedFuture(invalid);
         }
-        // What may be dropped cannot take all the room from cancels and operators, nor keep reads from their index.
-        boolean yields = (call.droppable() || call instanceof Call.Amend || call instanceof Call.Fence)
-                && !(call instanceof Call.ReadIndex || call instanceof Call.ShowDesk);
-        if (pending.size() >= (yields ? 1 : call instanceof Call.Cancel ? 2 : 3) * PENDING_MAX) {
-            host.count(RouterEvent.OVERLOADED);
-            fail(sent, new Refusal(Kind.UNAVAILABLE, "this router has too many calls waiting for shard " + shard));
-        } else if (givenUp()) {
-            fail(sent, noLeader());
-        } else if (sent.isSubmit() && !throttle.admits(submits, nowNs)) {
-            host.count(RouterEvent.OVERLOADED);
-            fail(sent, overloaded());
-        } else {
-            pending.put(sent.envelope.id(), sent);
-            submits += sent.isSubmit() ? 1 : 0;
-            send(sent);
-            checkSoon();
-        }
+        pending.put(envelope.id(), sent);
+        submits += sent.isSubmit() ? 1 : 0;
+        send(sent);
+        checkSoon();
         return sent.answer;
+    }
+
+    private @Nullable Refusal noRoom(Call call, long nowNs) {
+        if (pending.size() >= room(call)) {
+            host.count(RouterEvent.OVERLOADED);
+            return new Refusal(Kind.UNAVAILABLE, "this router has too many calls waiting for shard " + shard);
+        } else if (givenUp()) {
+            return noLeader();
+        } else if (call instanceof Call.Submit && !throttle.admits(submits, nowNs)) {
+            host.count(RouterEvent.OVERLOADED);
+            return overloaded;
+        }
+        return null;
+    }
+
+    /** No flood of orders or quotes leaves a cancel without room, and none of cancels an operator or a read index. */
+    private static int room(Call call) {
+        if (call instanceof Call.Submit
+                || call instanceof Call.Fence
+                || call instanceof Call.Amend
+                || call instanceof Call.ShowQuote) {
+            return PENDING_MAX;
+        }
+        return (call instanceof Call.Cancel ? 2 : 3) * PENDING_MAX;
     }
 
     void leaderChanged() {
@@ -132,7 +152,7 @@ final class LeaderCalls {
             remove(call);
             call.unanswered--;
             throttle.shed(submits, loop.nowNs());
-            fail(call, overloaded());
+            fail(call, overloaded);
         } else {
             remove(call);
             if (call.isSubmit()) {
@@ -206,10 +226,6 @@ final class LeaderCalls {
 
     private boolean givenUp() {
         return links.leader() == null && loop.nowNs() - leaderlessSinceNs > LEADERLESS_NS;
-    }
-
-    private Refusal overloaded() {
-        return new Refusal(Kind.UNAVAILABLE, "shard " + shard + " has more new orders than it can take");
     }
 
     private Refusal noLeader() {

@@ -4,21 +4,33 @@ import io.crossvenue.core.order.Order;
 import io.crossvenue.router.call.Call;
 import io.crossvenue.router.call.Notice;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /** One trader's stream: a follower on each shard, and the cursor that they make together. */
 final class OrderStream implements Front.Subscription {
+    private static final int HELD_MAX = 16;
+
     private final String trader;
+    private final StreamHold hold;
     private final Front.StreamListener listener;
     private final List<OnShard> shards = new ArrayList<>();
     private boolean live;
     private boolean closed;
 
-    OrderStream(String trader, List<ShardClient> clients, List<Long> from, Front.StreamListener listener) {
+    /** The way to one shard's changes. See {@link ShardReads#follow}. */
+    interface Source {
+        Runnable follow(Call.Follow follow, long version, ShardReads.Follower follower);
+    }
+
+    OrderStream(String trader, List<Source> sources, List<Long> from, StreamHold hold, Front.StreamListener listener) {
         this.trader = trader;
+        this.hold = hold;
         this.listener = listener;
-        for (int shard = 0; shard < clients.size(); shard++) {
-            shards.add(new OnShard(clients.get(shard), from.get(shard)));
+        for (int shard = 0; shard < sources.size(); shard++) {
+            shards.add(new OnShard(sources.get(shard), from.get(shard)));
         }
         shards.forEach(OnShard::lost);
     }
@@ -30,27 +42,35 @@ final class OrderStream implements Front.Subscription {
     }
 
     private Cursor cursor() {
-        return new Cursor(shards.stream().map(shard -> shard.told).toList());
+        Long[] positions = new Long[shards.size()];
+        Arrays.setAll(positions, shard -> shards.get(shard).told);
+        return new Cursor(List.of(positions));
     }
 
     private final class OnShard implements ShardReads.Follower {
-        final ShardClient client;
+        final Source source;
         Runnable unfollow = () -> {};
 
         /** Where to go on from. */
         long heard;
 
         /**
-         * The listener has been told every change through this version. It trails {@code heard} inside a batch, because
-         * an order later in the batch may hold an earlier fill.
+         * The listener has been told every change through this version. It trails {@code heard} while anything is
+         * untold, even inside a batch, because an order later in the batch may hold an earlier fill.
          */
         long told;
+
+        /** Heard and not yet told: each order's newest state, in version order. */
+        List<Order> untold = List.of();
+
+        /** Counts the times that all was told, so that a hold which has ended early does not end the next. */
+        long tellings;
 
         boolean caughtUp;
         boolean everCaughtUp;
 
-        OnShard(ShardClient client, long from) {
-            this.client = client;
+        OnShard(Source source, long from) {
+            this.source = source;
             heard = from;
             told = from;
         }
@@ -60,7 +80,7 @@ final class OrderStream implements Front.Subscription {
             caughtUp = false;
             if (!closed) {
                 // Once it has caught up it need only not go back, which takes no leader.
-                unfollow = client.reads.follow(
+                unfollow = source.follow(
                         new Call.Follow(trader, heard), everCaughtUp ? heard : ShardReads.CONFIRMED, this);
             }
         }
@@ -78,23 +98,24 @@ final class OrderStream implements Front.Subscription {
                         .findFirst()
                         .orElse(heard));
             }
-            for (int i = 0; i < orders.size() && !closed; i++) {
-                if (i == orders.size() - 1 && !changes.more()) {
-                    told = heard;
-                }
-                listener.changed(orders.get(i), cursor());
-            }
+            boolean holding = !untold.isEmpty();
+            untold = holding ? replacing(untold, orders) : orders;
             if (changes.more()) {
                 caughtUp = false;
+                tell();
                 listener.whenReady(this::lost);
-                return;
-            }
-            told = heard;
-            caughtUp = true;
-            everCaughtUp = true;
-            if (!live && !closed && shards.stream().allMatch(shard -> shard.everCaughtUp)) {
-                live = true;
-                listener.live(cursor());
+            } else if (!live || !caughtUp || !hold.mayHold(orders) || untold.size() > HELD_MAX) {
+                caughtUp = true;
+                everCaughtUp = true;
+                tell();
+                goLive();
+            } else if (!holding) {
+                long began = tellings;
+                hold.whenOver(() -> {
+                    if (tellings == began) {
+                        tell();
+                    }
+                });
             }
         }
 
@@ -102,8 +123,39 @@ final class OrderStream implements Front.Subscription {
         public void quietThrough(long version) {
             if (caughtUp) {
                 heard = Math.max(heard, version);
-                told = heard;
+                told = untold.isEmpty() ? heard : told;
             }
         }
+
+        /** In a catch-up the cursor stays, since an order on a later page may hold an earlier fill. */
+        private void tell() {
+            List<Order> orders = untold;
+            untold = List.of();
+            tellings++;
+            for (int i = 0; i < orders.size() && !closed; i++) {
+                if (i == orders.size() - 1 && caughtUp) {
+                    told = heard;
+                }
+                listener.changed(orders.get(i), cursor());
+            }
+            told = caughtUp ? heard : told;
+        }
+    }
+
+    private void goLive() {
+        if (!live && !closed && shards.stream().allMatch(shard -> shard.everCaughtUp)) {
+            live = true;
+            listener.live(cursor());
+        }
+    }
+
+    private static List<Order> replacing(List<Order> older, List<Order> newer) {
+        Map<Long, Order> byNumber = new LinkedHashMap<>();
+        older.forEach(order -> byNumber.put(order.number(), order));
+        for (Order order : newer) {
+            byNumber.remove(order.number());
+            byNumber.put(order.number(), order);
+        }
+        return List.copyOf(byNumber.values());
     }
 }

@@ -1,13 +1,18 @@
 package io.crossvenue.router.front;
 
+import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.Desk;
+import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.platform.Host;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.replication.Membership;
 import io.crossvenue.replication.peer.Peers;
+import io.crossvenue.router.call.Call;
 import io.crossvenue.router.call.CallEnvelope;
 import io.crossvenue.router.call.EncodedLink;
 import io.crossvenue.router.call.Notice;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** One front's way to one shard: calls go to its leader, and reads to the nearest replica that keeps up. */
@@ -42,6 +47,37 @@ final class ShardClient {
                         EncodedLink.handler(Notice.class, links.newHandler()));
             }
         }
+    }
+
+    static Front.Accepted accepted(Notice answer) {
+        Notice.One one = (Notice.One) answer;
+        return new Front.Accepted(one.order(), one.changed());
+    }
+
+    /** A cancel or an amendment. The leader may only name its order, which is then read from a replica. */
+    CompletableFuture<Front.Accepted> change(String by, Call call) {
+        CompletableFuture<Front.Accepted> done = new CompletableFuture<>();
+        Futures.when(
+                calls.call(by, call, Function.identity()),
+                answer -> {
+                    if (answer instanceof Notice.OneAt named) {
+                        fetch(by, named, done);
+                    } else {
+                        done.complete(accepted(answer));
+                    }
+                },
+                done::completeExceptionally);
+        return done;
+    }
+
+    private void fetch(String by, Notice.OneAt named, CompletableFuture<Front.Accepted> done) {
+        Call get = new Call.Get("", new OrderRef.ById(named.orderId()));
+        Futures.when(
+                reads.read(by, get, named.version(), ShardClient::accepted),
+                found -> done.complete(new Front.Accepted(found.order(), named.changed())),
+                refusal -> done.completeExceptionally(new Refusal(
+                        Refusal.Kind.OUTCOME_UNKNOWN,
+                        "it was saved, and its order could not be read; repeat it: " + refusal.detail())));
     }
 
     boolean hearsLeader() {

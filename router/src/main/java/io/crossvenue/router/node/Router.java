@@ -115,10 +115,7 @@ public final class Router {
 
     private ClusterFront linkedFront(Loop loop) {
         ClusterFront front = new ClusterFront(
-                context.host(),
-                loop,
-                context.settings().membership(),
-                context.clock().ofCluster());
+                context.host(), loop, context.settings(), context.clock().ofCluster());
         whenIdentified(loop, cluster -> front.link(cluster, replication.peers(), this::linkToOwn));
         return front;
     }

@@ -17,6 +17,7 @@ import io.crossvenue.platform.MemoryTables;
 import io.crossvenue.replication.Membership;
 import io.crossvenue.replication.Options;
 import io.crossvenue.replication.node.Replication;
+import io.crossvenue.router.AnswerOptions;
 import io.crossvenue.router.ArchiveOptions;
 import io.crossvenue.router.RouterSettings;
 import io.crossvenue.router.archive.OrderStore;
@@ -135,7 +136,8 @@ public final class Rehearsal {
                     venues,
                     traders::desk,
                     KEEP_IN_MEMORY_MILLIS,
-                    ArchiveOptions.DEFAULT);
+                    ArchiveOptions.DEFAULT,
+                    AnswerOptions.DEFAULT);
             Router router = new Router(host, settings, Tactics.STANDARD, folder -> new OrderStore(new MemoryTables()));
             routers.add(router);
             fronts.add(router.front(host.loop));

@@ -15,6 +15,7 @@ import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.core.order.Stop;
 import io.crossvenue.platform.Host;
+import io.crossvenue.router.AnswerOptions;
 import io.crossvenue.router.RouterEvent;
 import io.crossvenue.router.call.Call;
 import io.crossvenue.router.call.Caller;
@@ -34,12 +35,19 @@ public final class OrderHandler {
     private final CommittedLedger committed;
     private final ArchiveLookup lookup;
     private final EntryDeadline deadline;
+    private final AnswerOptions options;
 
     /** What the archive has under an id, and the trader's holding. */
     private record Stored(@Nullable Order order, Holding holding) {}
 
     public OrderHandler(
-            Host host, LeaderTerm term, CommittedLedger committed, ArchiveLookup lookup, EntryDeadline deadline) {
+            Host host,
+            LeaderTerm term,
+            CommittedLedger committed,
+            ArchiveLookup lookup,
+            EntryDeadline deadline,
+            AnswerOptions options) {
+        this.options = options;
         this.host = host;
         this.term = term;
         this.committed = committed;
@@ -205,8 +213,21 @@ public final class OrderHandler {
         term.whenCommitted(() -> {
             Order now = committed.byNumber(order.number());
             Invariant.check(now != null || order.isFinal(), "an open order is missing from the ledger");
-            caller.tell(new Notice.One(caller.id(), now == null ? order : now, changed));
+            caller.tell(notice(caller, now == null ? order : now, changed));
         });
+    }
+
+    /** An order grows with each amendment, and encoding it each time would take most of the leader's thread. */
+    private Notice notice(Caller caller, Order order, boolean changed) {
+        Call call = caller.envelope().call();
+        int parts = order.children().size()
+                + order.fills().size()
+                + order.amendments().size();
+        if (parts > options.partsMax() && (call instanceof Call.Amend || call instanceof Call.Cancel)) {
+            host.count(RouterEvent.LARGE_ORDER_NAMED);
+            return new Notice.OneAt(caller.id(), order.id(), order.version(), changed);
+        }
+        return new Notice.One(caller.id(), order, changed);
     }
 
     private Ledger ahead() {

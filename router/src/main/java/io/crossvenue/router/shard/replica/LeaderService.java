@@ -58,7 +58,8 @@ final class LeaderService {
                 term,
                 new CommittedLedger(() -> committed),
                 lookup,
-                new EntryDeadline(term, archive, context.settings().archive().retentionMillis()));
+                new EntryDeadline(term, archive, context.settings().archive().retentionMillis()),
+                context.settings().answers());
         new Housekeeping(context.settings(), term, committed, archive).start();
         if (committed.ids().shard() == 0) {
             new ClockAlerts(term, context.clock().wrong()).start();
