@@ -5,11 +5,18 @@ import io.crossvenue.platform.real.PendingConnections;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFactory;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.ServerChannel;
+import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.channel.socket.DatagramChannel;
+import io.netty.util.concurrent.RejectedExecutionHandlers;
 import io.vertx.core.net.TcpConfig;
 import io.vertx.core.spi.transport.Transport;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadFactory;
 import org.jspecify.annotations.Nullable;
 
 /** Vert.x's own transport, with the handlers that every port of a router has. TLS is below Vert.x, which knows nothing of it. */
@@ -40,6 +47,18 @@ record AdmittingTransport(
     @Override
     public void configure(TcpConfig config, boolean domainSocket, ServerBootstrap bootstrap) {
         own.configure(config, domainSocket, bootstrap);
+    }
+
+    /** Netty's default lets queued tasks keep a loop from its sockets for a whole second. */
+    @Override
+    public EventLoopGroup eventLoopGroup(int type, int loops, ThreadFactory threads, int ioRatio) {
+        return new MultiThreadIoEventLoopGroup(loops, threads, ioHandlerFactory()) {
+            @Override
+            protected IoEventLoop newChild(Executor executor, IoHandlerFactory io, Object... unused) {
+                return new SingleThreadIoEventLoop(
+                        this, executor, io, Integer.MAX_VALUE, RejectedExecutionHandlers.reject(), 1);
+            }
+        };
     }
 
     @Override

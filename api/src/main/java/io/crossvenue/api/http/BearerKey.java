@@ -5,6 +5,7 @@ import io.vertx.core.http.HttpServerRequest;
 import java.nio.charset.StandardCharsets;
 import java.util.Base64;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Finds a request's key. It is never in a URL, where proxies and browsers would record it. */
 final class BearerKey {
@@ -16,9 +17,27 @@ final class BearerKey {
 
     private BearerKey() {}
 
-    static String of(HttpServerRequest request) {
+    /** The Authorization header, if it holds a key. */
+    static @Nullable String header(HttpServerRequest request) {
         String header = request.getHeader(HttpHeaders.AUTHORIZATION);
-        if (header != null && header.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
+        return header != null && header.regionMatches(true, 0, SCHEME, 0, SCHEME.length()) ? header : null;
+    }
+
+    /** Its time does not tell where they differ, because behind a proxy traders share connections. */
+    static boolean same(String header, String other) {
+        if (header.length() != other.length()) {
+            return false;
+        }
+        int difference = 0;
+        for (int i = 0; i < header.length(); i++) {
+            difference |= header.charAt(i) ^ other.charAt(i);
+        }
+        return difference == 0;
+    }
+
+    static String of(HttpServerRequest request) {
+        String header = header(request);
+        if (header != null) {
             return header.substring(SCHEME.length()).strip();
         }
         return request.headers().getAll("sec-websocket-protocol").stream()

@@ -1,13 +1,16 @@
 package io.crossvenue.api.http;
 
+import io.crossvenue.config.Keys;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.Trader;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.platform.real.PendingConnections;
+import io.crossvenue.router.front.PendingAnswer;
 import io.netty.channel.Channel;
 import io.netty.util.AttributeKey;
 import io.vertx.core.http.HttpServerRequest;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,9 +26,12 @@ final class ConnectionWatch {
     private final Patience patience;
     private Loop.Timer timer = () -> {};
     private @Nullable Runnable giveBack;
+    private @Nullable CompletableFuture<?> awaited;
     private boolean waiting;
     private long deadlineNs;
     private int requests;
+    private @Nullable String authorization;
+    private String keyHash = "";
 
     /**
      * How long a client may take.
@@ -59,6 +65,16 @@ final class ConnectionWatch {
         return HttpApi.channel(request.connection()).attr(KEY).get();
     }
 
+    /** The hash of the request's key. A connection seldom changes its key, so the last hash is kept. */
+    String keyHash(HttpServerRequest request) {
+        String header = BearerKey.header(request);
+        if (header == null || authorization == null || !BearerKey.same(header, authorization)) {
+            keyHash = Keys.hash(BearerKey.of(request));
+            authorization = header;
+        }
+        return keyHash;
+    }
+
     /** A request's head has arrived. Until the {@link RequestGate} takes it, it counts as answered. */
     void requested() {
         if (requests == 0) {
@@ -77,7 +93,13 @@ final class ConnectionWatch {
         waiting = false;
     }
 
+    /** For a call that could have been turned away, and so never for a cancel or an operator's change. */
+    void abandonIfClosed(CompletableFuture<?> answer) {
+        awaited = answer.isDone() ? null : answer;
+    }
+
     void answered() {
+        awaited = null;
         requests--;
         requested();
     }
@@ -105,6 +127,9 @@ final class ConnectionWatch {
 
     private void closed() {
         timer.cancel();
+        if (awaited != null) {
+            PendingAnswer.abandon(awaited);
+        }
         if (giveBack != null) {
             giveBack.run();
         }

@@ -5,6 +5,7 @@ import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.Trader;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.internal.http.HttpServerRequestInternal;
 import io.vertx.ext.web.RoutingContext;
 import io.vertx.ext.web.handler.HttpException;
 import java.util.List;
@@ -15,12 +16,21 @@ import org.jspecify.annotations.Nullable;
 
 /** One request that has passed the {@link RequestGate}. */
 final class HttpCall {
-    private final RoutingContext context;
+    private final HttpServerRequest request;
+    /** Null for a request that took the short way, whose path is fixed and has no query. */
+    private final @Nullable RoutingContext context;
+
     private final String keyHash;
     private final @Nullable Trader trader;
     private final Buffer body;
 
-    HttpCall(RoutingContext context, String keyHash, @Nullable Trader trader, Buffer body) {
+    HttpCall(
+            HttpServerRequest request,
+            @Nullable RoutingContext context,
+            String keyHash,
+            @Nullable Trader trader,
+            Buffer body) {
+        this.request = request;
         this.context = context;
         this.keyHash = keyHash;
         this.trader = trader;
@@ -28,7 +38,7 @@ final class HttpCall {
     }
 
     HttpServerRequest request() {
-        return context.request();
+        return request;
     }
 
     Trader trader() {
@@ -42,11 +52,11 @@ final class HttpCall {
     }
 
     String path(String name) {
-        return Objects.requireNonNull(context.pathParam(name));
+        return Objects.requireNonNull(routed().pathParam(name));
     }
 
     String normalizedPath() {
-        return context.normalizedPath();
+        return routed().normalizedPath();
     }
 
     byte[] bytes() {
@@ -63,7 +73,7 @@ final class HttpCall {
 
     Query query(String... known) {
         try {
-            return new Query(context.queryParams(), List.of(known));
+            return new Query(routed().queryParams(), List.of(known));
         } catch (HttpException e) {
             throw new Problem(400, "the query has a % that is not an escape");
         }
@@ -71,6 +81,14 @@ final class HttpCall {
 
     /** Runs work that would hold up the loop on another thread. The result comes back on the loop. */
     <T> CompletableFuture<T> offLoop(Callable<T> work) {
-        return context.vertx().executeBlocking(work, false).toCompletionStage().toCompletableFuture();
+        return ((HttpServerRequestInternal) request)
+                .context()
+                .executeBlocking(work, false)
+                .toCompletionStage()
+                .toCompletableFuture();
+    }
+
+    private RoutingContext routed() {
+        return Objects.requireNonNull(context, "this call has no parameters");
     }
 }

@@ -15,6 +15,7 @@ import io.crossvenue.router.front.Front;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** Sending, changing and reading orders. */
 final class OrderCalls {
@@ -27,25 +28,32 @@ final class OrderCalls {
         this.front = front;
     }
 
+    @SuppressWarnings("FutureReturnValueIgnored")
     CompletableFuture<HttpAnswer> submit(HttpCall call) {
         JsonFields body = call.body(OrderJson.ORDER_FIELDS);
         OrderKey key = new OrderKey(call.trader().name(), body.text("contract"), body.text("clientOrderId")).checked();
         Terms terms = OrderJson.terms(body, body.choice("timeInForce", TimeInForce.class));
-        return front.submit(key, terms).thenApply(accepted -> answer(accepted.changed() ? 201 : 200, accepted.order()));
+        return front.submit(key, terms)
+                // A failure that passed through a stage would be given a stack trace, and a flood is mostly refusals.
+                .handle((accepted, failure) -> failure == null
+                        ? answer(call, accepted.changed() ? 201 : 200, accepted.order())
+                        : Problem.of(failure).answer().now())
+                .thenCompose(answer -> answer);
     }
 
     CompletableFuture<HttpAnswer> get(HttpCall call) {
-        return front.order(call.trader(), named(call)).thenApply(order -> answer(200, order));
+        return front.order(call.trader(), named(call)).thenCompose(order -> answer(call, 200, order));
     }
 
     CompletableFuture<HttpAnswer> explain(HttpCall call) {
-        return front.order(call.trader(), named(call)).thenApply(order -> HttpAnswer.ok(order, Explanation::write));
+        return front.order(call.trader(), named(call))
+                .thenCompose(order -> written(call, List.of(order), () -> HttpAnswer.ok(order, Explanation::write)));
     }
 
     CompletableFuture<HttpAnswer> cancel(HttpCall call) {
         return front.cancel(call.trader(), named(call))
-                .thenApply(accepted ->
-                        answer(accepted.changed() || !accepted.order().isFinal() ? 202 : 200, accepted.order()));
+                .thenCompose(accepted ->
+                        answer(call, accepted.changed() || !accepted.order().isFinal() ? 202 : 200, accepted.order()));
     }
 
     CompletableFuture<HttpAnswer> amend(HttpCall call) {
@@ -59,7 +67,7 @@ final class OrderCalls {
                         body.has("limit"))
                 .checked();
         return front.amend(call.trader(), named(call), amendment)
-                .thenApply(accepted -> answer(accepted.changed() ? 202 : 200, accepted.order()));
+                .thenCompose(accepted -> answer(call, accepted.changed() ? 202 : 200, accepted.order()));
     }
 
     CompletableFuture<HttpAnswer> list(HttpCall call) {
@@ -74,7 +82,7 @@ final class OrderCalls {
     }
 
     CompletableFuture<HttpAnswer> resume(HttpCall call) {
-        return front.resume(call.trader().name(), call.path("orderId")).thenApply(order -> answer(200, order));
+        return front.resume(call.trader().name(), call.path("orderId")).thenCompose(order -> answer(call, 200, order));
     }
 
     CompletableFuture<HttpAnswer> settleChild(HttpCall call) {
@@ -92,7 +100,7 @@ final class OrderCalls {
                         fills,
                         note,
                         body.has("route") && body.flag("route"))
-                .thenApply(order -> answer(200, order));
+                .thenCompose(order -> answer(call, 200, order));
     }
 
     private static Execution execution(JsonFields fill) {
@@ -104,11 +112,18 @@ final class OrderCalls {
         return new OrderRef.ById(call.path("orderId"));
     }
 
-    private static HttpAnswer answer(int status, Order order) {
-        return HttpAnswer.json(status, order, OrderJson::order);
+    private static CompletableFuture<HttpAnswer> answer(HttpCall call, int status, Order order) {
+        return written(call, List.of(order), () -> HttpAnswer.json(status, order, OrderJson::order));
     }
 
     private static CompletableFuture<HttpAnswer> answer(HttpCall call, Front.Page page) {
-        return call.offLoop(() -> HttpAnswer.ok(page, OrderJson::page));
+        return written(call, page.orders(), () -> HttpAnswer.ok(page, OrderJson::page));
+    }
+
+    private static CompletableFuture<HttpAnswer> written(
+            HttpCall call, List<Order> orders, Supplier<HttpAnswer> writer) {
+        return OrderJson.heavy(orders)
+                ? call.offLoop(writer::get)
+                : writer.get().now();
     }
 }

@@ -3,50 +3,50 @@ package io.crossvenue.api.http;
 import io.crossvenue.api.ApiThread;
 import io.crossvenue.api.CutOff;
 import io.crossvenue.api.json.JsonOut;
-import io.crossvenue.api.json.OrderJson;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.platform.real.PendingConnections;
 import io.crossvenue.router.front.Cursor;
 import io.crossvenue.router.front.Front;
 import io.netty.channel.Channel;
+import io.netty.handler.flush.FlushConsolidationHandler;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.ServerWebSocket;
 import io.vertx.core.http.WebSocketFrame;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
-import java.util.Map;
+import io.vertx.core.http.WebSocketFrameType;
+import io.vertx.core.http.impl.websocket.WebSocketFrameImpl;
+import io.vertx.core.internal.buffer.BufferInternal;
+import io.vertx.core.net.impl.VertxHandler;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/**
- * One trader's updates on one WebSocket. While the socket is full, only the newest state of each order waits, in the
- * order of the last changes, so each cursor still covers only what was sent before it. A reader that falls too far
- * behind is cut off, and resumes from its last cursor.
- */
-final class OrderWebSocket implements Front.StreamListener {
+/** One trader's updates on one WebSocket. A reader that falls too far behind is cut off, and resumes from its last cursor. */
+final class OrderWebSocket implements Front.StreamListener, StreamOutbox.Socket {
+    private static final Logger LOG = LoggerFactory.getLogger(OrderWebSocket.class);
     private static final short BROKEN = 1002;
+    private static final short FAILED = 1011;
     private static final short TRY_ELSEWHERE = 1013;
     private static final short KEY_REVOKED = 4401;
     private static final short SILENT = 4408;
     private static final short TOO_SLOW = 4429;
     private static final int SOCKET_BYTES_MAX = 256 << 10;
+    private static final int FLUSHES_JOINED_MAX = 256;
     private static final int WAITING_MAX = 20_000;
     private static final int WAITING_PONGS_MAX = 1_000;
     private static final int STALLED_SECONDS_MAX = 10;
     private static final int PING_SECONDS = 20;
     private static final int UNANSWERED_PINGS_MAX = 3;
     private static final long CLOSING_NS = TimeUnit.SECONDS.toNanos(2);
-    /** The place in the queue of the one message that is no order. */
-    private static final String LIVE = "";
 
     private final ApiThread apiThread;
     private final Channel channel;
     private final HttpCall call;
     private final boolean wantsLive;
     private final boolean wantsHeartbeat;
-    private final Map<String, Supplier<Buffer>> waiting = new LinkedHashMap<>();
+    private final StreamOutbox outbox;
     private final CompletableFuture<HttpAnswer> ended = new CompletableFuture<>();
     private final Front.Subscription subscription;
     private @Nullable ServerWebSocket socket;
@@ -62,6 +62,7 @@ final class OrderWebSocket implements Front.StreamListener {
         this.call = call;
         this.wantsLive = query.flag("live");
         this.wantsHeartbeat = query.flag("heartbeat");
+        this.outbox = new StreamOutbox(apiThread.loop(), this, text -> call.offLoop(text::get));
         this.subscription = apiThread.front().stream(call.trader().name(), query.cursor(), this);
     }
 
@@ -75,18 +76,24 @@ final class OrderWebSocket implements Front.StreamListener {
             end(HttpAnswer.empty(OrderStreams.UPGRADED));
             return;
         }
+        // Vert.x flushes each frame. This goes just below it, and so above TLS, which would make a record of each.
+        channel.pipeline()
+                .addBefore(
+                        channel.pipeline().context(VertxHandler.class).name(),
+                        null,
+                        new FlushConsolidationHandler(FLUSHES_JOINED_MAX, true));
         opened.setWriteQueueMaxSize(SOCKET_BYTES_MAX)
                 .drainHandler(unused -> {
                     stalledSeconds = 0;
                     waitingPongs = 0;
-                    flush();
+                    outbox.writeSoon();
                 })
                 .frameHandler(this::received)
                 .pongHandler(pong -> unansweredPings = 0)
                 .exceptionHandler(failure -> close(BROKEN, "the connection failed"))
                 .closeHandler(unused -> end(HttpAnswer.empty(OrderStreams.UPGRADED)));
         checkKey();
-        flush();
+        outbox.writeSoon();
     }
 
     void notUpgraded(Throwable failure) {
@@ -95,22 +102,50 @@ final class OrderWebSocket implements Front.StreamListener {
 
     @Override
     public void changed(Order order, Cursor after) {
-        send(
-                order.id(),
-                () -> JsonOut.render(order, (out, state) -> {
-                    OrderJson.order(out, state);
-                    out.text("cursor", after.text());
-                }));
+        if (stopped) {
+            return;
+        }
+        outbox.add(order, after);
+        if (outbox.size() > WAITING_MAX) {
+            close(TOO_SLOW, "more than " + WAITING_MAX + " orders are waiting; resume from your last cursor");
+        }
     }
 
     @Override
     public void live(Cursor at) {
         if (wantsLive) {
-            send(
-                    LIVE,
+            outbox.add(
+                    "live",
                     () -> JsonOut.render(
                             at, (out, cursor) -> out.flag("live", true).text("cursor", cursor.text())));
         }
+    }
+
+    @Override
+    public void whenReady(Runnable nextPage) {
+        if (outbox.size() <= WAITING_MAX / 4) {
+            nextPage.run();
+        } else {
+            apiThread.loop().schedule(StreamOutbox.HOLD_NS, () -> whenReady(nextPage));
+        }
+    }
+
+    @Override
+    public boolean writable() {
+        return !stopped && socket != null && !socket.isClosed() && !socket.writeQueueFull();
+    }
+
+    @Override
+    public void write(Buffer text, boolean first, boolean last) {
+        WebSocketFrameType type = first ? WebSocketFrameType.TEXT : WebSocketFrameType.CONTINUATION;
+        Objects.requireNonNull(socket)
+                .writeFrame(new WebSocketFrameImpl(type, ((BufferInternal) text).getByteBuf(), last));
+    }
+
+    @Override
+    public void failed(Throwable cause) {
+        LOG.error("A stream failed", cause);
+        close(FAILED, "the router failed on this stream; resume from your last cursor");
     }
 
     void checkKey() {
@@ -124,24 +159,24 @@ final class OrderWebSocket implements Front.StreamListener {
     }
 
     void secondPassed() {
-        ServerWebSocket writable = writable();
-        if (writable == null) {
+        if (!writable()) {
             if (++stalledSeconds >= STALLED_SECONDS_MAX) {
                 close(TOO_SLOW, "nothing was read for " + STALLED_SECONDS_MAX + " s; resume from your last cursor");
             }
             return;
         }
         if (wantsHeartbeat) {
-            writable.writeTextMessage(JsonOut.render(
+            outbox.add(
+                    "heartbeat",
+                    () -> JsonOut.render(
                             apiThread.front(),
-                            (out, front) -> out.flag("heartbeat", true).flag("serving", front.ready()))
-                    .toString());
+                            (out, front) -> out.flag("heartbeat", true).flag("serving", front.ready())));
         }
         if (++seconds % PING_SECONDS != 0) {
             return;
         }
         if (unansweredPings++ < UNANSWERED_PINGS_MAX) {
-            writable.writePing(Buffer.buffer(0));
+            Objects.requireNonNull(socket).writePing(Buffer.buffer(0));
         } else {
             close(SILENT, UNANSWERED_PINGS_MAX + " pings were not answered; resume from your last cursor");
         }
@@ -154,32 +189,6 @@ final class OrderWebSocket implements Front.StreamListener {
         } else if (frame.isPing() && ++waitingPongs > WAITING_PONGS_MAX) {
             PendingConnections.drop(channel);
         }
-    }
-
-    private void send(String key, Supplier<Buffer> message) {
-        if (stopped) {
-            return;
-        }
-        waiting.remove(key);
-        waiting.put(key, message);
-        flush();
-        if (waiting.size() > WAITING_MAX) {
-            close(TOO_SLOW, "more than " + WAITING_MAX + " orders are waiting; resume from your last cursor");
-        }
-    }
-
-    /** A write can call back into this class, so no iterator is held across one. */
-    private void flush() {
-        for (ServerWebSocket out = writable(); out != null && !waiting.isEmpty(); out = writable()) {
-            Iterator<Supplier<Buffer>> oldest = waiting.values().iterator();
-            Supplier<Buffer> message = oldest.next();
-            oldest.remove();
-            out.writeTextMessage(message.get().toString());
-        }
-    }
-
-    private @Nullable ServerWebSocket writable() {
-        return stopped || socket == null || socket.isClosed() || socket.writeQueueFull() ? null : socket;
     }
 
     private void close(short code, String reason) {
@@ -200,7 +209,7 @@ final class OrderWebSocket implements Front.StreamListener {
     private void stop() {
         if (!stopped) {
             stopped = true;
-            waiting.clear();
+            outbox.clear();
             apiThread.loop().execute(subscription::close);
         }
     }

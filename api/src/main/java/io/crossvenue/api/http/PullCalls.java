@@ -3,7 +3,6 @@ package io.crossvenue.api.http;
 import io.crossvenue.api.ApiThread;
 import io.crossvenue.api.json.JsonOut;
 import io.crossvenue.router.venues.PullReport;
-import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,7 +44,7 @@ final class PullCalls {
                         apiThread.loop());
     }
 
-    private static void write(JsonOut out, PullReport report) throws IOException {
+    private static void write(JsonOut out, PullReport report) {
         out.flag("done", report.done())
                 .textIfAny("killRequestUnsaved", report.unsaved())
                 .list(

@@ -2,7 +2,6 @@ package io.crossvenue.api.http;
 
 import io.crossvenue.api.ApiThread;
 import io.crossvenue.api.metrics.Metrics;
-import io.crossvenue.config.Keys;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.Limits;
@@ -51,7 +50,12 @@ final class RequestGate implements Handler<RoutingContext> {
 
     @Override
     public void handle(RoutingContext context) {
-        Passage passage = new Passage(context);
+        pass(context.request(), context);
+    }
+
+    /** Without a context, the operation must need nothing of the path or the query. */
+    void pass(HttpServerRequest request, @Nullable RoutingContext context) {
+        Passage passage = new Passage(request, context);
         try {
             passage.begin();
         } catch (RuntimeException e) {
@@ -61,7 +65,8 @@ final class RequestGate implements Handler<RoutingContext> {
 
     /** One request on its way through. */
     private final class Passage {
-        private final RoutingContext context;
+        private final HttpServerRequest request;
+        private final @Nullable RoutingContext context;
         private final ConnectionWatch watch;
         private final long startNs = apiThread.loop().nowNs();
         private final Buffer body = Buffer.buffer(0);
@@ -70,15 +75,15 @@ final class RequestGate implements Handler<RoutingContext> {
         private boolean working;
         private boolean answered;
 
-        Passage(RoutingContext context) {
+        Passage(HttpServerRequest request, @Nullable RoutingContext context) {
+            this.request = request;
             this.context = context;
-            watch = ConnectionWatch.of(context.request());
+            watch = ConnectionWatch.of(request);
         }
 
         void begin() {
-            HttpServerRequest request = context.request();
             if (operation.access() != Operation.Access.ANYONE) {
-                keyHash = Keys.hash(BearerKey.of(request));
+                keyHash = watch.keyHash(request);
                 Front front = apiThread.front();
                 if (operation.access() != Operation.Access.RESCUER
                         && front.ready()
@@ -118,10 +123,9 @@ final class RequestGate implements Handler<RoutingContext> {
                 watch.admit(trader);
             } catch (Refusal full) {
                 if (operation.pool() != null && !trader.operator()) {
-                    context.response().putHeader(HttpHeaders.CONNECTION, HttpHeaders.CLOSE);
+                    request.response().putHeader(HttpHeaders.CONNECTION, HttpHeaders.CLOSE);
                     // The header alone closes nothing. Closing before the body has been read could lose the answer.
-                    context.request()
-                            .endHandler(unused -> context.request().connection().close());
+                    request.endHandler(unused -> request.connection().close());
                     throw full;
                 }
             }
@@ -212,7 +216,6 @@ final class RequestGate implements Handler<RoutingContext> {
         }
 
         private CompletableFuture<HttpAnswer> confirmThenAnswer() {
-            HttpServerRequest request = context.request();
             boolean upgrade = request.canUpgradeToWebSocket();
             if (upgrade) {
                 request.pause(); // Or it would have been read by the time of its upgrade.
@@ -221,7 +224,7 @@ final class RequestGate implements Handler<RoutingContext> {
                     .front()
                     .confirmDesk()
                     .thenCompose(desk -> {
-                        if (context.response().closed()) {
+                        if (request.response().closed()) {
                             throw new Problem(503, "the client has gone");
                         }
                         return answer(authorize());
@@ -234,7 +237,12 @@ final class RequestGate implements Handler<RoutingContext> {
         }
 
         private CompletableFuture<HttpAnswer> answer(@Nullable Trader trader) {
-            return operation.work().answer(new HttpCall(context, keyHash, trader, body));
+            CompletableFuture<HttpAnswer> answer =
+                    operation.work().answer(new HttpCall(request, context, keyHash, trader, body));
+            if (operation.pool() != null) {
+                watch.abandonIfClosed(answer);
+            }
+            return answer;
         }
 
         void fail(RuntimeException failure) {
@@ -253,17 +261,17 @@ final class RequestGate implements Handler<RoutingContext> {
             if (answer.status() == OrderStreams.UPGRADED) {
                 return;
             }
-            answer.send(context.response());
+            answer.send(request.response());
             timers.computeIfAbsent(answer.status(), status -> metrics.requests(operation.id(), status))
                     .record(apiThread.loop().nowNs() - startNs, TimeUnit.NANOSECONDS);
             if (trader != null
                     && operation.access() != Operation.Access.TRADER
-                    && !context.request().method().equals(HttpMethod.GET)) {
+                    && !request.method().equals(HttpMethod.GET)) {
                 LOG.info(
                         "Operator {} called {} from {}: {}",
                         trader.name(),
                         operation.id(),
-                        context.request().remoteAddress(),
+                        request.remoteAddress(),
                         answer.status());
             }
         }

@@ -19,6 +19,7 @@ import java.util.stream.Stream;
 
 /** The API's table of contents, built once for each API thread. */
 final class Routes {
+    private static final String ORDERS = "/v1/orders";
     private static final int BODY_BYTES_MAX = 64 << 10;
     private static final int UPLOAD_BYTES_MAX = 16 << 20;
 
@@ -37,7 +38,9 @@ final class Routes {
     }
 
     Handler<HttpServerRequest> build(StaticFiles files, Origins origins) {
-        trading();
+        OrderCalls orders = new OrderCalls(apiThread.front());
+        RequestGate submits = trader(POST, ORDERS, "submitOrder", orders::submit);
+        trading(orders);
         desk();
         cluster();
         open(files);
@@ -45,17 +48,21 @@ final class Routes {
         refuse(404, "there is nothing at this path; /v1/openapi.json lists the calls");
         refuse(405, "this path does not take this method; /v1/openapi.json lists the calls");
         return request -> {
-            if (!origins.answersPreflight(request)) {
+            if (origins.answersPreflight(request)) {
+                return;
+            }
+            // Most requests are submits, and matching routes would cost more than reading one.
+            if (request.method().equals(POST) && request.uri().equals(ORDERS) && request.authority() != null) {
+                submits.pass(request, null);
+            } else {
                 router.handle(request);
             }
         };
     }
 
-    private void trading() {
-        OrderCalls orders = new OrderCalls(apiThread.front());
+    private void trading(OrderCalls orders) {
         MarketCalls market = new MarketCalls(apiThread);
-        trader(POST, "/v1/orders", "submitOrder", orders::submit);
-        trader(GET, "/v1/orders", "listOrders", orders::list);
+        trader(GET, ORDERS, "listOrders", orders::list);
         trader(GET, "/v1/orders/:orderId", "getOrder", orders::get);
         // A cancel lowers risk, so it is never turned away. Each connection has one request at a time.
         add(
@@ -164,8 +171,8 @@ final class Routes {
         Stream.of(GET, HEAD).forEach(method -> add(method, path, new Operation(id, Access.ANYONE, null, 0, work)));
     }
 
-    private void trader(HttpMethod method, String path, String id, Operation.Work work) {
-        add(method, path, new Operation(id, Access.TRADER, capacity.requests(), BODY_BYTES_MAX, work));
+    private RequestGate trader(HttpMethod method, String path, String id, Operation.Work work) {
+        return add(method, path, new Operation(id, Access.TRADER, capacity.requests(), BODY_BYTES_MAX, work));
     }
 
     /** Operators are never turned away: the kill switch matters most when the router is full. */
@@ -177,8 +184,10 @@ final class Routes {
         add(POST, path, new Operation(id, Access.OPERATOR, null, UPLOAD_BYTES_MAX, work));
     }
 
-    private void add(HttpMethod method, String path, Operation operation) {
-        router.route(method, path).handler(new RequestGate(operation, apiThread, local, metrics));
+    private RequestGate add(HttpMethod method, String path, Operation operation) {
+        RequestGate gate = new RequestGate(operation, apiThread, local, metrics);
+        router.route(method, path).handler(gate);
+        return gate;
     }
 
     private void refuse(int status, String detail) {

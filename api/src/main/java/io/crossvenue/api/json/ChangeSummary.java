@@ -8,7 +8,6 @@ import io.crossvenue.core.desk.SelfTrade;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.money.FeeSchedule;
-import java.io.IOException;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -18,7 +17,7 @@ public final class ChangeSummary {
 
     private ChangeSummary() {}
 
-    public static void revision(JsonOut out, Revision revision) throws IOException {
+    public static void revision(JsonOut out, Revision revision) {
         out.number("number", revision.number())
                 .text("by", revision.by())
                 .time("at", revision.atMicros())

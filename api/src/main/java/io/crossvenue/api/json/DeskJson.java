@@ -15,7 +15,6 @@ import io.crossvenue.core.money.FeeRates;
 import io.crossvenue.core.money.FeeSchedule;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Terms;
-import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -97,7 +96,7 @@ public final class DeskJson {
                 rates.has("flat") ? rates.micros("flat") : 0);
     }
 
-    public static void limits(JsonOut out, Limits limits) throws IOException {
+    public static void limits(JsonOut out, Limits limits) {
         out.number("orderSize", limits.orderSize())
                 .money("orderValue", limits.orderValueMicros())
                 .price("distance", limits.distance())
@@ -106,11 +105,11 @@ public final class DeskJson {
                 .number("children", limits.children());
     }
 
-    public static void kills(JsonOut out, List<Kill> kills) throws IOException {
+    public static void kills(JsonOut out, List<Kill> kills) {
         out.list("kills", kills, (one, kill) -> one.word("scope", kill.scope()).textIfAny("name", kill.name()));
     }
 
-    public static void contract(JsonOut out, Contract contract) throws IOException {
+    public static void contract(JsonOut out, Contract contract) {
         out.text("name", contract.name())
                 .text("title", contract.title())
                 .list(
@@ -127,7 +126,7 @@ public final class DeskJson {
         }
     }
 
-    static void listingTerms(JsonOut out, ListingTerms terms) throws IOException {
+    static void listingTerms(JsonOut out, ListingTerms terms) {
         out.price("tick", terms.tick()).number("minSize", terms.minSize());
         FeeSchedule fee = terms.fee();
         if (fee != null) {
@@ -149,7 +148,7 @@ public final class DeskJson {
                         : old.fee());
     }
 
-    public static void trader(JsonOut out, Trader trader) throws IOException {
+    public static void trader(JsonOut out, Trader trader) {
         out.text("name", trader.name())
                 .word("role", Role.of(trader))
                 .texts(
@@ -194,14 +193,14 @@ public final class DeskJson {
         };
     }
 
-    static void fee(JsonOut out, FeeSchedule fee) throws IOException {
+    static void fee(JsonOut out, FeeSchedule fee) {
         out.object("taker", fee.taker(), DeskJson::rates)
                 .object("maker", fee.maker(), DeskJson::rates)
                 .money("roundTo", fee.roundToMicros())
                 .word("rounding", fee.rounding());
     }
 
-    private static void rates(JsonOut out, FeeRates rates) throws IOException {
+    private static void rates(JsonOut out, FeeRates rates) {
         out.money("quadratic", rates.quadratic())
                 .money("notional", rates.notional())
                 .money("flat", rates.flat());

@@ -9,7 +9,6 @@ import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Status;
 import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.Terms;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -32,7 +31,7 @@ public final class Explanation {
 
     private record Step(long atMicros, Event event, String childId, String text) {}
 
-    public static void write(JsonOut out, Order order) throws IOException {
+    public static void write(JsonOut out, Order order) {
         out.object("order", order, OrderJson::order)
                 .list("seen", order.arrival().seen(), MarketJson::level);
         MarketJson.comparison(out, order.arrival(), order.savingMicros());

@@ -4,13 +4,12 @@ import io.crossvenue.api.metrics.LatencySeries;
 import io.crossvenue.core.lead.ShardHealth;
 import io.crossvenue.replication.ReplicaStatus;
 import io.crossvenue.router.front.Front;
-import java.io.IOException;
 
 /** Replicas, shards and venues, as operators see them. */
 public final class HealthJson {
     private HealthJson() {}
 
-    public static void replica(JsonOut out, Front.ReplicaView replica) throws IOException {
+    public static void replica(JsonOut out, Front.ReplicaView replica) {
         ReplicaStatus status = replica.status();
         out.number("shard", replica.shard())
                 .number("router", replica.router())
@@ -24,7 +23,7 @@ public final class HealthJson {
                 .flag("logonsFailed", replica.contact().logonsFailed());
     }
 
-    public static void shard(JsonOut out, ShardHealth shard) throws IOException {
+    public static void shard(JsonOut out, ShardHealth shard) {
         out.number("shard", shard.shard())
                 .number("leader", shard.leader())
                 .number("openOrders", shard.openOrders())
@@ -48,7 +47,7 @@ public final class HealthJson {
                                 .text("text", note.text()));
     }
 
-    public static void latency(JsonOut out, LatencySeries.Point point) throws IOException {
+    public static void latency(JsonOut out, LatencySeries.Point point) {
         out.time("at", point.atMicros())
                 .number("orders", point.orders())
                 .millis("p50Ms", point.p50Micros())
@@ -56,7 +55,7 @@ public final class HealthJson {
                 .millis("maxMs", point.maxMicros());
     }
 
-    private static void venue(JsonOut out, ShardHealth.Venue venue) throws IOException {
+    private static void venue(JsonOut out, ShardHealth.Venue venue) {
         out.text("name", venue.name())
                 .flag("loggedOn", venue.loggedOn())
                 .flag("feedLive", venue.feedLive())
@@ -66,7 +65,7 @@ public final class HealthJson {
                 .number("openChildren", venue.openChildren());
     }
 
-    private static void unknown(JsonOut out, ShardHealth.UnknownChild child) throws IOException {
+    private static void unknown(JsonOut out, ShardHealth.UnknownChild child) {
         out.text("childId", child.childId())
                 .text("trader", child.trader())
                 .text("contract", child.contract())

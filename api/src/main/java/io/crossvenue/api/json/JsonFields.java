@@ -83,10 +83,19 @@ public final class JsonFields {
         if (!value.isTextual()) {
             throw invalid(path + name + " must be a string");
         }
-        if (value.textValue().codePoints().anyMatch(c -> Character.getType(c) == Character.SURROGATE)) {
+        if (halvesAPair(value.textValue())) {
             throw invalid(path + name + " is not valid Unicode: it holds half of a surrogate pair");
         }
         return value.textValue();
+    }
+
+    private static boolean halvesAPair(String text) {
+        for (int at = 0; at < text.length(); at = text.offsetByCodePoints(at, 1)) {
+            if (Character.isSurrogate(text.charAt(at)) && Character.isBmpCodePoint(text.codePointAt(at))) {
+                return true;
+            }
+        }
+        return false;
     }
 
     public boolean flag(String name) {

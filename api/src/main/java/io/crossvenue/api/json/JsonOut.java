@@ -1,127 +1,141 @@
 package io.crossvenue.api.json;
 
-import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.core.JsonGenerator;
 import io.crossvenue.core.money.Dollars;
 import io.vertx.core.buffer.Buffer;
-import java.io.IOException;
-import java.io.OutputStream;
-import java.io.UncheckedIOException;
 import java.math.BigDecimal;
 import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Writes a JSON object field by field, straight to bytes, in the API's spelling of money, times and enums. */
+/**
+ * Writes a JSON object field by field, straight to bytes, in the API's spelling of money, times and enums. A field's name is
+ * written as it is, so it is never a user's text.
+ */
 public final class JsonOut {
-    private static final JsonFactory FACTORY = new JsonFactory();
+    /** Only spare room: it is empty between calls. */
+    private static final ThreadLocal<JsonOut> OF_THREAD = ThreadLocal.withInitial(JsonOut::new);
 
-    private final JsonGenerator json;
+    private final JsonBytes json = new JsonBytes();
 
-    private JsonOut(JsonGenerator json) {
-        this.json = json;
-    }
+    private JsonOut() {}
 
     /** Writes the fields of one object. */
     @FunctionalInterface
     public interface Shape<T> {
-        void write(JsonOut out, T value) throws IOException;
+        void write(JsonOut out, T value);
     }
 
     public static <T> Buffer render(T value, Shape<T> shape) {
-        Sink sink = new Sink();
-        try (JsonGenerator json = FACTORY.createGenerator(sink)) {
-            new JsonOut(json).braced(value, shape);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+        JsonOut out = OF_THREAD.get();
+        int start = out.json.size();
+        try {
+            out.braced(value, shape);
+            return out.json.takeFrom(start);
+        } finally {
+            out.json.dropFrom(start);
         }
-        return sink.bytes;
     }
 
-    public JsonOut text(String name, @Nullable String text) throws IOException {
-        json.writeStringField(name, text);
+    public JsonOut text(String name, @Nullable String text) {
+        if (text == null) {
+            return nothing(name);
+        }
+        field(name).quoted(text);
         return this;
     }
 
-    public JsonOut textIfAny(String name, String text) throws IOException {
+    public JsonOut textIfAny(String name, String text) {
         return text.isEmpty() ? this : text(name, text);
     }
 
-    public JsonOut texts(String name, List<String> texts) throws IOException {
-        json.writeFieldName(name);
-        json.writeArray(texts.toArray(String[]::new), 0, texts.size());
+    public JsonOut texts(String name, List<String> texts) {
+        field(name).mark('[');
+        for (String text : texts) {
+            json.separate();
+            json.quoted(text);
+        }
+        return closed(']');
+    }
+
+    public JsonOut word(String name, Enum<?> constant) {
+        openText(name).plain(Words.of(constant));
+        return closed('"');
+    }
+
+    public JsonOut flag(String name, boolean flag) {
+        field(name).plain(Boolean.toString(flag));
         return this;
     }
 
-    public JsonOut word(String name, Enum<?> constant) throws IOException {
-        return text(name, Words.of(constant));
-    }
-
-    public JsonOut flag(String name, boolean flag) throws IOException {
-        json.writeBooleanField(name, flag);
+    public JsonOut number(String name, long number) {
+        field(name).whole(number);
         return this;
     }
 
-    public JsonOut number(String name, long number) throws IOException {
-        json.writeNumberField(name, number);
+    public JsonOut millis(String name, long micros) {
+        field(name).plain(BigDecimal.valueOf(micros, 3).toString());
         return this;
     }
 
-    public JsonOut millis(String name, long micros) throws IOException {
-        json.writeNumberField(name, BigDecimal.valueOf(micros, 3));
+    public JsonOut price(String name, int price) {
+        return money(name, price * Dollars.MICROS_PER_PRICE_UNIT);
+    }
+
+    public JsonOut money(String name, long micros) {
+        openText(name).dollars(micros);
+        return closed('"');
+    }
+
+    public JsonOut nothing(String name) {
+        field(name).plain("null");
         return this;
-    }
-
-    public JsonOut price(String name, int price) throws IOException {
-        return text(name, Dollars.priceText(price));
-    }
-
-    public JsonOut money(String name, long micros) throws IOException {
-        return text(name, Dollars.moneyText(micros));
-    }
-
-    public JsonOut nothing(String name) throws IOException {
-        return text(name, null);
     }
 
     /** A time of 0 has not come yet, and is left out. */
-    public JsonOut time(String name, long micros) throws IOException {
-        return micros == 0 ? this : text(name, Words.time(micros));
+    public JsonOut time(String name, long micros) {
+        if (micros == 0) {
+            return this;
+        }
+        openText(name).time(micros);
+        return closed('"');
     }
 
-    public <T> JsonOut object(String name, T value, Shape<T> shape) throws IOException {
-        json.writeFieldName(name);
-        braced(value, shape);
-        return this;
+    public <T> JsonOut object(String name, T value, Shape<T> shape) {
+        field(name);
+        return braced(value, shape);
     }
 
-    public <T> JsonOut list(String name, Collection<T> values, Shape<T> shape) throws IOException {
-        json.writeArrayFieldStart(name);
+    public <T> JsonOut list(String name, Collection<T> values, Shape<T> shape) {
+        field(name).mark('[');
         for (T value : values) {
+            json.separate();
             braced(value, shape);
         }
-        json.writeEndArray();
-        return this;
+        return closed(']');
     }
 
-    private <T> void braced(T value, Shape<T> shape) throws IOException {
-        json.writeStartObject();
+    private <T> JsonOut braced(T value, Shape<T> shape) {
+        json.mark('{');
         shape.write(this, value);
-        json.writeEndObject();
+        return closed('}');
     }
 
-    /** The generator has a recycled buffer of its own, so an ordinary answer arrives here in one piece. */
-    private static final class Sink extends OutputStream {
-        private final Buffer bytes = Buffer.buffer(0);
+    private JsonBytes field(String name) {
+        json.separate();
+        json.mark('"');
+        json.plain(name);
+        json.mark('"');
+        json.mark(':');
+        return json;
+    }
 
-        @Override
-        public void write(int b) {
-            bytes.appendByte((byte) b);
-        }
+    private JsonBytes openText(String name) {
+        field(name).mark('"');
+        return json;
+    }
 
-        @Override
-        public void write(byte[] from, int offset, int length) {
-            bytes.appendBytes(from, offset, length);
-        }
+    private JsonOut closed(char mark) {
+        json.mark(mark);
+        return this;
     }
 }

@@ -8,7 +8,6 @@ import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.plan.MergedBook;
 import io.crossvenue.core.plan.Quote;
-import java.io.IOException;
 
 /** Books and quotes. */
 public final class MarketJson {
@@ -57,14 +56,14 @@ public final class MarketJson {
         };
     }
 
-    static void level(JsonOut out, Level level) throws IOException {
+    static void level(JsonOut out, Level level) {
         out.text("venue", level.venue())
                 .price("price", level.price())
                 .money("netPrice", level.netMicros())
                 .number("size", level.size());
     }
 
-    static void comparison(JsonOut out, Arrival arrival, long savingMicros) throws IOException {
+    static void comparison(JsonOut out, Arrival arrival, long savingMicros) {
         if (arrival.bestVenue().isEmpty()) {
             out.nothing("bestSingleVenue");
         } else {

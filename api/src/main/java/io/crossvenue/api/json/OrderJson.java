@@ -1,6 +1,5 @@
 package io.crossvenue.api.json;
 
-import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.Correction;
 import io.crossvenue.core.order.Fill;
@@ -16,7 +15,6 @@ import io.crossvenue.core.order.TimeInForce;
 import io.crossvenue.core.order.Traded;
 import io.crossvenue.router.front.Cursor;
 import io.crossvenue.router.front.Front;
-import java.io.IOException;
 import java.util.List;
 
 /** Orders, as traders send and see them. */
@@ -35,6 +33,8 @@ public final class OrderJson {
             "venues",
             "postOnly",
             "account");
+
+    private static final int LIGHT_OBJECTS_MAX = 600;
 
     private OrderJson() {}
 
@@ -67,7 +67,7 @@ public final class OrderJson {
         return options;
     }
 
-    public static void order(JsonOut out, Order order) throws IOException {
+    public static void order(JsonOut out, Order order) {
         out.text("orderId", order.id())
                 .text("clientOrderId", order.key().clientOrderId())
                 .text("trader", order.key().trader());
@@ -101,12 +101,24 @@ public final class OrderJson {
                 .list("corrections", order.corrections(), OrderJson::correction);
     }
 
-    public static void page(JsonOut out, Front.Page page) throws IOException {
+    /** Whether writing these would keep a loop from its sockets for more than a fraction of a millisecond. */
+    public static boolean heavy(List<Order> orders) {
+        int objects = 0;
+        for (Order order : orders) {
+            objects += 2
+                    + order.children().size()
+                    + order.fills().size()
+                    + order.corrections().size();
+        }
+        return objects > LIGHT_OBJECTS_MAX;
+    }
+
+    public static void page(JsonOut out, Front.Page page) {
         Cursor next = page.next();
         out.list("orders", page.orders(), OrderJson::order).text("nextCursor", next == null ? null : next.text());
     }
 
-    static void asked(JsonOut out, String contract, Terms terms) throws IOException {
+    static void asked(JsonOut out, String contract, Terms terms) {
         out.text("contract", contract)
                 .word("side", terms.side())
                 .word("outcome", terms.outcome())
@@ -125,19 +137,24 @@ public final class OrderJson {
         out.textIfAny("account", options.account());
     }
 
-    static void result(JsonOut out, long filled, long feesMicros, long averageNetMicros) throws IOException {
+    static void result(JsonOut out, long filled, long feesMicros, long averageNetMicros) {
         cost(out.number("filled", filled), filled, feesMicros, averageNetMicros);
     }
 
-    private static void traded(JsonOut out, Traded traded) throws IOException {
+    private static void traded(JsonOut out, Traded traded) {
         cost(out.number("size", traded.size()), traded.size(), traded.feesMicros(), traded.averageNetMicros());
     }
 
-    private static void cost(JsonOut out, long size, long feesMicros, long averageNetMicros) throws IOException {
-        out.money("fees", feesMicros).text("averageNetPrice", size == 0 ? null : Dollars.moneyText(averageNetMicros));
+    private static void cost(JsonOut out, long size, long feesMicros, long averageNetMicros) {
+        out.money("fees", feesMicros);
+        if (size == 0) {
+            out.nothing("averageNetPrice");
+        } else {
+            out.money("averageNetPrice", averageNetMicros);
+        }
     }
 
-    private static void child(JsonOut out, Child child) throws IOException {
+    private static void child(JsonOut out, Child child) {
         out.text("id", child.id())
                 .text("venue", child.venue())
                 .price("price", child.intent().price())
@@ -153,7 +170,7 @@ public final class OrderJson {
                 .textIfAny("reason", child.reason());
     }
 
-    private static void fill(JsonOut out, Fill fill) throws IOException {
+    private static void fill(JsonOut out, Fill fill) {
         out.text("childId", fill.childId())
                 .text("execId", fill.execId())
                 .text("venue", fill.venue())
@@ -167,7 +184,7 @@ public final class OrderJson {
         }
     }
 
-    private static void correction(JsonOut out, Correction correction) throws IOException {
+    private static void correction(JsonOut out, Correction correction) {
         fill(out.word("kind", correction.kind()).text("id", correction.id()), correction.trade());
     }
 }

@@ -9,15 +9,39 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.crossvenue.config.Keys;
 import io.crossvenue.core.desk.Desk;
 import java.io.IOException;
+import java.net.Socket;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.util.Locale;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
 class AccessTest {
     @AutoClose
     private final TestServer server = new TestServer();
+
+    @Test
+    void pipelinedSubmitsAreAnsweredInOrderEachByItsOwnKey() throws IOException {
+        String submit = "POST /v1/orders HTTP/1.1\r\n%sAuthorization: Bearer %s\r\nContent-Length: "
+                + TestServer.ORDER.length() + "\r\n\r\n" + TestServer.ORDER;
+        String host = "Host: a\r\n";
+        String requests = submit.formatted(host, ScriptedFront.ALICE)
+                + submit.formatted(host, "x".repeat(ScriptedFront.ALICE.length()))
+                + submit.formatted("", ScriptedFront.ALICE)
+                + submit.formatted(host + "Connection: close\r\n", ScriptedFront.ALICE);
+
+        try (Socket socket = server.raw(requests)) {
+            String answers = new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+
+            assertThat(Pattern.compile("HTTP/1.1 (\\d+)")
+                            .matcher(answers)
+                            .results()
+                            .map(match -> match.group(1)))
+                    .containsExactly("201", "401", "400", "201");
+        }
+    }
 
     @Test
     void everyCallNeedsTheKeyThatItsDescriptionNames() throws IOException {

@@ -56,6 +56,16 @@ class OrderWebSocketTest {
     }
 
     @Test
+    void anOrderOfManyFramesArrivesWhole() throws Exception {
+        open(server, "", builder -> builder.header("Authorization", "Bearer " + ALICE))
+                .request(Long.MAX_VALUE);
+        Front.StreamListener stream = server.front.streams.take();
+        server.onLoop(() -> stream.changed(order(7, "a", 60_000), cursor(2)));
+
+        assertThat(TestServer.JSON.readTree(heard.take()).path("fills").size()).isEqualTo(60_000);
+    }
+
+    @Test
     void aBrowserSendsItsKeyAsASubprotocolAndRevokingItEndsTheStream() throws Exception {
         String offer = "bearer."
                 + Base64.getUrlEncoder().withoutPadding().encodeToString(ALICE.getBytes(StandardCharsets.UTF_8));

@@ -1,0 +1,158 @@
+package io.crossvenue.api.http;
+
+import io.crossvenue.api.json.JsonOut;
+import io.crossvenue.api.json.OrderJson;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.platform.Loop;
+import io.crossvenue.router.front.Cursor;
+import io.vertx.core.buffer.Buffer;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one stream has yet to write. Only the newest state of each order waits, in the order of the last changes, so each cursor
+ * covers only what was written before it. All that a turn of the loop adds leaves in one write.
+ */
+final class StreamOutbox {
+    /** How long a state that tells of no trade waits for the next. An {@code ioc} order has several in a few milliseconds. */
+    static final long HOLD_NS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    private static final int BATCH_MAX = 128;
+    private static final int FRAME_BYTES_MAX = 64 << 10;
+    private static final int TURN_BYTES_MAX = 256 << 10;
+
+    private final Loop loop;
+    private final Socket socket;
+    private final Function<Supplier<Buffer>, CompletableFuture<Buffer>> offLoop;
+    private final Map<String, Message> waiting = new LinkedHashMap<>();
+    /** The message that is being written, from {@link #written} on. Nothing else may come between its frames. */
+    private @Nullable Buffer current;
+
+    private int written;
+    private boolean rendering;
+    private boolean due;
+    private Loop.@Nullable Timer holding;
+
+    /** Where frames go. */
+    interface Socket {
+        boolean writable();
+
+        void write(Buffer text, boolean first, boolean last);
+
+        void failed(Throwable cause);
+    }
+
+    private record Message(Supplier<Buffer> text, boolean heavy) {}
+
+    StreamOutbox(Loop loop, Socket socket, Function<Supplier<Buffer>, CompletableFuture<Buffer>> offLoop) {
+        this.loop = loop;
+        this.socket = socket;
+        this.offLoop = offLoop;
+    }
+
+    int size() {
+        return waiting.size();
+    }
+
+    void add(Order order, Cursor after) {
+        Supplier<Buffer> text = () -> JsonOut.render(order, (out, state) -> {
+            OrderJson.order(out, state);
+            out.text("cursor", after.text());
+        });
+        put(order.id(), new Message(text, OrderJson.heavy(List.of(order))));
+        if (waiting.size() >= BATCH_MAX) {
+            write();
+        } else if (!order.terms().immediate()
+                || order.isFinal()
+                || !order.fills().isEmpty()) {
+            writeSoon();
+        } else if (holding == null) {
+            holding = loop.schedule(HOLD_NS, this::write);
+        }
+    }
+
+    /** A message that is no order. It replaces any that waits under this name. */
+    void add(String name, Supplier<Buffer> text) {
+        put(name, new Message(text, false));
+        writeSoon();
+    }
+
+    void clear() {
+        waiting.clear();
+        current = null;
+    }
+
+    void writeSoon() {
+        if (!due) {
+            due = true;
+            loop.execute(this::write);
+        }
+    }
+
+    private void put(String name, Message message) {
+        waiting.remove(name);
+        waiting.put(name, message);
+    }
+
+    /** A write can call back into this class, so no iterator is held across one. */
+    private void write() {
+        due = false;
+        if (holding != null) {
+            holding.cancel();
+            holding = null;
+        }
+        int bytes = 0;
+        while (!rendering && (current != null || !waiting.isEmpty()) && socket.writable()) {
+            if (bytes >= TURN_BYTES_MAX) {
+                due = true;
+                loop.schedule(0, this::write); // Unlike a queued task, a timer lets the loop read its sockets first.
+                return;
+            } else if (current == null) {
+                renderOldest();
+            } else {
+                bytes += writeFrame(current);
+            }
+        }
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored")
+    private void renderOldest() {
+        Iterator<Message> oldest = waiting.values().iterator();
+        Message message = oldest.next();
+        oldest.remove();
+        written = 0;
+        if (!message.heavy()) {
+            current = message.text().get();
+            return;
+        }
+        rendering = true;
+        offLoop.apply(message.text()).whenComplete((text, failure) -> {
+            if (failure == null) {
+                rendering = false;
+                current = text;
+                writeSoon();
+            } else {
+                socket.failed(failure);
+            }
+        });
+    }
+
+    private int writeFrame(Buffer text) {
+        int from = written;
+        written = Math.min(text.length(), from + FRAME_BYTES_MAX);
+        boolean last = written == text.length();
+        int bytes = written - from;
+        if (last) {
+            current = null;
+        }
+        socket.write(from == 0 && last ? text : text.slice(from, written), from == 0, last);
+        return bytes;
+    }
+}

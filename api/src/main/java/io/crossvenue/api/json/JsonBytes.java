@@ -1,0 +1,163 @@
+package io.crossvenue.api.json;
+
+import io.crossvenue.core.money.Dollars;
+import io.vertx.core.buffer.Buffer;
+import java.time.LocalDate;
+import java.util.Arrays;
+
+/** JSON's tokens as UTF-8, in an array that grows. */
+final class JsonBytes {
+    private static final int FIRST_BYTES = 64 << 10;
+    private static final int LONG_BYTES_MAX = 20;
+    private static final int ESCAPE_BYTES = 6;
+    private static final long SECONDS_A_DAY = 86_400;
+    private static final long YEAR_10000_MICROS = 253_402_300_800_000_000L;
+    private static final String HEX = "0123456789ABCDEF";
+
+    private byte[] bytes = new byte[FIRST_BYTES];
+    private int end;
+    private long day = -1;
+    private String dayText = "";
+
+    int size() {
+        return end;
+    }
+
+    /** Takes out what was written after this size. */
+    Buffer takeFrom(int start) {
+        Buffer taken = Buffer.buffer(end - start).appendBytes(bytes, start, end - start);
+        dropFrom(start);
+        return taken;
+    }
+
+    void dropFrom(int start) {
+        end = start;
+        if (end == 0 && bytes.length > 16 * FIRST_BYTES) {
+            bytes = new byte[FIRST_BYTES];
+        }
+    }
+
+    /** Writes a comma, unless an object or an array has just begun. */
+    void separate() {
+        byte last = bytes[end - 1];
+        if (last != '{' && last != '[') {
+            mark(',');
+        }
+    }
+
+    void mark(char ascii) {
+        makeRoom(1);
+        bytes[end++] = (byte) ascii;
+    }
+
+    /** For text of ours that is ASCII and needs no escape. */
+    @SuppressWarnings("deprecation") // It is wrong only for characters past a byte, and it is one array copy.
+    void plain(String ascii) {
+        makeRoom(ascii.length());
+        ascii.getBytes(0, ascii.length(), bytes, end);
+        end += ascii.length();
+    }
+
+    void quoted(String text) {
+        makeRoom(ESCAPE_BYTES * text.length() + 2);
+        byte[] into = bytes;
+        int at = end;
+        into[at++] = '"';
+        for (int i = 0; i < text.length(); i++) {
+            char c = text.charAt(i);
+            if (c >= ' ' && c < 0x80 && c != '"' && c != '\\') {
+                into[at++] = (byte) c;
+            } else {
+                at = unusual(c, at);
+            }
+        }
+        into[at++] = '"';
+        end = at;
+    }
+
+    private int unusual(char c, int at) {
+        int shortEscape = "\"\\\b\t\n\f\r".indexOf(c);
+        if (shortEscape >= 0) {
+            bytes[at++] = '\\';
+            bytes[at++] = (byte) "\"\\btnfr".charAt(shortEscape);
+        } else if (c < ' ' || Character.isSurrogate(c)) {
+            bytes[at++] = '\\';
+            bytes[at++] = 'u';
+            for (int shift = 12; shift >= 0; shift -= 4) {
+                bytes[at++] = (byte) HEX.charAt((c >> shift) & 0xF);
+            }
+        } else {
+            if (c < 0x800) {
+                bytes[at++] = (byte) (0xC0 | (c >> 6));
+            } else {
+                bytes[at++] = (byte) (0xE0 | (c >> 12));
+                bytes[at++] = (byte) (0x80 | ((c >> 6) & 0x3F));
+            }
+            bytes[at++] = (byte) (0x80 | (c & 0x3F));
+        }
+        return at;
+    }
+
+    void whole(long number) {
+        if (number < 0) {
+            plain(Long.toString(number));
+            return;
+        }
+        int count = 1;
+        for (long rest = number / 10; rest > 0; rest /= 10) {
+            count++;
+        }
+        digits(number, count);
+    }
+
+    /** As {@link Dollars#moneyText} spells it. */
+    void dollars(long micros) {
+        if (micros < 0) {
+            plain(Dollars.moneyText(micros));
+            return;
+        }
+        whole(micros / 1_000_000);
+        mark('.');
+        digits(micros % 1_000_000, 6);
+        for (int least = end - 4; end > least && bytes[end - 1] == '0'; ) {
+            end--;
+        }
+    }
+
+    /** As {@link Words#time} spells it. */
+    void time(long micros) {
+        if (micros < 0 || micros >= YEAR_10000_MICROS) {
+            plain(Words.time(micros));
+            return;
+        }
+        long seconds = micros / 1_000_000;
+        if (seconds / SECONDS_A_DAY != day) {
+            day = seconds / SECONDS_A_DAY;
+            dayText = LocalDate.ofEpochDay(day) + "T";
+        }
+        plain(dayText);
+        digits(seconds / 3_600 % 24, 2);
+        mark(':');
+        digits(seconds / 60 % 60, 2);
+        mark(':');
+        digits(seconds % 60, 2);
+        mark('.');
+        digits(micros % 1_000_000, 6);
+        mark('Z');
+    }
+
+    private void digits(long number, int count) {
+        makeRoom(LONG_BYTES_MAX);
+        for (int at = end + count - 1; at >= end; at--) {
+            bytes[at] = (byte) ('0' + number % 10);
+            number /= 10;
+        }
+        end += count;
+    }
+
+    private void makeRoom(int more) {
+        if (bytes.length - end < more) {
+            bytes = Arrays.copyOf(bytes, Math.max(2 * bytes.length, end + more));
+        }
+    }
+}
