@@ -1,5 +1,6 @@
 package io.crossvenue.platform;
 
+import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,15 @@ public interface Tables extends AutoCloseable {
     @Override
     void close();
 
+    /** The value of a counter's row. */
+    static byte[] counter(long count) {
+        return ByteBuffer.allocate(Long.BYTES).putLong(Long.reverseBytes(count)).array();
+    }
+
+    static long count(byte[] counter) {
+        return Long.reverseBytes(ByteBuffer.wrap(counter).getLong());
+    }
+
     /** The tables differ in what they are tuned for. */
     enum Table {
         /** Large rows, written once in key order. */
@@ -38,9 +48,18 @@ public interface Tables extends AutoCloseable {
         GENERAL
     }
 
-    /** Puts a row, or deletes it if there is no value. */
+    /** Puts a row, deletes it if there is no value, or adds to it. */
     @SuppressWarnings("ArrayRecordComponent")
-    record Change(Table table, byte[] key, byte @Nullable [] value) {}
+    record Change(Table table, byte[] key, byte @Nullable [] value, boolean adds) {
+        public Change(Table table, byte[] key, byte @Nullable [] value) {
+            this(table, key, value, false);
+        }
+
+        /** Adds to a counter in {@link Table#GENERAL} without reading it. A counter that has no row yet is 0. */
+        public static Change adding(byte[] key, long amount) {
+            return new Change(Table.GENERAL, key, counter(amount), true);
+        }
+    }
 
     /** Hears a scan. */
     interface Visitor {

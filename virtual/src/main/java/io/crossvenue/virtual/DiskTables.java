@@ -98,7 +98,8 @@ public final class DiskTables implements Tables {
             }
             end = (long) all.position() + length;
             for (int count = all.getInt(); count > 0; count--) {
-                apply(new Change(TABLES.get(all.get()), bytes(all), all.get() == 0 ? null : bytes(all)));
+                apply(new Change(
+                        TABLES.get(all.get()), bytes(all), all.get() == 0 ? null : bytes(all), all.get() != 0));
             }
         }
         journal.truncate(end);
@@ -107,6 +108,9 @@ public final class DiskTables implements Tables {
     private void apply(Change change) {
         if (change.value() == null) {
             rows(change.table()).remove(change.key());
+        } else if (change.adds()) {
+            rows(change.table())
+                    .merge(change.key(), change.value(), (a, b) -> Tables.counter(Tables.count(a) + Tables.count(b)));
         } else {
             rows(change.table()).put(change.key(), change.value());
         }
@@ -129,6 +133,7 @@ public final class DiskTables implements Tables {
                     out.writeInt(change.value().length);
                     out.write(change.value());
                 }
+                out.writeBoolean(change.adds());
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);

@@ -90,7 +90,7 @@ public final class SetupGenerator {
                 policy,
                 conditions,
                 replication,
-                archive,
+                archive.withUnindexedMax(pick(1, 7, 60, archive.unindexedMax())),
                 answers,
                 keepInMemoryMillis,
                 true,

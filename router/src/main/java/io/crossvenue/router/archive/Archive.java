@@ -1,6 +1,6 @@
 package io.crossvenue.router.archive;
 
-import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.PackedOrder;
 import io.crossvenue.core.order.OrderKey;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  */
 public interface Archive {
     /** An order has finished. They come in version order, and come again when the log is replayed. */
-    void add(Order finished);
+    void add(PackedOrder finished);
 
     /**
      * The ledger was replaced by a snapshot. Orders through {@code evictedThrough} are not in it, so those missing here

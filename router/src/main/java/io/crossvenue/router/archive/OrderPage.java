@@ -11,7 +11,7 @@ import java.util.List;
  */
 public final class OrderPage {
     /** A row is an order, a child, a fill, a correction, an amendment or a note. Most encode to under 100 bytes. */
-    private static final long ROWS_MAX = 20_000;
+    static final int ROWS_MAX = 20_000;
 
     private final List<Order> orders = new ArrayList<>();
     private final int limit;
@@ -37,7 +37,8 @@ public final class OrderPage {
         return orders.size() >= limit || rows >= ROWS_MAX;
     }
 
-    void add(Order order) {
+    /** Returns whether there is room for more. */
+    boolean add(Order order) {
         orders.add(order);
         rows += 1L
                 + order.children().size()
@@ -45,5 +46,6 @@ public final class OrderPage {
                 + order.corrections().size()
                 + order.amendments().size()
                 + order.notes().size();
+        return !full();
     }
 }

@@ -4,27 +4,90 @@ import io.crossvenue.core.order.Order;
 import io.crossvenue.router.Codec;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 
-/** An order's row: the store's clock when the order arrived, then the order as {@link Codec} writes it. */
+/**
+ * A row of the series: consecutive orders, under the version of the last. It holds the store's clock when they arrived,
+ * a zero byte, their highest number, their count, each one's version and end, and then the encoded orders. A row of
+ * format 1 is the clock and one encoded order, which never starts with a zero.
+ */
 final class OrderRow {
-    private OrderRow() {}
+    /** Reading one order reads its whole row. */
+    static final int BYTES_AIMED_AT = 8 << 10;
 
-    static byte[] row(long stampMillis, byte[] order) {
-        return ByteBuffer.allocate(Long.BYTES + order.length)
+    private static final int MARK_AT = Long.BYTES;
+    private static final int HIGHEST_AT = MARK_AT + 1;
+    private static final int COUNT_AT = HIGHEST_AT + Long.BYTES;
+    private static final int LIST_AT = COUNT_AT + Integer.BYTES;
+    private static final int ENTRY_BYTES = Long.BYTES + Integer.BYTES;
+
+    private final long lastVersion;
+    private final ByteBuffer row;
+    private final boolean single;
+
+    OrderRow(byte[] key, byte[] value) {
+        lastVersion = Rows.longAt(key);
+        row = ByteBuffer.wrap(value);
+        single = value[MARK_AT] != 0;
+    }
+
+    static byte[] value(long stampMillis, List<Order> orders, List<byte[]> encoded) {
+        int end = LIST_AT + ENTRY_BYTES * orders.size();
+        ByteBuffer row = ByteBuffer.allocate(
+                        end + encoded.stream().mapToInt(order -> order.length).sum())
                 .putLong(stampMillis)
-                .put(order)
-                .array();
+                .put((byte) 0)
+                .putLong(orders.stream().mapToLong(Order::number).max().orElseThrow())
+                .putInt(orders.size());
+        for (int i = 0; i < orders.size(); i++) {
+            end += encoded.get(i).length;
+            row.putLong(orders.get(i).version()).putInt(end);
+        }
+        encoded.forEach(row::put);
+        return row.array();
     }
 
-    static long stampMillis(byte[] row) {
-        return Rows.longAt(row);
+    long stampMillis() {
+        return row.getLong(0);
     }
 
-    static byte[] encoded(byte[] row) {
-        return Arrays.copyOfRange(row, Long.BYTES, row.length);
+    long lastVersion() {
+        return lastVersion;
     }
 
-    static Order order(byte[] row) {
-        return Codec.decode(encoded(row), Order.class);
+    long highestNumber() {
+        return single ? order(0).number() : row.getLong(HIGHEST_AT);
+    }
+
+    int count() {
+        return single ? 1 : row.getInt(COUNT_AT);
+    }
+
+    long version(int index) {
+        return single ? lastVersion : row.getLong(LIST_AT + ENTRY_BYTES * index);
+    }
+
+    /** Negative if the row lacks it. */
+    int indexOf(long version) {
+        int index = count() - 1;
+        while (index >= 0 && version(index) != version) {
+            index--;
+        }
+        return index;
+    }
+
+    byte[] encoded(int index) {
+        return single
+                ? Arrays.copyOfRange(row.array(), MARK_AT, row.limit())
+                : Arrays.copyOfRange(
+                        row.array(), index == 0 ? LIST_AT + ENTRY_BYTES * count() : end(index - 1), end(index));
+    }
+
+    Order order(int index) {
+        return Codec.decode(encoded(index), Order.class);
+    }
+
+    private int end(int index) {
+        return row.getInt(LIST_AT + ENTRY_BYTES * index + Long.BYTES);
     }
 }

@@ -1,5 +1,6 @@
 package io.crossvenue.router.archive;
 
+import io.crossvenue.core.order.PackedOrder;
 import io.crossvenue.core.order.Holding;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderKey;
@@ -9,27 +10,33 @@ import io.crossvenue.platform.Tables.Table;
 import io.crossvenue.router.Codec;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.function.Function;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One shard's finished orders on one replica's disk, always a prefix of the shard's history. Calls block. One thread
  * writes, and any may read.
+ *
+ * <p>An order and its keys are written at once. All else follows from the orders, and is gathered in memory until
+ * {@link #index} writes it for many of them together.
  */
 public final class OrderStore implements FinishedOrders, AutoCloseable {
-    public static final int FORMAT_VERSION = 1;
-
     /** What real routers use. */
     public static final Factory ROCKSDB = folder -> new OrderStore(RocksTables.openOrCreate(folder));
 
-    private static final int PAGE_BYTES = 1 << 20;
     static final int PAGE_ROWS = 2_000;
-    private static final byte[] END = Rows.version(Long.MAX_VALUE);
+    private static final int PAGE_BYTES = 1 << 20;
+
+    /** At this pace, about a fifth of the rows that point to orders are waiting to be swept. */
+    private static final int SWEPT_FOR_EACH_REMOVED = 4;
 
     private final Tables tables;
+    private final OrderSeries series;
+    private final OrderIndexes indexes;
+    private final HoldingRows holdings;
     private volatile ArchivePosition position;
+    private volatile Unindexed recent;
 
     /** Opens the store in a folder, or a new one if it is empty. */
     public interface Factory {
@@ -38,12 +45,17 @@ public final class OrderStore implements FinishedOrders, AutoCloseable {
 
     public OrderStore(Tables tables) {
         this.tables = tables;
+        series = new OrderSeries(tables);
+        indexes = new OrderIndexes(tables);
         try {
-            checkFormat(tables);
             byte[] saved = tables.get(Table.GENERAL, Rows.MARKS);
             position = saved == null ? ArchivePosition.NEW : Codec.decode(saved, ArchivePosition.class);
+            StoreFormat.adopt(tables, position);
             Landmark.checkAndMove(tables, position);
             TradeTimes.begin(tables, position);
+            holdings = new HoldingRows(tables);
+            recent = Unindexed.stored(tables);
+            rebuildRecent();
             tables.sync(); // A process that was killed leaves writes that can be read, and could still be lost.
         } catch (RuntimeException e) {
             tables.close();
@@ -57,16 +69,16 @@ public final class OrderStore implements FinishedOrders, AutoCloseable {
     }
 
     /** Writes the shard's next finished orders, in version order. Those that it already has are passed over. */
-    public void append(List<Order> finished) {
-        ArchiveBatch batch = new ArchiveBatch(tables);
-        ArchivePosition next = position;
-        for (Order order : finished) {
-            if (order.version() > next.through()) {
-                batch.add(order, OrderRow.row(next.clockMillis(), Codec.encode(order)));
-                next = next.storedThrough(order.version());
+    public void append(List<PackedOrder> finished) {
+        ArchiveBatch batch = newBatch();
+        long through = position.through();
+        for (PackedOrder packed : finished) {
+            if (packed.order().version() > through) {
+                batch.add(packed.order(), packed.bytes(), position.clockMillis());
+                through = packed.order().version();
             }
         }
-        write(batch, next);
+        write(batch, position.storedThrough(through));
     }
 
     public void sync() {
@@ -80,36 +92,55 @@ public final class OrderStore implements FinishedOrders, AutoCloseable {
 
     @Override
     public @Nullable Order byNumber(long number) {
-        return at(tables.get(Table.GENERAL, Rows.byNumber(number)));
+        return at(indexes.versionOf(recent, number));
     }
 
-    /** Waits for a write under way, whose removals can already be seen. */
     @Override
-    public synchronized long highestRemoved() {
+    public long highestRemoved() {
         return position.highestRemoved();
     }
 
     @Override
     public @Nullable Order byKey(OrderKey key) {
-        return at(tables.get(Table.FILTERED, Rows.byKey(key)));
+        byte[] version = tables.get(Table.FILTERED, Rows.byKey(key));
+        return version == null ? null : at(Rows.longAt(version));
     }
 
     @Override
     public List<Order> ofTrader(String trader, long beforeNumber, int limit) {
-        byte[] from = Rows.above(Rows.byTraderAndNumber(trader, Math.max(beforeNumber, 0)));
-        return list(Table.GENERAL, from, Rows.byTraderAndNumber(trader, 0), limit, this::at);
+        OrderPage page = new OrderPage(limit);
+        int most = Math.min(limit, OrderPage.ROWS_MAX);
+        for (long version : indexes.newest(recent, trader, beforeNumber, most, position.removedThrough())) {
+            Order order = at(version);
+            if (order == null) { // It has just been removed, and a short page would look like the last.
+                return ofTrader(trader, beforeNumber, limit);
+            }
+            if (!page.add(order)) {
+                break;
+            }
+        }
+        return page.orders();
     }
 
     @Override
     public List<Order> ofTraderAfter(String trader, long afterVersion, int limit) {
-        byte[] from = Rows.above(Rows.byTraderAndVersion(trader, Math.max(afterVersion, 0)));
-        return list(Table.GENERAL, from, Rows.byTraderAndVersion(trader, Long.MAX_VALUE), limit, this::at);
+        OrderPage page = new OrderPage(limit);
+        if (!page.full()) {
+            indexes.versionsAfter(recent, trader, Math.max(afterVersion, position.removedThrough()), version -> {
+                Order order = at(version);
+                return order == null || page.add(order);
+            });
+        }
+        return page.orders();
     }
 
     @Override
     public List<Order> after(long afterVersion, int limit) {
-        byte[] from = Rows.above(Rows.version(Math.max(afterVersion, position.removedThrough())));
-        return list(Table.SERIES, from, END, limit, OrderRow::order);
+        OrderPage page = new OrderPage(limit);
+        if (!page.full()) {
+            series.ordersAfter(Math.max(afterVersion, position.removedThrough()), (row, i) -> page.add(row.order(i)));
+        }
+        return page.orders();
     }
 
     @Override
@@ -119,7 +150,13 @@ public final class OrderStore implements FinishedOrders, AutoCloseable {
 
     @Override
     public Holding holding(String trader, String contract) {
-        return ArchiveBatch.stored(tables, Rows.holding(trader, contract));
+        Holding holding = holdings.read(recent, trader, contract);
+        if (holding != null) {
+            return holding;
+        }
+        synchronized (this) { // A write came in between. It has all but ended, so the wait is short.
+            return Objects.requireNonNull(holdings.read(recent, trader, contract));
+        }
     }
 
     @Override
@@ -131,26 +168,52 @@ public final class OrderStore implements FinishedOrders, AutoCloseable {
         return position;
     }
 
+    /** How many orders {@link #index} would cover, and an opening would have to read again. */
+    int unindexed() {
+        return recent.size();
+    }
+
+    /** Writes the indexes and holdings of the orders since the last time. */
+    synchronized void index() {
+        if (recent.through() > recent.after) {
+            List<Change> changes = new ArrayList<>();
+            List<Change> counters = new ArrayList<>(recent.size());
+            recent.writeTo(
+                    new OrderIndexes.Writer(changes),
+                    (trader, contract, netYes) -> counters.add(HoldingRows.adding(trader, contract, netYes)));
+            Unindexed next = recent.next();
+            changes.add(next.mark());
+            counters.addAll(changes);
+            tables.write(counters);
+            recent = next;
+        }
+    }
+
     /** Moves the store's clock on, and removes one page of the orders that are then too old. Returns how many. */
     int age(long elapsedMillis, long retentionMillis) {
-        ArchivePosition now = position.later(elapsedMillis);
-        List<Order> old = new ArrayList<>();
-        tables.scan(Table.SERIES, Rows.above(Rows.version(now.removedThrough())), END, (version, row) -> {
-            boolean expired = now.clockMillis() - OrderRow.stampMillis(row) > retentionMillis;
-            return expired && old.add(OrderRow.order(row)) && old.size() < PAGE_ROWS;
+        ArchivePosition[] next = {position.later(elapsedMillis)};
+        int[] removed = {0};
+        series.rowsAfter(position.removedThrough(), row -> {
+            if (next[0].clockMillis() - row.stampMillis() <= retentionMillis) {
+                return false;
+            }
+            next[0] = next[0].withoutThrough(row.lastVersion(), row.highestNumber());
+            removed[0] += row.count();
+            return removed[0] < PAGE_ROWS;
         });
-        ArchiveBatch batch = new ArchiveBatch(tables);
-        old.forEach(batch::remove);
-        long highest = old.stream().mapToLong(Order::number).max().orElse(0);
-        write(
-                batch,
-                old.isEmpty() ? now : now.withoutThrough(old.get(old.size() - 1).version(), highest));
-        if (!old.isEmpty()) {
+        ArchiveBatch batch = newBatch();
+        // Only what readers already take for removed, so that none misses an order that it would call kept.
+        if (position.removedThrough() > 0) {
+            int rows = PAGE_ROWS + SWEPT_FOR_EACH_REMOVED * removed[0];
+            PointerSweep.step(tables, position.removedThrough(), rows, batch.changes);
+        }
+        write(batch, next[0]);
+        if (removed[0] > 0) {
             tables.sync(); // Else a power cut could bring back a position that promises the discarded rows.
             tables.discardBelow(Rows.version(position.removedThrough()));
         }
         Landmark.renew(tables, position);
-        return old.size();
+        return removed[0];
     }
 
     /** The next orders for a peer that has those through {@code after}. */
@@ -161,14 +224,14 @@ public final class OrderStore implements FinishedOrders, AutoCloseable {
             List<ArchiveMessage.Aged> orders = new ArrayList<>();
             long[] through = {Math.max(from, before.through())};
             int[] bytes = {0};
-            tables.scan(Table.SERIES, Rows.version(from + 1), Rows.version(through[0] + 1), (version, row) -> {
-                orders.add(new ArchiveMessage.Aged(
-                        before.clockMillis() - OrderRow.stampMillis(row), OrderRow.encoded(row)));
-                bytes[0] += row.length;
-                if (bytes[0] >= PAGE_BYTES) {
-                    through[0] = Rows.longAt(version);
+            series.ordersAfter(from, (row, i) -> {
+                if (row.version(i) <= through[0]) {
+                    byte[] order = row.encoded(i);
+                    orders.add(new ArchiveMessage.Aged(before.clockMillis() - row.stampMillis(), order));
+                    bytes[0] += order.length;
+                    through[0] = bytes[0] < PAGE_BYTES ? through[0] : row.version(i);
                 }
-                return bytes[0] < PAGE_BYTES;
+                return row.version(i) < through[0];
             });
             if (position.removedThrough() <= from) { // Otherwise rows may have been discarded just before the scan.
                 return new ArchiveMessage.Orders(from, through[0], orders, before.highestRemoved());
@@ -178,11 +241,11 @@ public final class OrderStore implements FinishedOrders, AutoCloseable {
 
     /** If the page starts beyond this store's end, the holdings must already count the orders in between. */
     void accept(ArchiveMessage.Orders page) {
-        ArchiveBatch batch = new ArchiveBatch(tables);
+        ArchiveBatch batch = newBatch();
         for (ArchiveMessage.Aged aged : page.orders()) {
             Order order = Codec.decode(aged.order(), Order.class);
             if (order.version() > position.through()) {
-                batch.add(order, OrderRow.row(position.clockMillis() - aged.millis(), aged.order()));
+                batch.add(order, aged.order(), position.clockMillis() - aged.millis());
             }
         }
         write(
@@ -192,65 +255,64 @@ public final class OrderStore implements FinishedOrders, AutoCloseable {
 
     /** Goes on without the orders from this store's end through the version, and without their part of the holdings. */
     void acceptLoss(long through) {
-        write(new ArchiveBatch(tables), position.withLossThrough(through));
+        write(newBatch(), position.withLossThrough(through));
     }
 
     ArchiveMessage.Holdings holdingsPage(byte[] from) {
-        long through = position.through();
-        List<ArchiveMessage.Held> page = new ArrayList<>();
-        tables.scan(Table.GENERAL, from, Rows.HOLDINGS_END, (key, holding) -> {
-            page.add(new ArchiveMessage.Held(key, Codec.decode(holding, Holding.class)));
-            return page.size() < PAGE_ROWS;
-        });
-        byte[] next = page.size() < PAGE_ROWS
-                ? null
-                : Rows.above(page.get(PAGE_ROWS - 1).key());
-        return new ArchiveMessage.Holdings(through, page, next);
+        return holdings.page(from);
     }
 
-    void accept(ArchiveMessage.Holdings page) {
-        ArchiveBatch batch = new ArchiveBatch(tables);
-        page.holdings().forEach(held -> batch.merge(held.key(), old -> held.holding()));
+    synchronized void accept(ArchiveMessage.Holdings page) {
+        index();
+        ArchiveBatch batch = newBatch();
+        holdings.accept(page, position.through(), batch.changes);
         write(batch, position);
     }
 
-    private synchronized void write(ArchiveBatch batch, ArchivePosition next) {
-        batch.write(position, next);
+    private ArchiveBatch newBatch() {
+        return new ArchiveBatch(tables, position, recent);
+    }
+
+    private void write(ArchiveBatch batch, ArchivePosition next) {
+        holdings.survey(batch.changes);
+        batch.write(next);
+        batch.orders.forEach(order -> recent.add(order, holdings.changeBy(order)));
+        reach(next);
+    }
+
+    private void rebuildRecent() {
+        long[] last = {recent.after};
+        series.ordersAfter(recent.after, (row, i) -> {
+            Order order = row.order(i);
+            recent.add(order, holdings.changeBy(order));
+            last[0] = order.version();
+            return true;
+        });
+        if (Math.max(last[0], position.wholeAfter()) < position.through()) {
+            throw missing(position.through());
+        }
+        reach(position);
+    }
+
+    /** The holdings on disk must count every order that is gone, both for a peer and because none can be read again. */
+    private void reach(ArchivePosition next) {
+        recent.reached(next.through());
+        if (next.wholeAfter() > recent.after) {
+            index();
+        }
         position = next;
     }
 
-    private List<Order> list(Table table, byte[] from, byte[] to, int limit, Function<byte[], @Nullable Order> read) {
-        OrderPage page = new OrderPage(limit);
-        if (limit > 0 && Arrays.compareUnsigned(from, to) < 0) {
-            tables.scan(table, from, to, (key, value) -> {
-                Order order = read.apply(value);
-                if (order != null) {
-                    page.add(order);
-                }
-                return !page.full();
-            });
+    /** Null for version 0, and for an order that was removed before or after the row that points to it was read. */
+    private @Nullable Order at(long version) {
+        Order order = version > position.removedThrough() ? series.at(version) : null;
+        if (order == null && version > position.removedThrough()) {
+            throw missing(version);
         }
-        return page.orders();
+        return order;
     }
 
-    /** Null also for an order that was removed after the row that points to it was read. */
-    private @Nullable Order at(byte @Nullable [] version) {
-        byte[] row = version == null ? null : tables.get(Table.SERIES, version);
-        if (version != null && row == null && Rows.longAt(version) > position.removedThrough()) {
-            throw new Tables.Damaged("the finished order with version " + Rows.longAt(version) + " is missing", null);
-        }
-        return row == null ? null : OrderRow.order(row);
-    }
-
-    private static void checkFormat(Tables tables) {
-        byte[] format = tables.get(Table.GENERAL, Rows.FORMAT);
-        if (format == null && tables.get(Table.GENERAL, Rows.MARKS) != null) {
-            throw new Tables.Damaged("the finished orders have lost their first write, and kept later ones", null);
-        } else if (format == null) {
-            tables.write(List.of(new Change(Table.GENERAL, Rows.FORMAT, new byte[] {FORMAT_VERSION})));
-        } else if (format[0] != FORMAT_VERSION) {
-            throw new IllegalStateException("the finished orders are in format " + format[0]
-                    + ", and this release reads format " + FORMAT_VERSION + "; run the release that wrote them");
-        }
+    private static Tables.Damaged missing(long version) {
+        return new Tables.Damaged("the finished order with version " + version + " is missing", null);
     }
 }

@@ -50,7 +50,7 @@ final class Retention {
                 host.count(ArchiveEvent.ORDERS_REMOVED);
                 onRemoved.run();
             }
-            long pauseMillis = removed[0] == OrderStore.PAGE_ROWS ? BETWEEN_PAGES_MILLIS : periodMillis;
+            long pauseMillis = removed[0] >= OrderStore.PAGE_ROWS ? BETWEEN_PAGES_MILLIS : periodMillis;
             loop.schedule(pauseMillis * MILLI_NS, this::age);
         });
     }

@@ -102,14 +102,8 @@ final class RocksTables implements Tables {
     @Override
     public void write(List<Change> changes) {
         try (WriteBatch batch = new WriteBatch()) {
-            for (Change change :
-                    Stream.concat(changes.stream(), chain.nextLink().stream()).toList()) {
-                if (change.value() == null) {
-                    batch.delete(family(change.table()), change.key());
-                } else {
-                    batch.put(family(change.table()), change.key(), change.value());
-                }
-            }
+            add(changes, batch);
+            add(chain.nextLink(), batch);
             db.write(unsynced, batch);
         } catch (RocksDBException e) {
             throw failure(e);
@@ -150,6 +144,18 @@ final class RocksTables implements Tables {
 
     List<ColumnFamilyHandle> families() {
         return families;
+    }
+
+    private void add(List<Change> changes, WriteBatch batch) throws RocksDBException {
+        for (Change change : changes) {
+            if (change.value() == null) {
+                batch.delete(family(change.table()), change.key());
+            } else if (change.adds()) {
+                batch.merge(family(change.table()), change.key(), change.value());
+            } else {
+                batch.put(family(change.table()), change.key(), change.value());
+            }
+        }
     }
 
     private ColumnFamilyHandle family(Table table) {

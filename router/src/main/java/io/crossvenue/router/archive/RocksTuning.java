@@ -20,6 +20,7 @@ import org.rocksdb.LRUCache;
 import org.rocksdb.RateLimiter;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksObject;
+import org.rocksdb.UInt64AddOperator;
 import org.rocksdb.WALRecoveryMode;
 
 /** RocksDB's settings for one shard: bounded memory, a quick start, and little in the way of the Raft log's syncs. */
@@ -68,8 +69,8 @@ final class RocksTuning implements AutoCloseable {
     List<ColumnFamilyDescriptor> families() {
         BlockBasedTableConfig filtered = blocks(16).setFilterPolicy(own(new BloomFilter(FILTER_BITS_PER_KEY)));
         return List.of(
-                new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, family(cachedIndex(blocks(4)), 32)),
-                new ColumnFamilyDescriptor("filtered".getBytes(US_ASCII), family(filtered, 32)),
+                new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, family(cachedIndex(blocks(4)), 32).setMergeOperator(own(new UInt64AddOperator()))),
+                new ColumnFamilyDescriptor("filtered".getBytes(US_ASCII), family(filtered, 32).setMemtablePrefixBloomSizeRatio(0.03).setMemtableWholeKeyFiltering(true)),
                 // Its files never overlap, so they are moved down and never merged, unless they are rewritten for age.
                 new ColumnFamilyDescriptor(
                         "series".getBytes(US_ASCII),

@@ -6,18 +6,27 @@ import io.crossvenue.core.order.OrderKey;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
-/** The keys of the store's rows. Numbers are big-endian, and each name ends in a zero byte, which no name holds. */
+/**
+ * The keys of the store's rows. Numbers are big-endian, and each name ends in a zero byte, which no name holds. The
+ * value of each row that points to orders ends with the newest of their versions.
+ */
 final class Rows {
+    static final byte[] COPIED_THROUGH = {'c'};
     static final byte[] FORMAT = {'f'};
+    static final byte[] INDEXED = {'i'};
     static final byte[] LANDMARK = {'l'};
     static final byte[] MARKS = {'m'};
+    static final byte[] SWEPT_TO = {'p'};
     static final byte[] TIMED_AFTER = {'s'};
     static final byte[] HOLDINGS_START = {'h'};
     static final byte[] HOLDINGS_END = {'h' + 1};
 
+    /** The first bytes of the general table's rows that point to orders, in rising order. */
+    static final String POINTERS = "NTntvx";
+
     private Rows() {}
 
-    /** The key of an order's own row, and the value of every row that points to it. */
+    /** The key of a row of orders that ends with this version, and the value of a row that points to one order. */
     static byte[] version(long version) {
         return ByteBuffer.allocate(Long.BYTES).putLong(version).array();
     }
@@ -34,13 +43,28 @@ final class Rows {
         return numbered("n", number);
     }
 
+    static byte[] numberRun(long highest) {
+        return numbered("N", highest);
+    }
+
     /** Higher numbers sort first. */
     static byte[] byTraderAndNumber(String trader, long number) {
         return numbered("t" + trader + '\0', Long.MAX_VALUE - number);
     }
 
-    static byte[] byTraderAndVersion(String trader, long version) {
-        return numbered("v" + trader + '\0', version);
+    /** Higher numbers sort first. */
+    static byte[] traderNumberRun(String trader, long lowest) {
+        return numbered("T" + trader + '\0', Long.MAX_VALUE - lowest);
+    }
+
+    /** Its value is one or more versions, the last of which is this one. */
+    static byte[] traderVersions(String trader, long last) {
+        return numbered("v" + trader + '\0', last);
+    }
+
+    /** Says that a correction has taken this version's place. */
+    static byte[] superseded(long version) {
+        return numbered("x", version);
     }
 
     static byte[] holding(String trader, String contract) {
@@ -51,9 +75,9 @@ final class Rows {
         return numbered("w", block);
     }
 
-    /** The number with which a key ends. */
-    static long numberIn(byte[] key) {
-        return ByteBuffer.wrap(key).getLong(key.length - Long.BYTES);
+    /** The number with which a key or a value ends. */
+    static long numberIn(byte[] bytes) {
+        return ByteBuffer.wrap(bytes).getLong(bytes.length - Long.BYTES);
     }
 
     /** The lowest key above this one. */

@@ -1,6 +1,6 @@
 package io.crossvenue.router.archive;
 
-import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.PackedOrder;
 import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.platform.Host;
 import io.crossvenue.platform.Loop;
@@ -31,6 +31,9 @@ public final class ShardArchive implements Archive {
     private static final long GATHER_NS = 50_000_000;
     private static final long SYNC_NS = 500_000_000;
 
+    /** A start reads the unindexed orders again, so a quiet shard should have few. */
+    private static final int SYNCS_FOR_EACH_INDEX = 10;
+
     private final Host host;
     private final Loop loop;
     private final int shard;
@@ -40,7 +43,7 @@ public final class ShardArchive implements Archive {
     private final Executor reader;
     private final ArchivePeers archivePeers;
     private final Copier copier;
-    private final Deque<Order> backlog = new ArrayDeque<>();
+    private final Deque<PackedOrder> backlog = new ArrayDeque<>();
     private final List<Waiter> waiters = new ArrayList<>();
 
     private long stored;
@@ -53,6 +56,7 @@ public final class ShardArchive implements Archive {
 
     private int writes;
     private int reads;
+    private long syncs;
     private boolean gathering;
     private boolean syncPlanned;
 
@@ -85,15 +89,15 @@ public final class ShardArchive implements Archive {
     }
 
     @Override
-    public void add(Order finished) {
-        if (finished.version()
+    public void add(PackedOrder finished) {
+        if (finished.order().version()
                 <= (backlog.isEmpty()
                         ? Math.max(stored, copyThrough)
-                        : backlog.getLast().version())) {
+                        : backlog.getLast().order().version())) {
             return;
         }
         backlog.add(finished);
-        if (backlog.size() > options.backlogMax() && backlog.getFirst().version() <= archivePeers.safeThrough()) {
+        if (backlog.size() > options.backlogMax() && backlog.getFirst().order().version() <= archivePeers.safeThrough()) {
             host.count(ArchiveEvent.BACKLOG_LEFT_TO_PEERS);
             leaveToPeers(archivePeers.safeThrough());
         }
@@ -112,7 +116,7 @@ public final class ShardArchive implements Archive {
         if (evictedThrough
                 > Math.max(
                         stored,
-                        backlog.isEmpty() ? copyThrough : backlog.getLast().version())) {
+                        backlog.isEmpty() ? copyThrough : backlog.getLast().order().version())) {
             LOG.info("Shard {} copies finished orders {} to {} from its peers", shard, stored + 1, evictedThrough);
             leaveToPeers(evictedThrough);
             advance();
@@ -192,7 +196,7 @@ public final class ShardArchive implements Archive {
 
     private void leaveToPeers(long through) {
         copyThrough = Math.max(copyThrough, through);
-        while (!backlog.isEmpty() && backlog.getFirst().version() <= copyThrough) {
+        while (!backlog.isEmpty() && backlog.getFirst().order().version() <= copyThrough) {
             backlog.removeFirst();
         }
     }
@@ -205,7 +209,7 @@ public final class ShardArchive implements Archive {
         if (stored < copyThrough) {
             copier.askAfter(stored);
         } else if (!backlog.isEmpty() && (!gathering || backlog.size() >= BATCH_MAX)) {
-            List<Order> batch = new ArrayList<>();
+            List<PackedOrder> batch = new ArrayList<>();
             while (!backlog.isEmpty() && batch.size() < BATCH_MAX) {
                 batch.add(backlog.removeFirst());
             }
@@ -217,6 +221,9 @@ public final class ShardArchive implements Archive {
         writes++;
         writer.execute(() -> {
             change.accept(store);
+            if (store.unindexed() >= options.unindexedMax()) {
+                store.index();
+            }
             long through = store.through();
             loop.execute(() -> {
                 writes--;
@@ -234,6 +241,9 @@ public final class ShardArchive implements Archive {
             loop.schedule(SYNC_NS, () -> {
                 long through = stored;
                 write(OrderStore::sync, () -> syncedThrough(through));
+                if (++syncs % SYNCS_FOR_EACH_INDEX == 0) {
+                    write(OrderStore::index, () -> {});
+                }
             });
         }
     }

@@ -7,10 +7,7 @@ import io.crossvenue.platform.Tables;
 import io.crossvenue.platform.Tables.Change;
 import io.crossvenue.platform.Tables.Table;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
-import java.util.stream.Stream;
 
 /**
  * The time of the latest trade in each block of versions, which lets an export pass over blocks. The times need not
@@ -20,11 +17,16 @@ final class TradeTimes {
     /** A block is a few thousand orders. */
     private static final int BLOCK_BITS = 14;
 
-    private final Tables tables;
-    private final Map<Long, Long> latestMicros = new TreeMap<>();
+    private static final long NO_TRADE = Long.MIN_VALUE;
 
-    TradeTimes(Tables tables) {
+    private final Tables tables;
+    private final List<Change> changes;
+    private long block;
+    private long latestMicros = NO_TRADE;
+
+    TradeTimes(Tables tables, List<Change> changes) {
         this.tables = tables;
+        this.changes = changes;
     }
 
     /** An earlier release kept no times, so the orders that it stored are never skipped. */
@@ -35,23 +37,30 @@ final class TradeTimes {
     }
 
     void add(Order order) {
-        Stream.concat(order.fills().stream(), order.corrections().stream().map(Correction::trade))
-                .mapToLong(Fill::tradedAtMicros)
-                .max()
-                .ifPresent(micros -> latestMicros.merge(order.version() >> BLOCK_BITS, micros, Math::max));
+        if (order.version() >> BLOCK_BITS != block) {
+            endBlock();
+            block = order.version() >> BLOCK_BITS;
+        }
+        for (Fill fill : order.fills()) {
+            latestMicros = Math.max(latestMicros, fill.tradedAtMicros());
+        }
+        for (Correction correction : order.corrections()) {
+            latestMicros = Math.max(latestMicros, correction.trade().tradedAtMicros());
+        }
     }
 
-    void writeTo(List<Change> changes) {
-        latestMicros.forEach((block, micros) -> {
+    void endBlock() {
+        if (latestMicros != NO_TRADE) {
             byte[] stored = tables.get(Table.GENERAL, Rows.tradeTime(block));
-            if (stored == null || Rows.longAt(stored) < micros) {
-                changes.add(new Change(Table.GENERAL, Rows.tradeTime(block), Rows.version(micros)));
+            if (stored == null || Rows.longAt(stored) < latestMicros) {
+                changes.add(new Change(Table.GENERAL, Rows.tradeTime(block), Rows.version(latestMicros)));
             }
-        });
+        }
+        latestMicros = NO_TRADE;
     }
 
     /** Removes the rows of the blocks that end between these versions. */
-    void remove(long after, long through, List<Change> changes) {
+    void remove(long after, long through) {
         if (after >> BLOCK_BITS < through >> BLOCK_BITS) {
             tables.scan(
                     Table.GENERAL,

@@ -106,7 +106,7 @@ final class Archives {
         }
 
         void add(List<Order> orders) {
-            run(to -> orders.forEach(to::add));
+            run(to -> Finished.packed(orders).forEach(to::add));
         }
 
         /** As a ledger does when it takes up a snapshot that has evicted the first n orders. */

@@ -1,5 +1,6 @@
 package io.crossvenue.router.archive;
 
+import static io.crossvenue.router.archive.Finished.packed;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -44,16 +45,16 @@ class DamagedFilesTest {
     static void writeTheOriginal() throws IOException, RocksDBException {
         Path live = root.resolve("live");
         try (OrderStore store = OrderStore.ROCKSDB.open(live)) {
-            store.append(Finished.range(1, 100));
+            store.append(packed(Finished.range(1, 100)));
         }
         RocksTables tables = new RocksTables(live);
         try (OrderStore store = new OrderStore(tables);
                 FlushOptions noWait = new FlushOptions().setWaitForFlush(false).setAllowWriteStall(true)) {
-            Finished.range(101, 200).forEach(order -> store.append(List.of(order)));
+            Finished.range(101, 200).forEach(order -> store.append(packed(List.of(order))));
             RocksDB db = tables.db();
             db.pauseBackgroundWork();
             db.flush(noWait, tables.families());
-            Finished.range(201, 300).forEach(order -> store.append(List.of(order)));
+            Finished.range(201, 300).forEach(order -> store.append(packed(List.of(order))));
             original = copyOf(live);
             db.continueBackgroundWork();
         }
@@ -143,7 +144,7 @@ class DamagedFilesTest {
             try (OrderStore store = OrderStore.ROCKSDB.open(folder)) {
                 orders = store.through() / Finished.version(1);
                 assertHolds(store, orders);
-                store.append(Finished.range(1, 301));
+                store.append(packed(Finished.range(1, 301)));
             }
             try (OrderStore store = OrderStore.ROCKSDB.open(folder)) {
                 assertHolds(store, 301);

@@ -1,5 +1,8 @@
 package io.crossvenue.router.archive;
 
+import io.crossvenue.core.order.Correction;
+import io.crossvenue.router.Codec;
+import io.crossvenue.core.order.PackedOrder;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Arrival;
 import io.crossvenue.core.order.Child;
@@ -43,6 +46,46 @@ public final class Finished {
         return java.util.stream.LongStream.rangeClosed(first, last)
                 .mapToObj(Finished::nth)
                 .toList();
+    }
+
+    static List<PackedOrder> packed(List<Order> orders) {
+        return orders.stream()
+                .map(order -> new PackedOrder(order, Codec.encode(order)))
+                .toList();
+    }
+
+    /** The order as a late fill of one contract leaves it. */
+    static Order corrected(Order order, long version) {
+        Fill first = order.fills().get(0);
+        List<Correction> corrections = new ArrayList<>(order.corrections());
+        corrections.add(new Correction(
+                Correction.Kind.LATE_FILL,
+                "late" + version,
+                new Fill(first.childId(), "late" + version, first.venue(), first.price(), 1, 0, 1, version)));
+        return new Order(
+                order.id(),
+                order.number(),
+                order.key(),
+                order.submitted(),
+                order.terms(),
+                order.amendments(),
+                null,
+                null,
+                false,
+                order.childrenMax(),
+                order.status(),
+                order.children(),
+                order.fills(),
+                order.arrival(),
+                order.notes(),
+                order.createdAtMicros(),
+                order.updatedAtMicros(),
+                version,
+                corrections,
+                null,
+                order.ended(),
+                order.timeline(),
+                List.of());
     }
 
     /** What T0 holds after the first n. */

@@ -1,8 +1,10 @@
 package io.crossvenue.router.archive;
 
-import io.crossvenue.core.order.Order;
+import com.sun.management.ThreadMXBean;
 import io.crossvenue.core.order.OrderKey;
+import io.crossvenue.core.order.PackedOrder;
 import io.crossvenue.core.order.Side;
+import io.crossvenue.router.ArchiveOptions;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -13,12 +15,22 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
-/** Times the RocksDB store: {@code fill FOLDER ORDERS}, then {@code read FOLDER}. See docs/storage.md. */
+/**
+ * Times the RocksDB store: {@code fill FOLDER ORDERS}, then {@code read FOLDER} and {@code remove FOLDER}. See
+ * docs/storage.md.
+ */
 public final class OrderStoreBenchmark {
     private static final int TRADERS = 1_800;
-    private static final int CONTRACTS = 3_000;
-    private static final int BATCH = 1_000;
+    private static final int CONTRACTS = 1_000;
+
+    /** What one of three shards gathers at 20,000 orders a second. */
+    static final int BATCH = 333;
+
+    private static final int BATCHES_FOR_EACH_SYNC = 10;
+    private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
     private OrderStoreBenchmark() {}
 
@@ -26,48 +38,71 @@ public final class OrderStoreBenchmark {
         long start = System.nanoTime();
         OrderStore store = OrderStore.ROCKSDB.open(Path.of(args[1]));
         System.out.printf("opened in %d ms; %s%n", (System.nanoTime() - start) / 1_000_000, memory());
-        if (args[0].equals("fill")) {
-            fill(store, Long.parseLong(args[2]));
-        } else {
-            read(store, store.through() / Finished.version(1));
+        switch (args[0]) {
+            case "fill" -> fill(store, Long.parseLong(args[2]));
+            case "read" -> read(store, store.through() / Finished.version(1));
+            case "remove" -> remove(store);
+            default -> throw new IllegalArgumentException("use fill, read or remove");
         }
         System.out.println(memory());
         Runtime.getRuntime().halt(0); // As a kill would, so that the next start has a log to replay.
     }
 
-    private static void fill(OrderStore store, long orders) throws IOException {
-        long spentNs = 0;
+    static List<PackedOrder> nextBatch(OrderStore store) {
         long first = store.through() / Finished.version(1) + 1;
-        for (long n = first; n <= orders; n += BATCH) {
-            List<Order> batch = java.util.stream.LongStream.range(n, n + BATCH)
-                    .mapToObj(i -> Finished.order(i, Finished.version(i), key(i), Side.BUY, 1 + i % 900))
-                    .toList();
-            long before = System.nanoTime();
-            store.append(batch);
-            spentNs += System.nanoTime() - before;
-            if ((n + BATCH - 1) % 2_000_000 == 0) {
-                System.out.printf("%,d orders: %.1f us each; %s%n", n + BATCH - 1, spentNs / 2e9, memory());
-                spentNs = 0;
-            }
+        return Finished.packed(LongStream.range(first, first + BATCH)
+                .mapToObj(n -> Finished.order(n, Finished.version(n), key(n), Side.BUY, 1 + n % 900))
+                .toList());
+    }
+
+    /** As {@link ShardArchive} does it. */
+    static void write(OrderStore store, List<PackedOrder> batch) {
+        store.append(batch);
+        if (store.unindexed() >= ArchiveOptions.DEFAULT.unindexedMax()) {
+            store.index();
+        }
+        if (batch.get(0).order().number() / BATCH % BATCHES_FOR_EACH_SYNC == 0) {
+            store.sync();
+        }
+    }
+
+    private static void fill(OrderStore store, long orders) throws IOException {
+        Cost checking = new Cost();
+        Cost writing = new Cost();
+        long[] needless = {0};
+        for (long n = 0; n < orders; n += BATCH) {
+            List<PackedOrder> batch = nextBatch(store);
+            checking.of(() -> batch.forEach(each -> needless[0] += store.mayHold(each.order().key()) ? 1 : 0));
+            writing.of(() -> write(store, batch));
         }
         store.sync();
-        long cpuNs = ((com.sun.management.OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean())
-                .getProcessCpuTime();
-        System.out.printf(
-                "%.1f us of CPU for each, compaction included; %s%n",
-                cpuNs / 1e3 / (orders - first + 1), line("/proc/self/io", "write_bytes"));
+        System.out.printf("checking: %s; %.2f%% false positives%n", checking.each(orders), 1e2 * needless[0] / orders);
+        System.out.println("writing:  " + writing.each(orders));
+        background(orders);
+    }
+
+    private static void remove(OrderStore store) throws IOException {
+        long half = store.through() / Finished.version(2);
+        Cost removing = new Cost();
+        long[] removed = {0};
+        while (removed[0] < half) {
+            removing.of(() -> removed[0] += store.age(1, 0));
+        }
+        System.out.println("removing half: " + removing.each(half));
+        background(half);
     }
 
     private static void read(OrderStore store, long orders) {
-        List<OrderKey> absent = java.util.stream.LongStream.range(1, 500_001)
-                .mapToObj(i -> key(orders + i))
-                .toList();
+        List<OrderKey> absent =
+                LongStream.range(1, 500_001).mapToObj(i -> key(orders + i)).toList();
         System.out.println(
                 "false positives: " + absent.stream().filter(store::mayHold).count() + " of 500,000");
         time("mayHold, new key", 500_000, absent.size(), i -> store.mayHold(absent.get((int) i - 1)));
         time("byKey", 20_000, orders, i -> Objects.requireNonNull(store.byKey(key(i))));
         time("byNumber", 20_000, orders, i -> Objects.requireNonNull(store.byNumber(i)));
+        time("holding", 20_000, orders, i -> store.holding(key(i).trader(), key(i).contract()));
         time("100 of a trader", 500, orders, i -> store.ofTrader(key(i).trader(), i, 100));
+        time("100 for a stream", 500, orders, i -> store.ofTraderAfter(key(i).trader(), Finished.version(i), 100));
         time("export of 1,000", 500, orders, i -> store.after(Finished.version(i), 1_000));
         time("a page for a peer", 500, orders, i -> store.ordersPage(Finished.version(i)));
     }
@@ -85,13 +120,27 @@ public final class OrderStoreBenchmark {
         System.out.printf("%-18s p50 %9.1f us, p99 %9.1f us%n", what, ns[calls / 2] / 1e3, ns[calls * 99 / 100] / 1e3);
     }
 
-    /** Busy traders and contracts come up most, and client ids are random, which is the worst case for the index. */
+    /** Traders and contracts have a skew of 0.5, and client ids are random, which is the worst case for the index. */
     private static OrderKey key(long n) {
         SplittableRandom random = new SplittableRandom(~n);
         return new OrderKey(
-                "T" + (int) (Math.pow(random.nextDouble(), 4) * TRADERS),
-                "C" + ((int) Math.pow(CONTRACTS, random.nextDouble()) - 1),
+                "T" + (int) (Math.pow(random.nextDouble(), 2) * TRADERS),
+                "C" + (int) (Math.pow(random.nextDouble(), 2) * CONTRACTS),
                 Long.toHexString(random.nextLong()));
+    }
+
+    /** RocksDB flushes on its "high" threads, and compacts on its "low" ones. */
+    private static void background(long orders) throws IOException {
+        try (Stream<Path> tasks = Files.list(Path.of("/proc/self/task"))) {
+            for (Path task : tasks.toList()) {
+                String name = Files.readString(task.resolve("comm")).strip();
+                if (name.startsWith("rocksdb")) {
+                    long ns = Long.parseLong(Files.readString(task.resolve("schedstat")).split(" ", 2)[0]);
+                    System.out.printf("%s: %.2f us of CPU for each%n", name, ns / 1e3 / orders);
+                }
+            }
+        }
+        System.out.println(line("/proc/self/io", "write_bytes"));
     }
 
     private static String memory() throws IOException {
@@ -103,5 +152,23 @@ public final class OrderStoreBenchmark {
                 .filter(line -> line.startsWith(start))
                 .collect(Collectors.joining())
                 .replaceAll("\\s+", " ");
+    }
+
+    /** The CPU and heap that this thread spends on some work. */
+    private static final class Cost {
+        private long ns;
+        private long bytes;
+
+        void of(Runnable work) {
+            ns -= THREADS.getCurrentThreadCpuTime();
+            bytes -= THREADS.getCurrentThreadAllocatedBytes();
+            work.run();
+            ns += THREADS.getCurrentThreadCpuTime();
+            bytes += THREADS.getCurrentThreadAllocatedBytes();
+        }
+
+        String each(long orders) {
+            return "%.2f us of CPU and %d bytes for each".formatted(ns / 1e3 / orders, bytes / orders);
+        }
     }
 }

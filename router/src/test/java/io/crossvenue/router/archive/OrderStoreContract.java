@@ -1,5 +1,6 @@
 package io.crossvenue.router.archive;
 
+import static io.crossvenue.router.archive.Finished.packed;
 import static io.crossvenue.router.archive.Finished.heldByT0;
 import static io.crossvenue.router.archive.Finished.nth;
 import static io.crossvenue.router.archive.Finished.order;
@@ -8,6 +9,9 @@ import static io.crossvenue.router.archive.Finished.version;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.ArrayList;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Holding;
 import io.crossvenue.core.order.Order;
@@ -48,7 +52,7 @@ abstract class OrderStoreContract {
         List<Order> orders = LongStream.rangeClosed(1, 200)
                 .mapToObj(n -> Finished.filledAt(n, n * 4_096, 1_000_000 * (100 + n + random.nextInt(-90, 90))))
                 .toList();
-        orders.forEach(order -> store.append(List.of(order)));
+        orders.forEach(order -> store.append(packed(List.of(order))));
         close();
         open();
 
@@ -68,7 +72,7 @@ abstract class OrderStoreContract {
 
     @Test
     void ordersThatAnOlderReleaseStoredAreNeverSkippedByTime() {
-        store.append(List.of(Finished.filledAt(1, 100_000, 9_000_000)));
+        store.append(packed(List.of(Finished.filledAt(1, 100_000, 9_000_000))));
         close();
         try (Tables tables = tables(folder.resolve("archive"))) {
             tables.write(List.of(
@@ -76,7 +80,7 @@ abstract class OrderStoreContract {
                     new Tables.Change(Tables.Table.GENERAL, Rows.TIMED_AFTER, null)));
         }
         open();
-        store.append(List.of(Finished.filledAt(2, 200_000, 1_000_000), Finished.filledAt(3, 300_000, 9_000_000)));
+        store.append(packed(List.of(Finished.filledAt(2, 200_000, 1_000_000), Finished.filledAt(3, 300_000, 9_000_000))));
 
         assertThat(store.skipTradedBefore(0, 5_000_000)).isZero();
         assertThat(store.skipTradedBefore(100_000, 5_000_000)).isBetween(200_000L, 299_999L);
@@ -89,7 +93,7 @@ abstract class OrderStoreContract {
     @Test
     void anOrderIsFoundByItsNumberAndByEachOfItsKeysAfterARestart() {
         Order amended = order(7, 9, new OrderKey("T1", "C0", "première ✓"), Side.BUY, 5, new Amendment("a1", 5, 0));
-        store.append(List.of(amended));
+        store.append(packed(List.of(amended)));
         close();
         open();
 
@@ -109,7 +113,7 @@ abstract class OrderStoreContract {
         Order first = order(2, 10, new OrderKey("T1", "C0", "first"), Side.BUY, 1);
         Order other = order(3, 15, new OrderKey("T10", "C0", "other"), Side.BUY, 1);
         Order second = order(300, 20, new OrderKey("T1", "C1", "second"), Side.BUY, 1);
-        store.append(List.of(first, other, second, slow));
+        store.append(packed(List.of(first, other, second, slow)));
 
         assertThat(store.ofTrader("T1", Long.MAX_VALUE, 2)).containsExactly(second, first);
         assertThat(store.ofTrader("T1", 2, 2)).containsExactly(slow);
@@ -121,7 +125,7 @@ abstract class OrderStoreContract {
 
     @Test
     void cursorsAtTheEndsOfTheRangeAreHarmless() {
-        store.append(range(1, 3));
+        store.append(packed(range(1, 3)));
 
         assertThat(store.after(Long.MIN_VALUE, 9)).hasSize(3);
         assertThat(store.after(Long.MAX_VALUE, 9)).isEmpty();
@@ -133,19 +137,19 @@ abstract class OrderStoreContract {
 
     @Test
     void aReplayedOrderCountsOnceInItsHolding() {
-        store.append(range(1, 9));
-        store.append(range(1, 12));
-        store.append(List.of(order(13, 50, new OrderKey("T0", "C0", "sale"), Side.SELL, 4)));
+        store.append(packed(range(1, 9)));
+        store.append(packed(range(1, 12)));
+        store.append(packed(List.of(order(13, 50, new OrderKey("T0", "C0", "sale"), Side.SELL, 4))));
 
         assertThat(store.holding("T0", "C0")).isEqualTo(new Holding(heldByT0(12) - 4, 50));
-        assertThat(store.holding("T0", "C1")).isEqualTo(Holding.NONE);
+        assertThat(store.holding("T0", "C1")).isEqualTo(new Holding(0, 50));
     }
 
     @Test
     void oldOrdersAreRemovedAndTheirHoldingsStay() {
-        store.append(range(1, 6));
+        store.append(packed(range(1, 6)));
         store.age(60, 100);
-        store.append(range(7, 9));
+        store.append(packed(range(7, 9)));
         close();
         open();
 
@@ -161,9 +165,9 @@ abstract class OrderStoreContract {
     @Test
     void removingAnOrderSparesANewerOneWithTheSameKey() {
         Order again = order(2, 6, nth(1).key(), Side.BUY, 1);
-        store.append(range(1, 1));
+        store.append(packed(range(1, 1)));
         store.age(100, 100);
-        store.append(List.of(again));
+        store.append(packed(List.of(again)));
         store.age(1, 100);
 
         assertThat(store.byKey(again.key())).isEqualTo(again);
@@ -171,9 +175,9 @@ abstract class OrderStoreContract {
 
     @Test
     void aCopiedOrderKeepsItsAge() {
-        store.append(range(1, 3));
+        store.append(packed(range(1, 3)));
         store.age(90, 100);
-        store.append(range(4, 5));
+        store.append(packed(range(4, 5)));
         try (OrderStore copy = new OrderStore(tables(folder.resolve("copy")))) {
             copy.accept(store.ordersPage(0));
             copy.age(11, 100);
@@ -184,12 +188,110 @@ abstract class OrderStoreContract {
     }
 
     @Test
+    void aCopiedHoldingWhoseChangesCancelOutReplacesOneThatSawOnlyTheFirst() {
+        List<Order> both = List.of(nth(3), order(4, 12, new OrderKey("T0", "C0", "sale"), Side.SELL, 3));
+        store.append(packed(both));
+        store.age(101, 100);
+        try (OrderStore copy = new OrderStore(tables(folder.resolve("copy")))) {
+            copy.append(packed(both.subList(0, 1)));
+            copy.accept(store.holdingsPage(Rows.HOLDINGS_START));
+            copy.accept(store.ordersPage(copy.through()));
+
+            assertThat(copy.holding("T0", "C0")).isEqualTo(new Holding(0, 12));
+        }
+    }
+
+    @Test
+    void ordersThatACopiedHoldingCountsAreNotCountedAgainAfterARestart() {
+        try (OrderStore peer = new OrderStore(tables(folder.resolve("peer")))) {
+            peer.append(packed(range(1, 9)));
+            peer.index();
+            store.append(packed(range(1, 3)));
+            store.accept(peer.holdingsPage(Rows.HOLDINGS_START));
+        }
+        close();
+        open();
+        store.append(packed(range(4, 12)));
+        close();
+        open();
+
+        assertThat(store.holding("T0", "C0")).isEqualTo(new Holding(heldByT0(12), version(12)));
+    }
+
+    @Test
+    void theRowsThatPointToRemovedOrdersAreSweptAway() {
+        close();
+        Tables tables = tables(folder.resolve("archive"));
+        store = new OrderStore(tables);
+        store.append(packed(range(1, 3_000)));
+        store.append(packed(List.of(Finished.corrected(nth(1), version(3_001)))));
+        for (int round = 0; round < 5; round++) {
+            store.age(101, 100);
+        }
+
+        List<byte[]> left = new ArrayList<>();
+        tables.scan(Tables.Table.FILTERED, new byte[] {1}, new byte[] {-1}, (key, value) -> left.add(key));
+        tables.scan(Tables.Table.GENERAL, new byte[] {1}, new byte[] {-1}, (key, value) -> key[0] == 'h'
+                || key[0] == 'w'
+                || key.length == 1
+                || left.add(key));
+        assertThat(left).isEmpty();
+    }
+
+    /** Orders finish out of turn and are corrected, while the store is indexed, aged and restarted at random. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4})
+    void everyAnswerIsWhatAPlainListGivesWhetherOrNotTheStoreBeganInFormatOne(int seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        PlainOrders plain = new PlainOrders(random);
+        if (seed % 2 == 0) {
+            close();
+            folder = folder.resolve("upgraded");
+            try (Tables old = tables(folder.resolve("archive"))) {
+                FormatOne.write(old, plain.finish(300, 0));
+            }
+            open();
+        }
+        long clock = 0;
+        for (int round = 0; round < 25; round++) {
+            store.append(packed(plain.finish(random.nextInt(random.nextInt(5) == 0 ? 500 : 30), clock)));
+            if (random.nextInt(3) == 0) {
+                store.index();
+            }
+            if (random.nextInt(6) == 0) {
+                close();
+                open();
+            }
+            clock += 10;
+            store.age(10, 120);
+            plain.removeStoredBefore(clock - 120);
+            plain.assertSameAnswers(store);
+        }
+    }
+
+    @Test
+    void aStoreOfFormatOneThatWasHalfWayThroughACopyCountsNoOrderTwice() {
+        try (Tables old = tables(folder.resolve("old"))) {
+            FormatOne.write(old, range(1, 3));
+            for (int n = 0; n < 3 * OrderStore.PAGE_ROWS; n++) {
+                FormatOne.put(old, "A", "C" + n, new Holding(1, 1));
+            }
+            FormatOne.put(old, "T0", "C0", new Holding(heldByT0(30), version(30)));
+        }
+        try (OrderStore upgraded = new OrderStore(tables(folder.resolve("old")))) {
+            range(4, 36).forEach(order -> upgraded.append(packed(List.of(order))));
+
+            assertThat(upgraded.holding("T0", "C0").netYes()).isEqualTo(heldByT0(36));
+        }
+    }
+
+    @Test
     void aStoreInAnotherFormatIsRefused() {
         try (Tables newer = tables(folder.resolve("newer"))) {
-            newer.write(List.of(new Tables.Change(Tables.Table.GENERAL, Rows.FORMAT, new byte[] {2})));
+            newer.write(List.of(new Tables.Change(Tables.Table.GENERAL, Rows.FORMAT, new byte[] {3})));
         }
 
         assertThatThrownBy(() -> new OrderStore(tables(folder.resolve("newer"))))
-                .hasMessageContaining("format 2");
+                .hasMessageContaining("format 3");
     }
 }

@@ -1,8 +1,10 @@
 package io.crossvenue.router.archive;
 
+import static io.crossvenue.router.archive.Finished.packed;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.crossvenue.core.order.Holding;
 import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.platform.Tables;
@@ -35,7 +37,7 @@ class RocksOrderStoreTest extends OrderStoreContract {
 
     @Test
     void damageInTheWriteAheadLogCutsTheStoreBackAndLeavesNoHole() throws IOException {
-        Finished.range(1, 500).forEach(order -> store.append(List.of(order)));
+        Finished.range(1, 500).forEach(order -> store.append(packed(List.of(order))));
         close();
         flipAByteIn(largest(".log"));
         open();
@@ -57,6 +59,26 @@ class RocksOrderStoreTest extends OrderStoreContract {
     }
 
     @Test
+    void aReaderBesideTheWriterSeesEachOrderOnceInItsHolding() {
+        CompletableFuture<Void> writing = CompletableFuture.runAsync(() -> {
+            for (int n = 1; n <= 3_000; n += 3) {
+                store.append(packed(Finished.range(n, n + 2)));
+                store.index();
+            }
+        });
+        try {
+            do {
+                Holding held = store.holding("T0", "C0");
+                long counted = held.throughVersion() / Finished.version(1);
+                assertThat(held.netYes()).isEqualTo(Finished.heldByT0(counted));
+                assertThat(counted == 0 || store.byNumber(counted) != null).isTrue();
+            } while (!writing.isDone());
+        } finally {
+            writing.join();
+        }
+    }
+
+    @Test
     void aMissingFileIsDamage() throws IOException {
         storeInSortedFiles(10);
         close();
@@ -70,9 +92,9 @@ class RocksOrderStoreTest extends OrderStoreContract {
         // A long name fills the table that holds the store's position well before those that hold keys and orders.
         String trader = "T".repeat(64);
         for (long next = 1; files(".sst").isEmpty(); next += 1_000) {
-            store.append(LongStream.range(next, next + 1_000)
+            store.append(packed(LongStream.range(next, next + 1_000)
                     .mapToObj(n -> Finished.order(n, n, new OrderKey(trader, "C0", "o" + n), Side.BUY, 1))
-                    .toList());
+                    .toList()));
         }
         store.sync();
         close();
@@ -120,7 +142,8 @@ class RocksOrderStoreTest extends OrderStoreContract {
 
     /** Opening moves the write-ahead log into sorted files. */
     private void storeInSortedFiles(int orders) {
-        store.append(Finished.range(1, orders));
+        store.append(packed(Finished.range(1, orders)));
+        store.index();
         close();
         open();
     }

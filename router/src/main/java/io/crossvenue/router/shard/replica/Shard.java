@@ -185,7 +185,7 @@ public final class Shard implements StateMachine {
         }
         for (PackedOrder ended : applied.ended()) {
             Order order = ended.order();
-            archive.add(order);
+            archive.add(ended);
             if (order.end() == null) {
                 finished.accept(order);
             }
@@ -208,7 +208,7 @@ public final class Shard implements StateMachine {
         standBy();
         check.restored(ledger);
         archive.restored(ledger.evictedThrough());
-        ledger.orders().finished().forEach(archive::add);
+        ledger.orders().finished().forEach(order -> archive.add(new PackedOrder(order, Codec.encode(order))));
         followDesk();
         reads.restored();
         loop.execute(() -> {

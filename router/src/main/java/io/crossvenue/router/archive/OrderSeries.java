@@ -1,0 +1,59 @@
+package io.crossvenue.router.archive;
+
+import io.crossvenue.core.order.Order;
+import io.crossvenue.platform.Tables;
+import io.crossvenue.platform.Tables.Table;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the orders themselves, by version. It still finds removed ones whose file has not been discarded. */
+final class OrderSeries {
+    private static final byte[] END = Rows.version(Long.MAX_VALUE);
+
+    private final Tables tables;
+
+    /** Orders that are read one after another are often neighbours, and a row never changes. */
+    private volatile @Nullable OrderRow lastRead;
+
+    OrderSeries(Tables tables) {
+        this.tables = tables;
+    }
+
+    /** Hears orders until it returns false. */
+    interface OrderVisitor {
+        boolean visit(OrderRow row, int index);
+    }
+
+    /** Visits the rows that end after the version, until the visitor returns false. */
+    void rowsAfter(long version, Predicate<OrderRow> visitor) {
+        if (version < Long.MAX_VALUE) {
+            tables.scan(
+                    Table.SERIES, Rows.version(version + 1), END, (key, row) -> visitor.test(new OrderRow(key, row)));
+        }
+    }
+
+    void ordersAfter(long version, OrderVisitor visitor) {
+        rowsAfter(version, row -> {
+            for (int i = 0; i < row.count(); i++) {
+                if (row.version(i) > version && !visitor.visit(row, i)) {
+                    return false;
+                }
+            }
+            return true;
+        });
+    }
+
+    @Nullable
+    Order at(long version) {
+        OrderRow[] row = {lastRead};
+        if (row[0] == null || row[0].indexOf(version) < 0) {
+            rowsAfter(version - 1, first -> {
+                row[0] = first;
+                return false;
+            });
+            lastRead = row[0];
+        }
+        int index = row[0] == null ? -1 : row[0].indexOf(version);
+        return index < 0 ? null : row[0].order(index);
+    }
+}
