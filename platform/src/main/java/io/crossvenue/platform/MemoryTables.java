@@ -36,6 +36,12 @@ public final class MemoryTables implements Tables {
         for (Change change : changes) {
             if (change.value() == null) {
                 rows(change.table()).remove(change.key());
+            } else if (change.adds()) {
+                rows(change.table())
+                        .merge(
+                                change.key(),
+                                change.value(),
+                                (a, b) -> Tables.counter(Tables.count(a) + Tables.count(b)));
             } else {
                 rows(change.table()).put(change.key(), change.value());
             }

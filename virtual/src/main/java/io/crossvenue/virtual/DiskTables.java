@@ -1,6 +1,7 @@
 package io.crossvenue.virtual;
 
 import io.crossvenue.platform.Disk;
+import io.crossvenue.platform.MemoryTables;
 import io.crossvenue.platform.Tables;
 import java.io.ByteArrayOutputStream;
 import java.io.DataOutputStream;
@@ -8,13 +9,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.util.Arrays;
-import java.util.EnumMap;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.Objects;
-import java.util.TreeMap;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -26,12 +22,11 @@ public final class DiskTables implements Tables {
     private static final int HEADER_BYTES = 2 * Integer.BYTES;
     private static final List<Table> TABLES = List.of(Table.values());
 
-    private final Map<Table, NavigableMap<byte[], byte[]>> rows = new EnumMap<>(Table.class);
+    private final Tables rows = new MemoryTables();
     private final Disk.File journal;
     private long end;
 
     public DiskTables(Disk disk, Path folder) {
-        TABLES.forEach(table -> rows.put(table, new TreeMap<>(Arrays::compareUnsigned)));
         journal = disk.open(folder.resolve("journal"));
         disk.syncFolder(folder);
         replay();
@@ -39,22 +34,18 @@ public final class DiskTables implements Tables {
 
     @Override
     public byte @Nullable [] get(Table table, byte[] key) {
-        return rows(table).get(key);
+        return rows.get(table, key);
     }
 
     @Override
     public void scan(Table table, byte[] from, byte[] to, Visitor visitor) {
-        for (Map.Entry<byte[], byte[]> row : rows(table).subMap(from, to).entrySet()) {
-            if (!visitor.visit(row.getKey(), row.getValue())) {
-                return;
-            }
-        }
+        rows.scan(table, from, to, visitor);
     }
 
     /** Wrong about one absent key in sixteen, so that callers meet false positives. */
     @Override
     public boolean mayHold(byte[] key) {
-        return rows(Table.FILTERED).containsKey(key) || checksum(ByteBuffer.wrap(key)) % 16 == 0;
+        return rows.mayHold(key) || checksum(ByteBuffer.wrap(key)) % 16 == 0;
     }
 
     @Override
@@ -66,7 +57,7 @@ public final class DiskTables implements Tables {
                 .put(body);
         journal.write(record.flip(), end);
         end += HEADER_BYTES + body.length;
-        changes.forEach(this::apply);
+        rows.write(changes);
     }
 
     @Override
@@ -76,9 +67,9 @@ public final class DiskTables implements Tables {
 
     @Override
     public void discardBelow(byte[] key) {
-        write(rows(Table.SERIES).headMap(key).keySet().stream()
-                .map(old -> new Change(Table.SERIES, old, null))
-                .toList());
+        List<Change> deletes = new ArrayList<>();
+        rows.scan(Table.SERIES, new byte[0], key, (old, row) -> deletes.add(new Change(Table.SERIES, old, null)));
+        write(deletes);
     }
 
     @Override
@@ -98,26 +89,11 @@ public final class DiskTables implements Tables {
             }
             end = (long) all.position() + length;
             for (int count = all.getInt(); count > 0; count--) {
-                apply(new Change(
-                        TABLES.get(all.get()), bytes(all), all.get() == 0 ? null : bytes(all), all.get() != 0));
+                rows.write(List.of(new Change(
+                        TABLES.get(all.get()), bytes(all), all.get() == 0 ? null : bytes(all), all.get() != 0)));
             }
         }
         journal.truncate(end);
-    }
-
-    private void apply(Change change) {
-        if (change.value() == null) {
-            rows(change.table()).remove(change.key());
-        } else if (change.adds()) {
-            rows(change.table())
-                    .merge(change.key(), change.value(), (a, b) -> Tables.counter(Tables.count(a) + Tables.count(b)));
-        } else {
-            rows(change.table()).put(change.key(), change.value());
-        }
-    }
-
-    private NavigableMap<byte[], byte[]> rows(Table table) {
-        return Objects.requireNonNull(rows.get(table));
     }
 
     private static byte[] encode(List<Change> changes) {

@@ -1,7 +1,7 @@
 package io.crossvenue.router.archive;
 
-import io.crossvenue.core.order.PackedOrder;
 import io.crossvenue.core.order.OrderKey;
+import io.crossvenue.core.order.PackedOrder;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;

@@ -70,8 +70,7 @@ final class HoldingRows {
             return null;
         }
         long stored = base.netYes() + (counter == null ? 0 : Tables.count(counter));
-        return new Holding(
-                stored + recent.netYes(trader, contract, through), Math.max(through, base.throughVersion()));
+        return new Holding(stored + recent.netYes(trader, contract, through), Math.max(through, base.throughVersion()));
     }
 
     /** The next holdings for a peer, without the unindexed orders. */

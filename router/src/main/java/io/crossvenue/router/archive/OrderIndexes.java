@@ -49,7 +49,9 @@ final class OrderIndexes {
 
         void traders(String trader, long[] versions, NumberRun run) {
             for (int from = 0; from < run.size(); from += RUN_MAX) {
-                put(Rows.traderNumberRun(trader, run.number(from)), run.row(from, Math.min(from + RUN_MAX, run.size())));
+                put(
+                        Rows.traderNumberRun(trader, run.number(from)),
+                        run.row(from, Math.min(from + RUN_MAX, run.size())));
             }
             for (int from = 0; from < versions.length; from += RUN_MAX) {
                 int count = Math.min(RUN_MAX, versions.length - from);
@@ -71,7 +73,8 @@ final class OrderIndexes {
             version[0] = recent.versionOf(number);
         } else if (number >= 0) {
             tables.scan(Table.GENERAL, Rows.numberRun(number), Rows.numberRun(Long.MAX_VALUE), (key, run) -> {
-                NumberRun.read(run, (each, its) -> version[0] = each == number ? Math.max(version[0], its) : version[0]);
+                NumberRun.read(
+                        run, (each, its) -> version[0] = each == number ? Math.max(version[0], its) : version[0]);
                 return false;
             });
         }

@@ -69,8 +69,14 @@ final class RocksTuning implements AutoCloseable {
     List<ColumnFamilyDescriptor> families() {
         BlockBasedTableConfig filtered = blocks(16).setFilterPolicy(own(new BloomFilter(FILTER_BITS_PER_KEY)));
         return List.of(
-                new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, family(cachedIndex(blocks(4)), 32).setMergeOperator(own(new UInt64AddOperator()))),
-                new ColumnFamilyDescriptor("filtered".getBytes(US_ASCII), family(filtered, 32).setMemtablePrefixBloomSizeRatio(0.03).setMemtableWholeKeyFiltering(true)),
+                new ColumnFamilyDescriptor(
+                        RocksDB.DEFAULT_COLUMN_FAMILY,
+                        family(cachedIndex(blocks(4)), 32).setMergeOperator(own(new UInt64AddOperator()))),
+                new ColumnFamilyDescriptor(
+                        "filtered".getBytes(US_ASCII),
+                        family(filtered, 32)
+                                .setMemtablePrefixBloomSizeRatio(0.03)
+                                .setMemtableWholeKeyFiltering(true)),
                 // Its files never overlap, so they are moved down and never merged, unless they are rewritten for age.
                 new ColumnFamilyDescriptor(
                         "series".getBytes(US_ASCII),

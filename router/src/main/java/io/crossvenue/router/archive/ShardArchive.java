@@ -1,7 +1,7 @@
 package io.crossvenue.router.archive;
 
-import io.crossvenue.core.order.PackedOrder;
 import io.crossvenue.core.order.OrderKey;
+import io.crossvenue.core.order.PackedOrder;
 import io.crossvenue.platform.Host;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.replication.Membership;
@@ -97,7 +97,8 @@ public final class ShardArchive implements Archive {
             return;
         }
         backlog.add(finished);
-        if (backlog.size() > options.backlogMax() && backlog.getFirst().order().version() <= archivePeers.safeThrough()) {
+        if (backlog.size() > options.backlogMax()
+                && backlog.getFirst().order().version() <= archivePeers.safeThrough()) {
             host.count(ArchiveEvent.BACKLOG_LEFT_TO_PEERS);
             leaveToPeers(archivePeers.safeThrough());
         }
@@ -116,7 +117,9 @@ public final class ShardArchive implements Archive {
         if (evictedThrough
                 > Math.max(
                         stored,
-                        backlog.isEmpty() ? copyThrough : backlog.getLast().order().version())) {
+                        backlog.isEmpty()
+                                ? copyThrough
+                                : backlog.getLast().order().version())) {
             LOG.info("Shard {} copies finished orders {} to {} from its peers", shard, stored + 1, evictedThrough);
             leaveToPeers(evictedThrough);
             advance();

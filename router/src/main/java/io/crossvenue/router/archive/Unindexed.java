@@ -112,7 +112,8 @@ final class Unindexed {
 
     /** The empty one that takes over once this has been written. */
     synchronized Unindexed next() {
-        return new Unindexed(through, Arrays.stream(numbers, 0, size).reduce(highestInRuns, Math::max), size + size / 8);
+        return new Unindexed(
+                through, Arrays.stream(numbers, 0, size).reduce(highestInRuns, Math::max), size + size / 8);
     }
 
     /** 0 if there is none. */

@@ -1,12 +1,10 @@
 package io.crossvenue.router.archive;
 
-import io.crossvenue.core.order.Correction;
-import io.crossvenue.router.Codec;
-import io.crossvenue.core.order.PackedOrder;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Arrival;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildState;
+import io.crossvenue.core.order.Correction;
 import io.crossvenue.core.order.Fill;
 import io.crossvenue.core.order.Intent;
 import io.crossvenue.core.order.Level;
@@ -15,11 +13,13 @@ import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.Outcome;
+import io.crossvenue.core.order.PackedOrder;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Status;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TimeInForce;
 import io.crossvenue.core.order.Timeline;
+import io.crossvenue.router.Codec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;

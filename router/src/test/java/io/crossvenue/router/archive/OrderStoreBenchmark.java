@@ -72,7 +72,8 @@ public final class OrderStoreBenchmark {
         long[] needless = {0};
         for (long n = 0; n < orders; n += BATCH) {
             List<PackedOrder> batch = nextBatch(store);
-            checking.of(() -> batch.forEach(each -> needless[0] += store.mayHold(each.order().key()) ? 1 : 0));
+            checking.of(() -> batch.forEach(
+                    each -> needless[0] += store.mayHold(each.order().key()) ? 1 : 0));
             writing.of(() -> write(store, batch));
         }
         store.sync();
@@ -135,7 +136,8 @@ public final class OrderStoreBenchmark {
             for (Path task : tasks.toList()) {
                 String name = Files.readString(task.resolve("comm")).strip();
                 if (name.startsWith("rocksdb")) {
-                    long ns = Long.parseLong(Files.readString(task.resolve("schedstat")).split(" ", 2)[0]);
+                    long ns = Long.parseLong(
+                            Files.readString(task.resolve("schedstat")).split(" ", 2)[0]);
                     System.out.printf("%s: %.2f us of CPU for each%n", name, ns / 1e3 / orders);
                 }
             }

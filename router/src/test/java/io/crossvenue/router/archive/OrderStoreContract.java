@@ -1,17 +1,14 @@
 package io.crossvenue.router.archive;
 
-import static io.crossvenue.router.archive.Finished.packed;
 import static io.crossvenue.router.archive.Finished.heldByT0;
 import static io.crossvenue.router.archive.Finished.nth;
 import static io.crossvenue.router.archive.Finished.order;
+import static io.crossvenue.router.archive.Finished.packed;
 import static io.crossvenue.router.archive.Finished.range;
 import static io.crossvenue.router.archive.Finished.version;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.ArrayList;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Holding;
 import io.crossvenue.core.order.Order;
@@ -19,6 +16,7 @@ import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.platform.Tables;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
@@ -26,6 +24,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a store promises, whichever tables it stands on. */
 abstract class OrderStoreContract {
@@ -80,7 +80,8 @@ abstract class OrderStoreContract {
                     new Tables.Change(Tables.Table.GENERAL, Rows.TIMED_AFTER, null)));
         }
         open();
-        store.append(packed(List.of(Finished.filledAt(2, 200_000, 1_000_000), Finished.filledAt(3, 300_000, 9_000_000))));
+        store.append(
+                packed(List.of(Finished.filledAt(2, 200_000, 1_000_000), Finished.filledAt(3, 300_000, 9_000_000))));
 
         assertThat(store.skipTradedBefore(0, 5_000_000)).isZero();
         assertThat(store.skipTradedBefore(100_000, 5_000_000)).isBetween(200_000L, 299_999L);
@@ -231,10 +232,11 @@ abstract class OrderStoreContract {
 
         List<byte[]> left = new ArrayList<>();
         tables.scan(Tables.Table.FILTERED, new byte[] {1}, new byte[] {-1}, (key, value) -> left.add(key));
-        tables.scan(Tables.Table.GENERAL, new byte[] {1}, new byte[] {-1}, (key, value) -> key[0] == 'h'
-                || key[0] == 'w'
-                || key.length == 1
-                || left.add(key));
+        tables.scan(
+                Tables.Table.GENERAL,
+                new byte[] {1},
+                new byte[] {-1},
+                (key, value) -> key[0] == 'h' || key[0] == 'w' || key.length == 1 || left.add(key));
         assertThat(left).isEmpty();
     }
 

@@ -3,7 +3,6 @@ package io.crossvenue.router.archive;
 import static io.crossvenue.router.archive.Finished.packed;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.concurrent.CancellationException;
 import io.crossvenue.platform.Disk;
 import io.crossvenue.platform.Tables;
 import io.crossvenue.virtual.DiskTables;
@@ -13,6 +12,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CancellationException;
 import org.junit.jupiter.api.Test;
 
 class VirtualOrderStoreTest extends OrderStoreContract {
