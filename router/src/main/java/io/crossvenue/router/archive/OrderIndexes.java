@@ -135,12 +135,15 @@ final class OrderIndexes {
                 Table.GENERAL,
                 Rows.traderVersions(trader, after),
                 Rows.traderVersions(trader, Long.MAX_VALUE),
-                (key, row) -> {
-                    LongBuffer versions = ByteBuffer.wrap(row).asLongBuffer();
-                    return LongStream.generate(versions::get)
-                            .limit(versions.remaining())
-                            .allMatch(next);
-                });
-        inMemory.build().forEachOrdered(next::test);
+                (key, row) -> visitAll(ByteBuffer.wrap(row).asLongBuffer(), next));
+        visitAll(LongBuffer.wrap(inMemory.build().toArray()), next);
+    }
+
+    private static boolean visitAll(LongBuffer versions, LongPredicate visitor) {
+        boolean more = true;
+        while (more && versions.hasRemaining()) {
+            more = visitor.test(versions.get());
+        }
+        return more;
     }
 }
