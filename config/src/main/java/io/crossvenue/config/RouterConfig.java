@@ -6,6 +6,7 @@ import io.crossvenue.platform.Tls;
 import io.crossvenue.replication.Membership;
 import io.crossvenue.router.AnswerOptions;
 import io.crossvenue.router.ArchiveOptions;
+import io.crossvenue.router.Batching;
 import io.crossvenue.router.RouterSettings;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -137,7 +138,8 @@ public final class RouterConfig {
                 () -> FirstDesk.read(dataDir(id)),
                 RouterSettings.KEEP_IN_MEMORY_MILLIS,
                 ArchiveOptions.DEFAULT.withRetentionMillis(file.retentionMillis()),
-                AnswerOptions.DEFAULT);
+                AnswerOptions.DEFAULT,
+                Batching.DEFAULT);
     }
 
     /** Refuses what the venue's adapter cannot work with. */

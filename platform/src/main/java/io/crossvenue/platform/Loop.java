@@ -26,6 +26,12 @@ public interface Loop extends Executor {
      */
     void inSlices(BooleanSupplier step);
 
+    /**
+     * Asks that a turn which has had work be followed by the next no sooner than this after its start, so that more input
+     * shares each turn. Timers may be as much later. It is 0 at first, and any thread may set it.
+     */
+    default void napBetweenTurns(long ns) {}
+
     /** A task that has not run yet. */
     interface Timer {
         void cancel();

@@ -29,7 +29,8 @@ public record RouterSettings(
         Supplier<DeskChange> firstDesk,
         long keepInMemoryMillis,
         ArchiveOptions archive,
-        AnswerOptions answers) {
+        AnswerOptions answers,
+        Batching batching) {
 
     public static final long KEEP_IN_MEMORY_MILLIS = 5_000;
 

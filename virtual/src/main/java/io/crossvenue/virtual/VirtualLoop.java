@@ -27,6 +27,7 @@ final class VirtualLoop implements Loop {
     private final Deque<Runnable> ready = new ArrayDeque<>();
     private final Map<VirtualLoop, long[]> lastHandoffsNs = new HashMap<>();
     private final TimeBudget budget = new TimeBudget(this);
+    private long napNs;
     private boolean wakeDue;
     private boolean timersLast;
 
@@ -73,6 +74,11 @@ final class VirtualLoop implements Loop {
         budget.run(step);
     }
 
+    @Override
+    public void napBetweenTurns(long ns) {
+        napNs = ns;
+    }
+
     void arrive(Runnable task) {
         if (process.alive()) {
             ready.add(task);
@@ -117,6 +123,9 @@ final class VirtualLoop implements Loop {
                 }
                 process.step(Step.TASK, process.machine());
                 ready.remove().run();
+                if (ready.isEmpty() && napNs > 0) {
+                    busyUntilNs = Math.max(busyUntilNs, world.settledNs() + napNs);
+                }
             }
         } catch (Throwable e) {
             process.failed("a task on " + name + " failed", e);

@@ -90,6 +90,9 @@ public final class Leader {
 
         void count(RoutingEvent event);
 
+        /** The next entry cancels something, so it must not wait for others to share it. */
+        default void hurry() {}
+
         /** Runs the task once all that has been proposed is committed, and a majority has shown that we still lead. */
         void whenCommitted(Runnable task);
 
@@ -114,7 +117,10 @@ public final class Leader {
         this.tactics = tactics;
         this.listener = listener;
         proposals = new Proposals(committed, time, listener::entryWanted);
-        cancels = new CancelLog(committed, proposals, time, listener::whenCommitted);
+        cancels = new CancelLog(committed, proposals, time, send -> {
+            listener.hurry();
+            listener.whenCommitted(send);
+        });
         liquidity = new Liquidity(market, proposals, this::gateway, tactics, time);
         routing = new Routing(proposals, liquidity, tactics, time, listener::count, this::attend);
         corrections = new CorrectionHandler(

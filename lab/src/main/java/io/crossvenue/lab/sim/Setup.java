@@ -5,6 +5,7 @@ import io.crossvenue.lab.scenario.Scenario;
 import io.crossvenue.replication.Options;
 import io.crossvenue.router.AnswerOptions;
 import io.crossvenue.router.ArchiveOptions;
+import io.crossvenue.router.Batching;
 import io.crossvenue.router.RouterSettings;
 import io.crossvenue.virtual.Conditions;
 
@@ -23,6 +24,7 @@ public record Setup(
         Options replication,
         ArchiveOptions archive,
         AnswerOptions answers,
+        Batching batching,
         long keepInMemoryMillis,
         boolean varied,
         boolean burst) {
@@ -35,6 +37,7 @@ public record Setup(
                 Options.DEFAULT,
                 ArchiveOptions.DEFAULT,
                 AnswerOptions.DEFAULT,
+                Batching.DEFAULT,
                 RouterSettings.KEEP_IN_MEMORY_MILLIS,
                 false,
                 false);
@@ -47,6 +50,7 @@ public record Setup(
                 scenario.source().toString(),
                 conditions.toString(),
                 archive.toString(),
+                batching.toString(),
                 answers.toString(),
                 replication + ", finished orders kept in memory for " + keepInMemoryMillis + " ms");
     }

@@ -8,6 +8,7 @@ import io.crossvenue.lab.scenario.ScenarioFile;
 import io.crossvenue.replication.Options;
 import io.crossvenue.router.AnswerOptions;
 import io.crossvenue.router.ArchiveOptions;
+import io.crossvenue.router.Batching;
 import io.crossvenue.venue.config.Fault;
 import io.crossvenue.venue.config.Faults;
 import io.crossvenue.virtual.Conditions;
@@ -85,6 +86,13 @@ public final class SetupGenerator {
         }
         base.venueNames().forEach(this::drawTerms);
         AnswerOptions answers = new AnswerOptions(pick(1, 20, 200), pick(0, 0, 1_000), pick(0, 2, 32));
+        // A campaign has tens of orders a second, so the rates that count as busy are scaled down to those.
+        int quietPerSec = pick(0, 0, 10, Batching.DEFAULT.quietPerSec());
+        Batching batching = new Batching(
+                quietPerSec,
+                quietPerSec + pick(1, 30, 100),
+                1_000L * pick(0, 500, 2_000, 5_000),
+                1_000L * pick(0, 400, 1_000));
         return new Setup(
                 ScenarioFile.of(base.source(), sets),
                 policy,
@@ -92,6 +100,7 @@ public final class SetupGenerator {
                 replication,
                 archive.withUnindexedMax(pick(1, 7, 60, archive.unindexedMax())),
                 answers,
+                batching,
                 keepInMemoryMillis,
                 true,
                 burst);

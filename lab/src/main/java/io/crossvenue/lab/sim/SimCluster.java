@@ -194,7 +194,8 @@ final class SimCluster implements Timetable.Stage {
                 () -> firstDesk(setup.scenario()),
                 setup.keepInMemoryMillis(),
                 setup.archive(),
-                setup.answers());
+                setup.answers(),
+                setup.batching());
         return new SimRouter(world, machine, settings, setup.policy(), checker);
     }
 

@@ -201,7 +201,8 @@ final class SimRouter {
                 settings.firstDesk(),
                 settings.keepInMemoryMillis(),
                 archive,
-                settings.answers());
+                settings.answers(),
+                settings.batching());
     }
 
     private void awaitRecovery(Incarnation started) {

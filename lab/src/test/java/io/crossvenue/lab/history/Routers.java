@@ -32,6 +32,7 @@ import io.crossvenue.replication.ReplicaStatus;
 import io.crossvenue.replication.node.Replication;
 import io.crossvenue.router.AnswerOptions;
 import io.crossvenue.router.ArchiveOptions;
+import io.crossvenue.router.Batching;
 import io.crossvenue.router.RouterSettings;
 import io.crossvenue.router.archive.OrderStore;
 import io.crossvenue.router.front.Cursor;
@@ -363,7 +364,8 @@ final class Routers {
                 () -> desk,
                 0,
                 archive,
-                AnswerOptions.DEFAULT);
+                AnswerOptions.DEFAULT,
+                Batching.DEFAULT);
     }
 
     /** A router's machine, and the process on it. */

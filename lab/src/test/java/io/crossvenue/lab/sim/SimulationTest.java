@@ -103,6 +103,7 @@ class SimulationTest {
                         setup.replication().withSync(false),
                         setup.archive(),
                         setup.answers(),
+                        setup.batching(),
                         setup.keepInMemoryMillis(),
                         true,
                         setup.burst()))

@@ -6,6 +6,7 @@ import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.IoEventLoop;
+import io.netty.channel.SingleThreadEventLoop;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
@@ -18,11 +19,13 @@ import java.util.function.BooleanSupplier;
 final class NettyLoop implements Loop {
     private final RealHost host;
     private final EventLoop eventLoop;
+    private final Naps naps;
     private final TimeBudget budget = new TimeBudget(this);
 
     NettyLoop(RealHost host, EventLoop eventLoop) {
         this.host = host;
         this.eventLoop = eventLoop;
+        naps = new Naps((SingleThreadEventLoop) eventLoop);
     }
 
     RealHost host() {
@@ -68,6 +71,11 @@ final class NettyLoop implements Loop {
         budget.run(step);
     }
 
+    @Override
+    public void napBetweenTurns(long ns) {
+        naps.spaceTurnsBy(ns);
+    }
+
     Bootstrap newClient() {
         return new Bootstrap()
                 .group(eventLoop)
@@ -86,6 +94,7 @@ final class NettyLoop implements Loop {
 
     void run(Runnable task) {
         if (!eventLoop.isShuttingDown()) {
+            naps.working();
             host.guard(task);
         }
     }

@@ -25,6 +25,7 @@ import io.crossvenue.router.clock.ClusterClock;
 import io.crossvenue.router.front.ClusterFront;
 import io.crossvenue.router.front.Front;
 import io.crossvenue.router.shard.leader.RouterContext;
+import io.crossvenue.router.shard.leader.RouterLoad;
 import io.crossvenue.router.shard.replica.Shard;
 import io.crossvenue.router.venues.PullReport;
 import java.util.ArrayList;
@@ -84,6 +85,7 @@ public final class Router {
                 settings,
                 tactics,
                 new ClusterClock(control, membership),
+                new RouterLoad(control, settings.batching()),
                 this::revise,
                 this::health,
                 seal.copied);
@@ -94,6 +96,7 @@ public final class Router {
             if (membership.holds(number)) {
                 Held each = new Held(number, host.newLoop("shard-" + number));
                 held.add(each);
+                context.load().pace(each.loop);
                 whenIdentified(each.loop, cluster -> start(each, cluster, stores));
             }
         }
@@ -110,6 +113,7 @@ public final class Router {
     public Front front(Loop loop) {
         ClusterFront front = linkedFront(loop);
         followDesk(loop, front::deskHeard);
+        context.load().pace(loop);
         return front;
     }
 

@@ -19,6 +19,7 @@ import io.crossvenue.replication.Options;
 import io.crossvenue.replication.node.Replication;
 import io.crossvenue.router.AnswerOptions;
 import io.crossvenue.router.ArchiveOptions;
+import io.crossvenue.router.Batching;
 import io.crossvenue.router.RouterSettings;
 import io.crossvenue.router.archive.OrderStore;
 import io.crossvenue.router.front.Front;
@@ -137,7 +138,8 @@ public final class Rehearsal {
                     traders::desk,
                     KEEP_IN_MEMORY_MILLIS,
                     ArchiveOptions.DEFAULT,
-                    AnswerOptions.DEFAULT);
+                    AnswerOptions.DEFAULT,
+                    Batching.DEFAULT);
             Router router = new Router(host, settings, Tactics.STANDARD, folder -> new OrderStore(new MemoryTables()));
             routers.add(router);
             fronts.add(router.front(host.loop));

@@ -34,12 +34,6 @@ public final class LeaderTerm implements Leader.Listener, Time {
     /** Past this many entries that have not committed, new orders are refused. */
     private static final int IN_FLIGHT_MAX = 5_000;
 
-    /**
-     * Acknowledgements and part fills wait this long to share an entry with something that a trader or a child is
-     * waiting for. Each entry costs every replica a sync, and holds up the one behind it.
-     */
-    private static final long NEWS_HOLD_NS = 3 * Time.MILLIS;
-
     public final Leader leader;
 
     private final RouterContext context;
@@ -47,6 +41,7 @@ public final class LeaderTerm implements Leader.Listener, Time {
     private final Replica replica;
     private final int shard;
     private final MajorityClock clock;
+    private final EntryTimer entryTimer;
     private final Map<String, VenueSession> sessions = new LinkedHashMap<>();
 
     /** For each entry that has not committed, the tasks that wait for it. */
@@ -57,8 +52,7 @@ public final class LeaderTerm implements Leader.Listener, Time {
 
     private List<Runnable> waiting = new ArrayList<>();
     private Unheld unheld = (order, venue, report, then) -> {};
-    private Alarm hold = Alarm.NONE;
-    private boolean holding;
+    private boolean cancelling;
     private boolean flushing;
     private boolean over;
 
@@ -74,6 +68,7 @@ public final class LeaderTerm implements Leader.Listener, Time {
         this.replica = replica;
         shard = committed.ids().shard();
         clock = context.clock().ofShard(shard);
+        entryTimer = new EntryTimer(this, context.load()::gapNs, this::propose);
         leader = new Leader(committed, market, context.settings().membership().shards(), this, context.tactics(), this);
         inSlices(leader::prepareNext);
     }
@@ -129,6 +124,12 @@ public final class LeaderTerm implements Leader.Listener, Time {
     /** Runs the task once a majority has confirmed this leader. Unlike {@link #whenCommitted}, it hurries no entry. */
     public void whenConfirmed(Runnable task) {
         replica.confirmLeader(number, whileLeading(task));
+    }
+
+    @Override
+    public void hurry() {
+        cancelling = true;
+        entryWanted();
     }
 
     /** Sends each order's newest child, before any time is spent on telling traders. */
@@ -233,19 +234,20 @@ public final class LeaderTerm implements Leader.Listener, Time {
             flushing = false; // The last turn of inheriting asks again.
             return;
         }
-        if (leader.decide() || !waiting.isEmpty()) {
-            propose();
-        } else if (!holding && leader.hasCommands()) {
-            holding = true;
-            hold = after(NEWS_HOLD_NS, this::propose);
+        boolean awaited = leader.decide() || !waiting.isEmpty();
+        if (cancelling) {
+            entryTimer.want(EntryTimer.Urgency.CANCEL);
+        } else if (awaited) {
+            entryTimer.want(EntryTimer.Urgency.AWAITED);
+        } else if (leader.hasCommands()) {
+            entryTimer.want(EntryTimer.Urgency.NEWS);
         }
         flushing = false;
     }
 
     private void propose() {
-        hold.cancel();
-        holding = false;
         CommandBatch entry = leader.nextEntry();
+        cancelling = false;
         List<Runnable> tasks = waiting;
         waiting = new ArrayList<>();
         if (entry != null) {

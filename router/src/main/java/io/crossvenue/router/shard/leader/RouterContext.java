@@ -33,6 +33,7 @@ public record RouterContext(
         RouterSettings settings,
         Tactics tactics,
         ClusterClock clock,
+        RouterLoad load,
         BiConsumer<String, DeskChange> reviser,
         Health health,
         AtomicBoolean folderCopied,
@@ -43,6 +44,7 @@ public record RouterContext(
             RouterSettings settings,
             Tactics tactics,
             ClusterClock clock,
+            RouterLoad load,
             BiConsumer<String, DeskChange> reviser,
             Health health,
             AtomicBoolean folderCopied) {
@@ -51,6 +53,7 @@ public record RouterContext(
                 settings,
                 tactics,
                 clock,
+                load,
                 reviser,
                 health,
                 folderCopied,

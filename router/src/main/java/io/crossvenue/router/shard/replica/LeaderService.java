@@ -114,6 +114,7 @@ final class LeaderService {
         } else if (call instanceof Call.Fence fence) {
             orders.fence(caller, fence);
         } else if (call instanceof Call.Cancel cancel) {
+            term.hurry();
             orders.cancel(caller, cancel);
         } else if (call instanceof Call.ReadIndex) {
             confirmations.whenConfirmed(() -> caller.tell(new Notice.Confirmed(
@@ -142,6 +143,7 @@ final class LeaderService {
                     caller,
                     new Notice.HealthIs(id, HealthCheck.of(committed, term.leader, market, router, term.wallMicros())));
         } else if (call instanceof Call.Revise revise) {
+            term.hurry(); // It may be a kill switch.
             tell(caller, new Notice.DeskAt(id, desk.revise(revise.token(), caller.by(), revise.change())));
         } else if (call instanceof Call.StageDesk stage) {
             desk.stage(stage.token(), stage.index(), stage.slice());

@@ -315,7 +315,9 @@ public final class Shard implements StateMachine {
      */
     private void apply(Command command, long atMicros) {
         try {
-            ledger.apply(command, atMicros);
+            if (ledger.apply(command, atMicros) && command instanceof Command.Submit) {
+                context.load().count(1);
+            }
         } catch (Refusal refusal) {
             LOG.error(
                     "Shard {}: dropped {} because {}",

@@ -1,0 +1,58 @@
+package io.crossvenue.router.shard.leader;
+
+import io.crossvenue.core.Time;
+import java.util.function.LongSupplier;
+
+/** Decides when a leader's commands become an entry. Each entry costs every replica a sync, and holds up the one behind it. */
+final class EntryTimer {
+    /** Acknowledgements and part fills wait this long to share an entry with something that a trader or a child waits for. */
+    static final long NEWS_HOLD_NS = 3 * Time.MILLIS;
+
+    private final Time time;
+    private final LongSupplier gapNs;
+    private final Runnable propose;
+    private Time.Alarm alarm = Time.Alarm.NONE;
+    private boolean waiting;
+    private long dueNs;
+    private long proposedNs;
+
+    /** The most that the commands at hand can wait for. */
+    enum Urgency {
+        NEWS,
+        /** Someone waits for them. They keep the gap between entries, which is 0 on a quiet router. */
+        AWAITED,
+        CANCEL
+    }
+
+    EntryTimer(Time time, LongSupplier gapNs, Runnable propose) {
+        this.time = time;
+        this.gapNs = gapNs;
+        this.propose = propose;
+        proposedNs = time.nowNs() - NEWS_HOLD_NS;
+    }
+
+    /** Proposes now, or sees to it that a timer will. */
+    void want(Urgency urgency) {
+        long nowNs = time.nowNs();
+        long delayNs = switch (urgency) {
+            case NEWS -> NEWS_HOLD_NS;
+            case AWAITED -> proposedNs + gapNs.getAsLong() - nowNs;
+            case CANCEL -> 0;
+        };
+        if (delayNs <= 0) {
+            fire();
+        } else if (!waiting || nowNs + delayNs - dueNs < 0) {
+            alarm.cancel();
+            waiting = true;
+            dueNs = nowNs + delayNs;
+            alarm = time.after(delayNs, this::fire);
+        }
+    }
+
+    private void fire() {
+        alarm.cancel();
+        waiting = false;
+        proposedNs = time.nowNs();
+        propose.run();
+    }
+}

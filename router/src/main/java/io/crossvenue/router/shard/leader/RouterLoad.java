@@ -1,0 +1,57 @@
+package io.crossvenue.router.shard.leader;
+
+import io.crossvenue.core.Time;
+import io.crossvenue.platform.Loop;
+import io.crossvenue.router.Batching;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.LongAdder;
+
+/**
+ * Measures the rate of orders on a router, and sets its {@link Batching} by it. The rate is the signal, and not the
+ * threads' CPU, because batching lowers that and the two would chase each other. Any thread may call it.
+ */
+public final class RouterLoad {
+    private static final long SAMPLE_NS = 50 * Time.MILLIS;
+    /** The newest sample's weight. A quiet desk's burst of a hundred orders starts no batching. */
+    private static final double WEIGHT = 0.2;
+
+    private final Loop control;
+    private final Batching batching;
+    private final LongAdder orders = new LongAdder();
+    private final List<Loop> napping = new CopyOnWriteArrayList<>();
+    private volatile long gapNs;
+    private double perSec;
+
+    public RouterLoad(Loop control, Batching batching) {
+        this.control = control;
+        this.batching = batching;
+        control.execute(this::sampleLater);
+    }
+
+    /** A replica has applied an entry that makes this many orders. */
+    public void count(int newOrders) {
+        orders.add(newOrders);
+    }
+
+    /** From now on the loop naps while the router is busy. */
+    public void pace(Loop loop) {
+        napping.add(loop);
+    }
+
+    long gapNs() {
+        return gapNs;
+    }
+
+    private void sampleLater() {
+        long sinceNs = control.nowNs();
+        control.schedule(SAMPLE_NS, () -> {
+            double sample = orders.sumThenReset() * 1e9 / (control.nowNs() - sinceNs);
+            // A replay of the log is far faster than any load, and must not be remembered for long.
+            perSec += WEIGHT * (Math.min(sample, 2.0 * batching.busyPerSec()) - perSec);
+            gapNs = batching.gapNs(perSec);
+            napping.forEach(loop -> loop.napBetweenTurns(batching.napNs(perSec)));
+            sampleLater();
+        });
+    }
+}

@@ -1,0 +1,101 @@
+package io.crossvenue.router.shard.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossvenue.core.Time;
+import io.crossvenue.platform.Loop;
+import io.crossvenue.router.Batching;
+import io.crossvenue.router.shard.leader.EntryTimer.Urgency;
+import io.crossvenue.virtual.World;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class BatchingTest implements Time {
+    private final World world = new World(1);
+    private final Loop loop = world.machine("router").start().newLoop("shard");
+    private final RouterLoad load = new RouterLoad(loop, Batching.DEFAULT);
+    private final List<Long> entriesNs = new ArrayList<>();
+    private final EntryTimer timer = new EntryTimer(this, load::gapNs, () -> entriesNs.add(nowNs()));
+
+    @Test
+    void theDesksPeakAndItsBurstsWaitForNothing() {
+        trade(700, 1_000);
+        load.count(100);
+        world.runFor(Duration.ofMillis(50));
+
+        assertThat(load.gapNs()).isZero();
+        want(Urgency.AWAITED, Urgency.AWAITED);
+        assertThat(entriesNs).hasSize(2);
+    }
+
+    @Test
+    void theGapGrowsWithTheLoadAndGoesWithIt() {
+        trade(3_000, 2_000);
+        assertThat(load.gapNs()).isBetween(1L, Batching.DEFAULT.gapMaxNs() / 2);
+        trade(20_000, 500);
+        assertThat(load.gapNs()).isEqualTo(Batching.DEFAULT.gapMaxNs());
+        trade(0, 700);
+        assertThat(load.gapNs()).isZero();
+    }
+
+    @Test
+    void underLoadOrdersShareAnEntryButACancelLeavesAtOnce() {
+        trade(20_000, 1_000);
+
+        want(Urgency.AWAITED, Urgency.NEWS, Urgency.AWAITED, Urgency.AWAITED);
+        assertThat(entriesNs).hasSize(1);
+        world.runFor(Duration.ofMillis(10));
+        assertThat(entriesNs).hasSize(2);
+        assertThat(entriesNs.get(1) - entriesNs.get(0)).isEqualTo(Batching.DEFAULT.gapMaxNs());
+
+        want(Urgency.AWAITED, Urgency.AWAITED, Urgency.CANCEL);
+        assertThat(entriesNs).hasSize(4);
+        world.runFor(Duration.ofMillis(10));
+        assertThat(entriesNs).hasSize(4);
+    }
+
+    @Test
+    void aBusyRoutersLoopTakesWhatHasComeInOneTurn() {
+        load.pace(loop);
+        trade(20_000, 1_000);
+        List<Long> turnsNs = new ArrayList<>();
+
+        for (int i = 0; i < 100; i++) {
+            loop.execute(() -> turnsNs.add(nowNs()));
+            world.runFor(Duration.ofNanos(Batching.DEFAULT.napMaxNs() / 10));
+        }
+        world.runFor(Duration.ofMillis(1));
+
+        assertThat(turnsNs).hasSize(100);
+        assertThat(turnsNs.stream().distinct()).hasSizeBetween(10, 12);
+    }
+
+    private void trade(int perSec, int millis) {
+        for (int passed = 0; passed < millis; passed += 10) {
+            load.count(perSec / 100);
+            world.runFor(Duration.ofMillis(10));
+        }
+    }
+
+    private void want(Urgency... urgencies) {
+        loop.execute(() -> List.of(urgencies).forEach(timer::want));
+        world.runFor(Duration.ofNanos(1));
+    }
+
+    @Override
+    public long nowNs() {
+        return loop.nowNs();
+    }
+
+    @Override
+    public long wallMicros() {
+        return loop.wallMicros();
+    }
+
+    @Override
+    public Alarm after(long delayNs, Runnable task) {
+        return loop.schedule(delayNs, task)::cancel;
+    }
+}
