@@ -31,16 +31,19 @@ record ClusterRequests(SessionTasks tasks, ReportedOrders reportedOrders, Report
     @SuppressWarnings("FutureReturnValueIgnored")
     <T> void call(Supplier<CompletableFuture<T>> request, Consumer<T> answered, Consumer<Refusal> refused) {
         long call = reportedOrders.callBegan();
-        request.get()
-                .whenComplete((answer, failure) -> tasks.run(() -> {
-                    if (failure == null) {
-                        answered.accept(answer);
-                    } else {
-                        refused.accept(refusalIn(failure));
-                    }
-                    reportedOrders.callEnded(call);
-                    reporter.forget();
-                }));
+        // Unlike whenComplete, handle gives a failure no stack trace, and a flood is mostly refusals.
+        request.get().handle((answer, failure) -> {
+            tasks.run(() -> {
+                if (failure == null) {
+                    answered.accept(answer);
+                } else {
+                    refused.accept(refusalIn(failure));
+                }
+                reportedOrders.callEnded(call);
+                reporter.forget();
+            });
+            return null;
+        });
     }
 
     /**

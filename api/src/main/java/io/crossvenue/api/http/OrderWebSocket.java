@@ -39,6 +39,7 @@ final class OrderWebSocket implements Front.StreamListener, StreamOutbox.Socket 
     private static final int STALLED_SECONDS_MAX = 10;
     private static final int PING_SECONDS = 20;
     private static final int UNANSWERED_PINGS_MAX = 3;
+    private static final long PAGE_WAIT_NS = TimeUnit.MILLISECONDS.toNanos(10);
     private static final long CLOSING_NS = TimeUnit.SECONDS.toNanos(2);
 
     private final ApiThread apiThread;
@@ -126,7 +127,7 @@ final class OrderWebSocket implements Front.StreamListener, StreamOutbox.Socket 
         if (outbox.size() <= WAITING_MAX / 4) {
             nextPage.run();
         } else {
-            apiThread.loop().schedule(StreamOutbox.HOLD_NS, () -> whenReady(nextPage));
+            apiThread.loop().schedule(PAGE_WAIT_NS, () -> whenReady(nextPage));
         }
     }
 

@@ -11,7 +11,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -21,9 +20,6 @@ import org.jspecify.annotations.Nullable;
  * covers only what was written before it. All that a turn of the loop adds leaves in one write.
  */
 final class StreamOutbox {
-    /** How long a state that tells of no trade waits for the next. An {@code ioc} order has several in a few milliseconds. */
-    static final long HOLD_NS = TimeUnit.MILLISECONDS.toNanos(20);
-
     private static final int BATCH_MAX = 128;
     private static final int FRAME_BYTES_MAX = 64 << 10;
     private static final int TURN_BYTES_MAX = 256 << 10;
@@ -38,7 +34,6 @@ final class StreamOutbox {
     private int written;
     private boolean rendering;
     private boolean due;
-    private Loop.@Nullable Timer holding;
 
     /** Where frames go. */
     interface Socket {
@@ -69,12 +64,8 @@ final class StreamOutbox {
         put(order.id(), new Message(text, OrderJson.heavy(List.of(order))));
         if (waiting.size() >= BATCH_MAX) {
             write();
-        } else if (!order.terms().immediate()
-                || order.isFinal()
-                || !order.fills().isEmpty()) {
+        } else {
             writeSoon();
-        } else if (holding == null) {
-            holding = loop.schedule(HOLD_NS, this::write);
         }
     }
 
@@ -104,10 +95,6 @@ final class StreamOutbox {
     /** A write can call back into this class, so no iterator is held across one. */
     private void write() {
         due = false;
-        if (holding != null) {
-            holding.cancel();
-            holding = null;
-        }
         int bytes = 0;
         while (!rendering && (current != null || !waiting.isEmpty()) && socket.writable()) {
             if (bytes >= TURN_BYTES_MAX) {

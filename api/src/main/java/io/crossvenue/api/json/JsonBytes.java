@@ -9,6 +9,7 @@ import java.util.Arrays;
 final class JsonBytes {
     private static final int FIRST_BYTES = 64 << 10;
     private static final int LONG_BYTES_MAX = 20;
+    private static final int TIME_OF_DAY_BYTES = 16;
     private static final int ESCAPE_BYTES = 6;
     private static final long SECONDS_A_DAY = 86_400;
     private static final long YEAR_10000_MICROS = 253_402_300_800_000_000L;
@@ -37,12 +38,28 @@ final class JsonBytes {
         }
     }
 
-    /** Writes a comma, unless an object or an array has just begun. */
+    /** Writes a comma, unless an array has just begun. */
     void separate() {
-        byte last = bytes[end - 1];
-        if (last != '{' && last != '[') {
+        if (bytes[end - 1] != '[') {
             mark(',');
         }
+    }
+
+    /** Begins a field. The name is ASCII and needs no escape. */
+    @SuppressWarnings("deprecation") // As in plain.
+    void name(String name) {
+        int length = name.length();
+        makeRoom(length + 4);
+        byte[] into = bytes;
+        int at = end;
+        if (into[at - 1] != '{') {
+            into[at++] = ',';
+        }
+        into[at] = '"';
+        name.getBytes(0, length, into, at + 1);
+        into[at + length + 1] = '"';
+        into[at + length + 2] = ':';
+        end = at + length + 3;
     }
 
     void mark(char ascii) {
@@ -53,17 +70,19 @@ final class JsonBytes {
     /** For text of ours that is ASCII and needs no escape. */
     @SuppressWarnings("deprecation") // It is wrong only for characters past a byte, and it is one array copy.
     void plain(String ascii) {
-        makeRoom(ascii.length());
-        ascii.getBytes(0, ascii.length(), bytes, end);
-        end += ascii.length();
+        int length = ascii.length();
+        makeRoom(length);
+        ascii.getBytes(0, length, bytes, end);
+        end += length;
     }
 
     void quoted(String text) {
-        makeRoom(ESCAPE_BYTES * text.length() + 2);
+        int length = text.length();
+        makeRoom(ESCAPE_BYTES * length + 2);
         byte[] into = bytes;
         int at = end;
         into[at++] = '"';
-        for (int i = 0; i < text.length(); i++) {
+        for (int i = 0; i < length; i++) {
             char c = text.charAt(i);
             if (c >= ' ' && c < 0x80 && c != '"' && c != '\\') {
                 into[at++] = (byte) c;
@@ -107,7 +126,11 @@ final class JsonBytes {
         for (long rest = number / 10; rest > 0; rest /= 10) {
             count++;
         }
-        digits(number, count);
+        makeRoom(LONG_BYTES_MAX);
+        end += count;
+        for (int at = end - 1; count-- > 0; number /= 10) {
+            bytes[at--] = (byte) ('0' + number % 10);
+        }
     }
 
     /** As {@link Dollars#moneyText} spells it. */
@@ -117,8 +140,7 @@ final class JsonBytes {
             return;
         }
         whole(micros / 1_000_000);
-        mark('.');
-        digits(micros % 1_000_000, 6);
+        fraction((int) (micros % 1_000_000));
         for (int least = end - 4; end > least && bytes[end - 1] == '0'; ) {
             end--;
         }
@@ -136,28 +158,40 @@ final class JsonBytes {
             dayText = LocalDate.ofEpochDay(day) + "T";
         }
         plain(dayText);
-        digits(seconds / 3_600 % 24, 2);
-        mark(':');
-        digits(seconds / 60 % 60, 2);
-        mark(':');
-        digits(seconds % 60, 2);
-        mark('.');
-        digits(micros % 1_000_000, 6);
-        mark('Z');
+        makeRoom(TIME_OF_DAY_BYTES);
+        int ofDay = (int) (seconds % SECONDS_A_DAY);
+        pair(ofDay / 3_600, end);
+        bytes[end + 2] = ':';
+        pair(ofDay / 60 % 60, end + 3);
+        bytes[end + 5] = ':';
+        pair(ofDay % 60, end + 6);
+        end += 8;
+        fraction((int) (micros % 1_000_000));
+        bytes[end++] = 'Z';
     }
 
-    private void digits(long number, int count) {
-        makeRoom(LONG_BYTES_MAX);
-        for (int at = end + count - 1; at >= end; at--) {
-            bytes[at] = (byte) ('0' + number % 10);
-            number /= 10;
-        }
-        end += count;
+    private void fraction(int millionths) {
+        makeRoom(7);
+        bytes[end] = '.';
+        pair(millionths / 10_000, end + 1);
+        pair(millionths / 100 % 100, end + 3);
+        pair(millionths % 100, end + 5);
+        end += 7;
+    }
+
+    private void pair(int number, int at) {
+        bytes[at] = (byte) ('0' + number / 10);
+        bytes[at + 1] = (byte) ('0' + number % 10);
     }
 
     private void makeRoom(int more) {
         if (bytes.length - end < more) {
-            bytes = Arrays.copyOf(bytes, Math.max(2 * bytes.length, end + more));
+            grow(more);
         }
+    }
+
+    /** Apart, so that the check is small enough to be inlined. */
+    private void grow(int more) {
+        bytes = Arrays.copyOf(bytes, Math.max(2 * bytes.length, end + more));
     }
 }

@@ -121,11 +121,7 @@ public final class JsonOut {
     }
 
     private JsonBytes field(String name) {
-        json.separate();
-        json.mark('"');
-        json.plain(name);
-        json.mark('"');
-        json.mark(':');
+        json.name(name);
         return json;
     }
 

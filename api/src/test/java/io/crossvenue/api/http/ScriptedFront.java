@@ -84,12 +84,8 @@ final class ScriptedFront implements Front {
 
     /** An open order of Alice's with one fill of one contract at each of the versions 1 to {@code fills}. */
     static Order order(long number, String clientOrderId, int fills) {
-        return order(number, clientOrderId, fills, TimeInForce.GTC, Status.WORKING);
-    }
-
-    static Order order(long number, String clientOrderId, int fills, TimeInForce timeInForce, Status status) {
         String id = "K" + number;
-        Terms terms = new Terms(Side.BUY, Outcome.YES, 100, 5_300, timeInForce, 0);
+        Terms terms = new Terms(Side.BUY, Outcome.YES, 100, 5_300, TimeInForce.GTC, 0);
         Intent intent = new Intent(new Listing("alder", "C0", Outcome.YES), 5_000, 100, true, 0);
         return new Order(
                 id,
@@ -102,7 +98,7 @@ final class ScriptedFront implements Front {
                 null,
                 false,
                 500,
-                status,
+                Status.WORKING,
                 List.of(new Child(id + "-1", intent, ChildState.WORKING, fills, fills, 1, 2, 0, 0, "")),
                 IntStream.rangeClosed(1, fills)
                         .mapToObj(n -> new Fill(id + "-1", "e" + n, "alder", 5_000, 1, -10_000, n * 1_000_000L, n))

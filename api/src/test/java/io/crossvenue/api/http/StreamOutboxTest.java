@@ -3,8 +3,6 @@ package io.crossvenue.api.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.core.order.Order;
-import io.crossvenue.core.order.Status;
-import io.crossvenue.core.order.TimeInForce;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.router.front.Cursor;
 import io.vertx.core.buffer.Buffer;
@@ -19,7 +17,6 @@ import org.junit.jupiter.api.Test;
 
 class StreamOutboxTest implements StreamOutbox.Socket {
     private final Deque<Runnable> tasks = new ArrayDeque<>();
-    private final Deque<Runnable> held = new ArrayDeque<>();
     private final Deque<Runnable> offLoop = new ArrayDeque<>();
     private final List<String> cursors = new ArrayList<>();
     private final StreamOutbox outbox =
@@ -28,27 +25,15 @@ class StreamOutboxTest implements StreamOutbox.Socket {
     private int bytes;
 
     @Test
-    void anImmediateOrdersStatesWithNoTradeWaitForItsEndButNotForEver() {
-        add(immediate(1, 0, Status.WORKING), 1);
-        runAll(tasks);
+    void aTurnWritesOnlyTheNewestStateOfEachOrderAndNoCursorOvertakesAnother() {
+        add(ScriptedFront.order(1, "a", 0), 1);
+        add(ScriptedFront.order(2, "b", 0), 2);
+        add(ScriptedFront.order(1, "a", 1), 3);
         assertThat(cursors).isEmpty();
 
-        add(immediate(1, 0, Status.CANCELLED), 2);
-        runAll(tasks);
-        assertThat(cursors).containsExactly("K1@2");
-
-        add(immediate(2, 0, Status.WORKING), 3);
-        runAll(held);
-        assertThat(cursors).containsExactly("K1@2", "K2@3");
-    }
-
-    @Test
-    void aFillIsNotHeldAndItsCursorDoesNotOvertakeAHeldState() {
-        add(immediate(1, 0, Status.WORKING), 1);
-        add(immediate(2, 1, Status.WORKING), 2);
         runAll(tasks);
 
-        assertThat(cursors).containsExactly("K1@1", "K2@2");
+        assertThat(cursors).containsExactly("K2@2", "K1@3");
     }
 
     @Test
@@ -67,10 +52,6 @@ class StreamOutboxTest implements StreamOutbox.Socket {
         }
 
         assertThat(cursors).containsExactly("K1@1", "K2@2");
-    }
-
-    private static Order immediate(int number, int fills, Status status) {
-        return ScriptedFront.order(number, "a", fills, TimeInForce.IOC, status);
     }
 
     private void add(Order order, long position) {
@@ -113,8 +94,8 @@ class StreamOutboxTest implements StreamOutbox.Socket {
 
         @Override
         public Timer schedule(long delayNs, Runnable task) {
-            (delayNs == 0 ? tasks : held).add(task);
-            return () -> held.remove(task);
+            tasks.add(task);
+            return () -> tasks.remove(task);
         }
 
         @Override

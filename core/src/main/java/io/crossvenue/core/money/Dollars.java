@@ -43,8 +43,11 @@ public final class Dollars {
 
     private static long scaled(String field, BigDecimal dollars, int decimals) {
         BigDecimal plain = dollars.stripTrailingZeros();
-        Refusal.require(plain.scale() <= decimals, field + " may have at most " + decimals + " decimals");
-        Refusal.require((long) plain.precision() - plain.scale() <= WHOLE_DIGITS_MAX, field + " is too large");
+        if (plain.scale() > decimals) {
+            throw new Refusal(Refusal.Kind.INVALID, field + " may have at most " + decimals + " decimals");
+        } else if ((long) plain.precision() - plain.scale() > WHOLE_DIGITS_MAX) {
+            throw new Refusal(Refusal.Kind.INVALID, field + " is too large");
+        }
         return plain.movePointRight(decimals).longValueExact();
     }
 

@@ -149,6 +149,7 @@ public final class ApiClient {
         boolean doubt = false;
         String reached = "";
         int attempts = 0;
+        int lastTimedOut = -routers.size();
         for (int unreached = 0; ; current = (current + 1) % routers.size()) {
             String router = routers.get(current);
             HttpRequest request = HttpRequest.newBuilder(URI.create(router + path))
@@ -187,6 +188,7 @@ public final class ApiClient {
                 unreached++;
             } catch (ConnectException | HttpConnectTimeoutException e) {
                 trouble = "cannot connect to " + String.join(" or ", routers);
+                lastTimedOut = e instanceof HttpConnectTimeoutException ? attempts : lastTimedOut;
                 unreached++;
             } catch (IOException e) {
                 trouble = router + " did not answer: " + e.getMessage();
@@ -197,7 +199,9 @@ public final class ApiClient {
             reached = unreached == 0 || unknown ? trouble : reached;
             // A download that stalled has used up the patience, and each other router still gets its turn.
             boolean mayGiveUp = ++attempts >= routers.size() || received.getAsLong() == 0;
-            if (unreached >= routers.size() || (mayGiveUp && System.nanoTime() - deadlineNs > 0)) {
+            // A router that is slow to connect may only be busy with a storm of traders, so it is tried again.
+            boolean allRefuse = unreached >= routers.size() && attempts - lastTimedOut > routers.size();
+            if (allRefuse || (mayGiveUp && System.nanoTime() - deadlineNs > 0)) {
                 String why = (unreached >= routers.size() || reached.isEmpty()) ? trouble : reached;
                 throw doubt ? new OutcomeUnknown(why) : new IOException(why);
             }

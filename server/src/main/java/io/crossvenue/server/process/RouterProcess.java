@@ -30,6 +30,7 @@ import org.slf4j.LoggerFactory;
 public final class RouterProcess implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(RouterProcess.class);
     private static final int API_THREADS_MAX = 4;
+    private static final int CORES_FOR_AN_API_THREAD = 6;
     private static final long SECOND_NS = TimeUnit.SECONDS.toNanos(1);
     private static final long HANDOVER_POLL_NS = TimeUnit.MILLISECONDS.toNanos(10);
 
@@ -74,12 +75,10 @@ public final class RouterProcess implements AutoCloseable {
 
         Connections connections =
                 Connections.ofThisProcess(config.membership(id).shards());
-        int apiThreads =
-                Math.max(1, Math.min(API_THREADS_MAX, Runtime.getRuntime().availableProcessors() / 2));
         HttpApi http = new HttpApi(
                 entry.http(),
                 httpTls == null ? null : host.newTlsPort(httpTls),
-                apiThreads,
+                apiThreads(Runtime.getRuntime().availableProcessors()),
                 new HttpApi.Parts(
                         eventLoop -> {
                             Loop loop = host.adopt(eventLoop);
@@ -118,6 +117,11 @@ public final class RouterProcess implements AutoCloseable {
         } catch (UncheckedIOException e) {
             LOG.warn("{}", e.getMessage());
         }
+    }
+
+    /** Few, because each wakes for every batch of every shard. Two share a storm or a flood. */
+    private static int apiThreads(int cores) {
+        return cores < 4 ? 1 : Math.max(2, Math.min(API_THREADS_MAX, cores / CORES_FOR_AN_API_THREAD));
     }
 
     private OrderStore openStore(Path folder) {

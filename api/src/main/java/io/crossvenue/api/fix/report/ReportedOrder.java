@@ -138,8 +138,8 @@ public final class ReportedOrder {
             long endAt = order.isFinal() && !ended ? order.ended().version() : Long.MAX_VALUE;
             long version = Math.min(Math.min(stepAt, endAt), Math.min(nextFillAt(), nextCorrectionAt(allCorrections)));
             if (version == Long.MAX_VALUE) {
-                cancelAnswered |=
-                        reports.stream().anyMatch(report -> report.clOrdId().equals(cancelId()));
+                cancelAnswered |= !cancelId().isEmpty()
+                        && reports.stream().anyMatch(report -> report.clOrdId().equals(cancelId()));
                 return reports;
             }
             List<ExecutionReport> into = known.test(version) ? new ArrayList<>() : reports;

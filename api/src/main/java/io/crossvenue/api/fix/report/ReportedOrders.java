@@ -55,11 +55,19 @@ public final class ReportedOrders {
         callsInFlight.remove(call);
     }
 
-    /** Call it after each change to the order. */
-    void put(ReportedOrder reported) {
-        refsOf(reported.order()).forEach(ref -> byRef.put(ref, reported));
-        if (reported.order().isFinal()) {
-            finished.add(new Finished(reported.order(), calls));
+    /** Call it after each change to the order. {@code before} is its state at the last call, if there was one. */
+    void put(ReportedOrder reported, @Nullable Order before) {
+        Order order = reported.order();
+        if (before == null
+                || !order.timeline().cancelId().equals(before.timeline().cancelId())) {
+            refsOf(order).forEach(ref -> byRef.put(ref, reported));
+        } else {
+            for (int i = before.amendments().size(); i < order.amendments().size(); i++) {
+                byRef.put(new OrderRef.ByKey(order.keyOf(order.amendments().get(i))), reported);
+            }
+        }
+        if (order.isFinal()) {
+            finished.add(new Finished(order, calls));
         }
     }
 

@@ -152,6 +152,7 @@ public final class Reporter {
         if (reported != null && order.version() <= reported.order().version()) {
             return reported;
         }
+        Order before = reported == null ? null : reported.order();
         List<ExecutionReport> reports;
         if (reported == null) {
             int shard = shardOf.applyAsInt(order.key().contract());
@@ -160,7 +161,7 @@ public final class Reporter {
         } else {
             reports = reported.advance(order);
         }
-        reportedOrders.put(reported);
+        reportedOrders.put(reported, before);
         for (int i = 0; i < reports.size(); i++) {
             // The cursor stands for the whole state, so it may reach the trader only with the last of its reports.
             send(reports.get(i), mayBeKnown && (first || !live), i == reports.size() - 1 ? cursor : "");

@@ -46,14 +46,15 @@ public record Origin(
     }
 
     static Origin named(Inbound message, String id) {
+        long firstSentMicros = message.firstSentMicros();
         return new Origin(
                 message.type(),
                 message.sequence(),
                 id,
                 message.resent(),
                 message.flag(Tag.POSS_DUP_FLAG),
-                message.firstSentMicros() + Header.AGE_MICROS_MAX,
-                Math.max(message.firstSentMicros(), message.micros(Tag.SENDING_TIME)) + Header.AGE_MICROS_MAX,
+                firstSentMicros + Header.AGE_MICROS_MAX,
+                Math.max(firstSentMicros, message.micros(Tag.SENDING_TIME)) + Header.AGE_MICROS_MAX,
                 ReturnAddress.of(message));
     }
 }
