@@ -5,7 +5,7 @@ import java.time.Duration;
 /**
  * How replicas keep time and store their logs.
  *
- * @param snapshotEntries entries between two snapshots; a restart applies at most about this many
+ * @param snapshotEntries the most entries between two snapshots; a log that outgrows the state brings one on sooner
  * @param segmentBytes the size to which each log file is preallocated
  * @param electionTimeout how long a leader may be silent before its followers replace it
  * @param sync whether the log is synced before it is acknowledged; false only to show that a power-cut test can fail

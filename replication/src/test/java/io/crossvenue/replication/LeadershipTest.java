@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -39,6 +40,41 @@ class LeadershipTest {
                             cluster -> cluster.host(cluster.leader()).pause()))
                     .isLessThan(Duration.ofMillis(330));
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRouterThatHasJustRestartedIsNotTheFirstToTakeOver(boolean handedOver) {
+        Cluster cluster = Cluster.running(3).warm();
+        cluster.host(0).kill();
+        cluster.commit(10).warm().start(0);
+        HashChain leader = cluster.awaitReady().warm().ledger(1);
+
+        if (handedOver) {
+            leader.onLoop(leader.replica::handOver);
+        } else {
+            cluster.host(1).kill();
+        }
+        cluster.world.runFor(Duration.ofMillis(10));
+
+        assertThat(cluster.leader(0)).isEqualTo(2);
+    }
+
+    @Test
+    void theLogBetweenSnapshotsFollowsTheSizeOfTheState() {
+        Function<Integer, Long> snapshotsFor = stateBytes -> {
+            Cluster cluster = new Cluster(1, 1, 1, 1, Options.DEFAULT.withSegmentBytes(1 << 20));
+            cluster.referees.get(0).snapshotBytes = stateBytes;
+            HashChain leader = cluster.startAll().awaitReady().ledger(0);
+            for (int entry = 0; entry < 100; entry++) {
+                leader.propose(110 << 10);
+                cluster.world.runFor(Duration.ofMillis(20));
+            }
+            return cluster.count(ReplicationEvent.SNAPSHOT_SAVED);
+        };
+
+        assertThat(snapshotsFor.apply(100)).isEqualTo(10);
+        assertThat(snapshotsFor.apply(2 << 20)).isEqualTo(3);
     }
 
     @Test

@@ -29,6 +29,7 @@ public final class LogFolder {
     private final NavigableMap<Long, Long> bases = new ConcurrentSkipListMap<>();
 
     private volatile Position snapshot = Position.START;
+    private volatile long snapshotBytes;
     private volatile boolean spareReady;
 
     public LogFolder(Disk disk, Path dataDir, int shard, LogFormat format) {
@@ -46,6 +47,11 @@ public final class LogFolder {
         return snapshot;
     }
 
+    /** The size of its state. Any thread may ask. */
+    public long snapshotBytes() {
+        return snapshotBytes;
+    }
+
     /** Reads the folder at a start, and syncs what a killed process left in the page cache. */
     public StoredLog load(Runnable onTornTail) {
         List<Long> segments = segments();
@@ -57,6 +63,7 @@ public final class LogFolder {
         }
         StoredLog stored = read(onTornTail);
         snapshot = stored.copy().snapshot().position();
+        snapshotBytes = stored.copy().snapshot().state().length;
         return stored;
     }
 
@@ -87,6 +94,7 @@ public final class LogFolder {
         if (newer.position().index() > snapshot.index()) {
             WholeFiles.replace(disk, path, SNAPSHOT, format.encode(newer));
             snapshot = newer.position();
+            snapshotBytes = newer.state().length;
         }
         deleteCoveredSegments();
     }

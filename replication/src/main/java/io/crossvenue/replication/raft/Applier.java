@@ -17,9 +17,6 @@ import java.util.function.Supplier;
  * back while it works, so each call is queued here and made once MicroRaft has returned.
  */
 final class Applier implements io.microraft.statemachine.StateMachine {
-    /** Large entries bring on a snapshot before their number would. */
-    private static final long BYTES_BETWEEN_SNAPSHOTS = 128 << 20;
-
     private final StateMachine machine;
     private final BiConsumer<Position, Supplier<byte[]>> snapshots;
     private final IntSupplier term;
@@ -48,8 +45,8 @@ final class Applier implements io.microraft.statemachine.StateMachine {
         return appliedBytes;
     }
 
-    boolean isSnapshotDue() {
-        return appliedBytes - appliedBytesAtSnapshot > BYTES_BETWEEN_SNAPSHOTS;
+    long bytesSinceSnapshot() {
+        return appliedBytes - appliedBytesAtSnapshot;
     }
 
     /** Makes the next queued call. Returns false if there is none. */
@@ -65,6 +62,7 @@ final class Applier implements io.microraft.statemachine.StateMachine {
         queue.add(() -> {
             machine.restore(snapshot.state());
             moveTo(snapshot.position());
+            appliedBytesAtSnapshot = appliedBytes;
         });
     }
 

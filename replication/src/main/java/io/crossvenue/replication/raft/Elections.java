@@ -5,6 +5,7 @@ import io.crossvenue.replication.ReplicaGroup;
 import io.crossvenue.replication.ReplicationEvent;
 import io.crossvenue.replication.log.DurableLog;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -13,7 +14,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides when to give up on a leader, and when to stand. Replicas stand in turn, by rank, and give way to a better
+ * Decides when to give up on a leader, and when to stand. Replicas stand in the order that their leader gave, and give way to a better
  * claim, so that votes are rarely split. Timing here affects only how soon a leader is found.
  */
 final class Elections {
@@ -42,7 +43,8 @@ final class Elections {
     private int failedTerms;
     private int silentBeats;
     private long heardLeaderAtNs;
-    private int lostLeader = -1;
+    private List<Integer> turns;
+    private boolean awaitsTurn;
     private int canvasses;
 
     private record Early(ReplicaMessage.RequestVote request, long atNs) {}
@@ -63,6 +65,7 @@ final class Elections {
         this.settle = settle;
         this.random = group.host().newRandom();
         this.knownTerm = node.term();
+        this.turns = group.routers();
         this.timeouts = new ElectionTimeouts(group);
     }
 
@@ -83,6 +86,12 @@ final class Elections {
     void heardLeader() {
         silentBeats = 0;
         heardLeaderAtNs = group.loop().nowNs();
+    }
+
+    void heardSuccessors(int from, List<Integer> routers) {
+        if (from == knownLeader) {
+            turns = routers;
+        }
     }
 
     /** Whether it has asked for pre-votes for a whole timeout, in vain. */
@@ -115,8 +124,13 @@ final class Elections {
             return;
         }
         knownLeader = node.leader();
+        if (node.term() != knownTerm || turns.contains(knownLeader)) {
+            turns = group.routers().stream()
+                    .filter(router -> router != knownLeader)
+                    .toList();
+        }
         knownTerm = node.term();
-        lostLeader = -1;
+        awaitsTurn = false;
         canvasses = 0;
         gaveWayTo.clear();
         if (knownLeader >= 0) {
@@ -145,15 +159,15 @@ final class Elections {
     /** Returns false if the request gets no answer. */
     private boolean weigh(int from, ReplicaMessage.RequestVote request) {
         if (node.last().isAfter(request.last())) {
-            if (lostLeader >= 0 && canvasses == 0 && gaveWayTo.isEmpty()) {
+            if (awaitsTurn && gaveWayTo.isEmpty()) {
                 // The asker cannot win, so its turn need not be waited out.
                 standIn(Math.max(0, turnOf(group.self()) - turnOf(from) - 1) * turnNs());
-                lostLeader = -1;
+                awaitsTurn = false;
             }
             return true;
         }
         boolean tied = request.last().equals(node.last()) && request.term() == node.term() + 1;
-        if (tied && node.isCanvassing() && !isStalled() && group.rank() < group.rankOf(from)) {
+        if (tied && node.isCanvassing() && !isStalled() && turnOf(group.self()) < turnOf(from)) {
             node.canvass(); // Asks again, now that the other is ready to listen.
             return false;
         }
@@ -176,7 +190,8 @@ final class Elections {
     }
 
     private void loseLeader(ReplicationEvent event, String how) {
-        lostLeader = knownLeader;
+        int lostLeader = knownLeader;
+        awaitsTurn = true;
         knownLeader = -1;
         node.standDown(node.term());
         standIn(turnOf(group.self()) * turnNs());
@@ -192,7 +207,7 @@ final class Elections {
     }
 
     private int turnOf(int router) {
-        return group.rankOf(router) - (group.rankOf(lostLeader) < group.rankOf(router) ? 1 : 0);
+        return turns.contains(router) ? turns.indexOf(router) : turns.size();
     }
 
     private long turnNs() {
@@ -206,6 +221,7 @@ final class Elections {
 
     /** A preVote costs nothing, so it is repeated every beat. */
     private void stand() {
+        awaitsTurn = false;
         standIn(group.beatNs());
         if (!links.reachesMajority() && node.isCanvassing()) {
             canvasses = 0;

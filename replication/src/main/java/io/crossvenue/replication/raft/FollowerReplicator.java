@@ -17,6 +17,9 @@ final class FollowerReplicator {
     private static final int WINDOW_BYTES = 4 << 20;
     private static final int WINDOW_MESSAGES = 2048;
 
+    /** Bounds what a follower that is catching up takes of one turn of the leader. Each answer lets as many more go. */
+    private static final int MESSAGES_AT_ONCE = 2;
+
     private final ReplicaGroup group;
     private final MicroRaftNode node;
     private final ReplicaLinks links;
@@ -69,11 +72,14 @@ final class FollowerReplicator {
     }
 
     void pump() {
-        while (!probing
-                && links.isLinked(follower)
-                && nextIndex <= node.last().index()
-                && unansweredBytes < WINDOW_BYTES
-                && unanswered.size() < WINDOW_MESSAGES) {
+        for (int sent = 0;
+                sent < MESSAGES_AT_ONCE
+                        && !probing
+                        && links.isLinked(follower)
+                        && nextIndex <= node.last().index()
+                        && unansweredBytes < WINDOW_BYTES
+                        && unanswered.size() < WINDOW_MESSAGES;
+                sent++) {
             Position base = base();
             if (probing) {
                 heartbeat();

@@ -6,8 +6,10 @@ import io.crossvenue.replication.log.DurableLog;
 import io.crossvenue.replication.log.Position;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +21,12 @@ final class Leadership {
     private static final Logger LOG = LoggerFactory.getLogger(Leadership.class);
     private static final long PENDING_BYTES_MAX = 64 << 20;
 
+    /** A router whose link is younger may have just restarted, and would lead with code that is not compiled yet. */
+    private static final long WARM_NS = TimeUnit.SECONDS.toNanos(60);
+
+    /** Routers that started within this of each other are equally warm, and keep their ranks. */
+    private static final long TOGETHER_NS = TimeUnit.SECONDS.toNanos(3);
+
     private final ReplicaGroup group;
     private final MicroRaftNode node;
     private final ReplicaLinks links;
@@ -27,6 +35,7 @@ final class Leadership {
     private final IntUnaryOperator fitness;
     private final int term;
     private final Map<Integer, FollowerReplicator> feeders = new LinkedHashMap<>();
+    private List<Integer> successors = List.of();
     private boolean serving;
     /** What {@link Applier#appliedBytes} will show once every proposal has been applied. */
     private long proposedBytes;
@@ -96,21 +105,22 @@ final class Leadership {
         }
     }
 
-    /** Begins a handover to the fittest follower that is acceptable and keeps up. Returns whether this call began one. */
+    /** Begins a handover to the best follower that is acceptable and keeps up. Returns whether this call began one. */
     boolean handOver(Predicate<Integer> acceptable) {
         if (successor != null) {
             return false;
         }
-        successor = feeders.values().stream()
+        successor = bestFirst().stream()
                 .filter(replicator ->
                         acceptable.test(replicator.follower()) && replicator.hasReached(commitIndexAtBeat))
-                .max(Comparator.comparingInt(replicator -> fitness.applyAsInt(replicator.follower())))
+                .findFirst()
                 .orElse(null);
         return successor != null;
     }
 
     void relink(int router) {
         replicator(router).relink();
+        successors = List.of(); // So that the next beat tells it too.
     }
 
     void received(int router, ReplicaMessage message) {
@@ -133,6 +143,7 @@ final class Leadership {
 
     void beat(int silentBeatsMax) {
         feeders.values().forEach(FollowerReplicator::beat);
+        tellSuccessors();
         long answering = feeders.values().stream()
                 .filter(replicator -> replicator.silentBeats() <= silentBeatsMax)
                 .count();
@@ -147,6 +158,27 @@ final class Leadership {
             }
         }
         commitIndexAtBeat = Math.max(commitIndexAtBeat, node.commitIndex());
+    }
+
+    private void tellSuccessors() {
+        List<Integer> order =
+                bestFirst().stream().map(FollowerReplicator::follower).toList();
+        if (!order.equals(successors)) {
+            successors = order;
+            order.forEach(router -> links.send(router, new ReplicaMessage.Successors(order)));
+        }
+    }
+
+    /** The followers: those that keep up, then the fittest, then the warmest, then by rank. */
+    private List<FollowerReplicator> bestFirst() {
+        Map<Integer, Long> agesNs = new LinkedHashMap<>();
+        feeders.keySet().forEach(router -> agesNs.put(router, Math.min(links.ageNs(router), WARM_NS)));
+        long oldestNs = agesNs.values().stream().reduce(0L, Math::max);
+        return feeders.values().stream()
+                .sorted(Comparator.comparing((FollowerReplicator each) -> !each.hasReached(commitIndexAtBeat))
+                        .thenComparingInt(each -> -fitness.applyAsInt(each.follower()))
+                        .thenComparingLong(each -> (oldestNs - agesNs.getOrDefault(each.follower(), 0L)) / TOGETHER_NS))
+                .toList();
     }
 
     private FollowerReplicator replicator(int router) {

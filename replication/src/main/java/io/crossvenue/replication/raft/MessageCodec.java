@@ -16,6 +16,7 @@ import io.crossvenue.replication.raft.ReplicaMessage.Mismatch;
 import io.crossvenue.replication.raft.ReplicaMessage.Offer;
 import io.crossvenue.replication.raft.ReplicaMessage.Reclaim;
 import io.crossvenue.replication.raft.ReplicaMessage.RequestVote;
+import io.crossvenue.replication.raft.ReplicaMessage.Successors;
 import io.crossvenue.replication.raft.ReplicaMessage.TakeOver;
 import io.crossvenue.replication.raft.ReplicaMessage.Vote;
 import io.crossvenue.replication.raft.ReplicaMessage.VoteKind;
@@ -39,7 +40,8 @@ final class MessageCodec {
     private static final byte COMMITTED = 11;
     private static final byte WANT_LOG = 12;
     private static final byte LOG_TAIL = 13;
-    /** An append's fields before its entries. No other message is longer. */
+    private static final byte SUCCESSORS = 14;
+    /** An append's fields before its entries. No other message is longer, before its lists. */
     private static final int FIXED_BYTES = 1 + Integer.BYTES + Position.BYTES + 3 * Long.BYTES;
 
     private static final List<VoteKind> VOTE_KINDS = List.of(VoteKind.PRE_VOTE, VoteKind.ELECTION, VoteKind.HANDOVER);
@@ -47,13 +49,18 @@ final class MessageCodec {
     private MessageCodec() {}
 
     static byte[] encode(ReplicaMessage message) {
-        int entryBytes = message instanceof Append append
-                ? RaftEntry.encodedBytes(append.entries())
-                : message instanceof LogTail tail ? RaftEntry.encodedBytes(tail.entries()) : 0;
-        int knownBytes = message instanceof Known known
-                ? known.generations().size() * Long.BYTES + known.doubts().encodedBytes()
-                : 0;
-        return BinaryFields.write(FIXED_BYTES + entryBytes + knownBytes, to -> write(message, to));
+        return BinaryFields.write(FIXED_BYTES + listBytes(message), to -> write(message, to));
+    }
+
+    private static int listBytes(ReplicaMessage message) {
+        if (message instanceof Append m) {
+            return RaftEntry.encodedBytes(m.entries());
+        } else if (message instanceof LogTail m) {
+            return RaftEntry.encodedBytes(m.entries());
+        } else if (message instanceof Known m) {
+            return m.generations().size() * Long.BYTES + m.doubts().encodedBytes();
+        }
+        return message instanceof Successors m ? m.routers().size() * Integer.BYTES : 0;
     }
 
     static ReplicaMessage decode(byte[] frame) {
@@ -72,6 +79,9 @@ final class MessageCodec {
                     .putLong(m.flow());
         } else if (message instanceof Committed m) {
             m.position().write(to.put(COMMITTED));
+        } else if (message instanceof Successors m) {
+            to.put(SUCCESSORS).putInt(m.routers().size());
+            m.routers().forEach(to::putInt);
         } else if (message instanceof WantLog m) {
             m.last().write(to.put(WANT_LOG));
             to.putLong(m.commitIndex());
@@ -126,6 +136,10 @@ final class MessageCodec {
             case VOTE -> new Vote(BinaryFields.flag(from), BinaryFields.natural(from), BinaryFields.flag(from));
             case TAKE_OVER -> new TakeOver(BinaryFields.natural(from), Position.read(from));
             case COMMITTED -> new Committed(Position.read(from));
+            case SUCCESSORS ->
+                new Successors(Stream.generate(() -> BinaryFields.natural(from))
+                        .limit(BinaryFields.natural(from))
+                        .toList());
             case WANT_LOG -> new WantLog(Position.read(from), BinaryFields.naturalLong(from));
             case LOG_TAIL -> {
                 Position base = Position.read(from);

@@ -220,7 +220,7 @@ public final class RaftReplica {
         log.flush();
         followRole();
         elections.observe();
-        if (applier.isSnapshotDue() && !node.isCandidate()) {
+        if (applier.bytesSinceSnapshot() > snapshots.logBytesBetween() && !node.isCandidate()) {
             node.takeSnapshot();
             pumpSoon();
         }
@@ -311,6 +311,8 @@ public final class RaftReplica {
                 if (router == node.leader()) {
                     node.commitIfHeld(committed.position());
                 }
+            } else if (message instanceof ReplicaMessage.Successors successors) {
+                elections.heardSuccessors(router, successors.routers());
             } else if (message instanceof ReplicaMessage.WantLog request) {
                 relay.answer(router, request);
             } else if (message instanceof ReplicaMessage.LogTail tail) {

@@ -27,6 +27,7 @@ final class ReplicaLinks {
     private final DurableLog log;
     private final Listener listener;
     private final Map<Integer, Link> links = new TreeMap<>();
+    private final Map<Integer, Long> linkedAtNs = new TreeMap<>();
     private final List<Redial> redials = new ArrayList<>();
     private boolean closed;
 
@@ -71,6 +72,12 @@ final class ReplicaLinks {
 
     boolean isLinked(int router) {
         return links.containsKey(router);
+    }
+
+    /** How long the link has been open, or 0. */
+    long ageNs(int router) {
+        Long openedAtNs = linkedAtNs.get(router);
+        return openedAtNs != null && isLinked(router) ? group.loop().nowNs() - openedAtNs : 0;
     }
 
     boolean reachesMajority() {
@@ -148,6 +155,7 @@ final class ReplicaLinks {
             fence(router, greeting.mine());
             drop(router);
             links.put(router, link);
+            linkedAtNs.put(router, group.loop().nowNs());
             tell(router);
             listener.linked(router);
         }

@@ -28,6 +28,9 @@ sealed interface ReplicaMessage {
     /** The leader has committed up to here, and has no entries to say so with. It is not answered. */
     record Committed(Position position) implements ReplicaMessage {}
 
+    /** The order in which the leader's followers should stand if they lose it. */
+    record Successors(List<Integer> routers) implements ReplicaMessage {}
+
     /** A replica that cannot get elected asks for a newer log than its own. */
     record WantLog(Position last, long commitIndex) implements ReplicaMessage {}
 

@@ -14,6 +14,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Encodes, saves and fetches snapshots, all off the loop. */
 final class Snapshots {
+    private static final long LOG_BYTES_MIN = 1 << 20;
+    private static final long LOG_BYTES_MAX = 128 << 20;
+    private static final int LOG_BYTES_PER_STATE_BYTE = 2;
+
     private final ReplicaGroup group;
     private final LogFolder folder;
     private final DiskWorker diskWorker;
@@ -32,6 +36,16 @@ final class Snapshots {
 
     Position saved() {
         return folder.snapshotPosition();
+    }
+
+    /**
+     * How much log brings on the next snapshot. It follows the size of the state, so a restart's replay is short beside
+     * its reading of the snapshot, and snapshots cost a fixed share of the work. Replicas differ, so as not to coincide.
+     */
+    long logBytesBetween() {
+        long bytes =
+                Math.max(LOG_BYTES_MIN, Math.min(LOG_BYTES_PER_STATE_BYTE * folder.snapshotBytes(), LOG_BYTES_MAX));
+        return saving ? LOG_BYTES_MAX : bytes + bytes / 16 * group.rank();
     }
 
     boolean isFetching() {

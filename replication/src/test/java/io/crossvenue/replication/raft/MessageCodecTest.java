@@ -29,6 +29,7 @@ class MessageCodecTest {
                 new ReplicaMessage.Vote(true, 6, false),
                 new ReplicaMessage.TakeOver(5, position),
                 new ReplicaMessage.Offer(position),
+                new ReplicaMessage.Successors(List.of(2, 0)),
                 new ReplicaMessage.Committed(position),
                 new ReplicaMessage.WantLog(position, 60),
                 new ReplicaMessage.LogTail(position, 69, List.of(new RaftEntry(4, new byte[] {1, 2}))),
