@@ -1,101 +1,75 @@
 package io.crossvenue.router;
 
-import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
-import com.fasterxml.jackson.annotation.JsonFormat;
-import com.fasterxml.jackson.annotation.JsonTypeInfo;
-import com.fasterxml.jackson.annotation.PropertyAccessor;
-import com.fasterxml.jackson.databind.DeserializationFeature;
-import com.fasterxml.jackson.databind.JavaType;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.cfg.MapperConfig;
-import com.fasterxml.jackson.databind.introspect.Annotated;
-import com.fasterxml.jackson.databind.introspect.AnnotatedClass;
-import com.fasterxml.jackson.databind.introspect.NopAnnotationIntrospector;
-import com.fasterxml.jackson.databind.jsontype.NamedType;
-import com.fasterxml.jackson.databind.jsontype.TypeResolverBuilder;
-import com.fasterxml.jackson.databind.jsontype.impl.StdTypeResolverBuilder;
-import com.fasterxml.jackson.dataformat.cbor.databind.CBORMapper;
+import io.crossvenue.core.format.ByteReader;
+import io.crossvenue.core.format.ByteWriter;
+import io.crossvenue.core.format.FormatException;
+import io.crossvenue.core.format.OrderFormat;
+import io.crossvenue.core.ledger.CommandBatch;
+import io.crossvenue.core.ledger.LedgerState;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.router.format.Cbor;
+import io.crossvenue.router.format.EntryFormat;
+import io.crossvenue.router.format.SnapshotFormat;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.List;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The bytes of log entries, snapshots, finished orders and calls between routers: a version byte, then CBOR. A record is
- * an array of its components, a member of a sealed interface is tagged with its name, and so is an enum constant. A
- * stored type may therefore gain components at its end, and may never be renamed or reordered.
+ * The bytes of all that is stored. The first byte is the format's version. Log entries, snapshots and orders are written
+ * in their binary formats, and anything else as {@link Cbor}, in which those three can still be read.
  */
 public final class Codec {
-    public static final int VERSION = 1;
-
-    private static final ObjectMapper CBOR = CBORMapper.builder()
-            .annotationIntrospector(new RecordsAsArrays())
-            .visibility(PropertyAccessor.IS_GETTER, Visibility.NONE)
-            .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
-            .build();
+    private static final int ORDER_BYTES = 512;
+    private static final int COMMAND_BYTES = 96;
 
     private Codec() {}
 
+    /** Throws {@link UncheckedIOException} for text that is not valid Unicode. */
     public static byte[] encode(Object value) {
         try {
-            java.io.ByteArrayOutputStream out = new java.io.ByteArrayOutputStream(512);
-            out.write(VERSION);
-            CBOR.writeValue(out, value);
-            return out.toByteArray();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+            ByteWriter out;
+            if (value instanceof CommandBatch entry) {
+                out = start(COMMAND_BYTES * (1 + entry.commands().size()));
+                EntryFormat.write(out, entry);
+            } else if (value instanceof Order order) {
+                return OrderFormat.pack(order, new ByteWriter(ORDER_BYTES));
+            } else if (value instanceof LedgerState state) {
+                out = start(ORDER_BYTES / 2 * (1 + state.orders().size()));
+                SnapshotFormat.write(out, state);
+            } else {
+                return Cbor.encode(value);
+            }
+            return out.toBytes();
+        } catch (FormatException e) {
+            throw unchecked(e);
         }
     }
 
     /** Throws {@link UncheckedIOException} if the bytes are anything else. */
     public static <T> T decode(byte[] bytes, Class<T> type) {
+        if (bytes.length == 0 || bytes[0] != OrderFormat.VERSION) {
+            return Cbor.decode(bytes, type);
+        }
         try {
-            if (bytes.length == 0 || bytes[0] != VERSION) {
-                throw new IOException(type.getSimpleName() + " is not in format version " + VERSION);
+            ByteReader in = type == LedgerState.class ? ByteReader.sharingNames(bytes) : new ByteReader(bytes);
+            in.code();
+            if (type == CommandBatch.class) {
+                return type.cast(in.whole(EntryFormat.read(in)));
+            } else if (type == Order.class) {
+                return type.cast(in.whole(OrderFormat.read(in)));
+            } else if (type == LedgerState.class) {
+                return type.cast(in.whole(SnapshotFormat.read(in)));
             }
-            T value = CBOR.readValue(bytes, 1, bytes.length - 1, type);
-            if (value == null) {
-                throw new IOException(type.getSimpleName() + " is missing");
-            }
-            return value;
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+            throw new FormatException(type.getSimpleName() + " is not in format version " + Cbor.VERSION);
+        } catch (FormatException e) {
+            throw unchecked(e);
         }
     }
 
-    /** Stands in for annotations, so that the core needs none. */
-    private static final class RecordsAsArrays extends NopAnnotationIntrospector {
-        private static final long serialVersionUID = 1;
+    public static UncheckedIOException unchecked(FormatException e) {
+        return new UncheckedIOException(new IOException(e.getMessage(), e));
+    }
 
-        @Override
-        public JsonFormat.Value findFormat(Annotated type) {
-            return type instanceof AnnotatedClass && type.getRawType().isRecord()
-                    ? JsonFormat.Value.forShape(JsonFormat.Shape.ARRAY)
-                    : JsonFormat.Value.empty();
-        }
-
-        @Override
-        public @Nullable TypeResolverBuilder<?> findTypeResolver(
-                MapperConfig<?> config, AnnotatedClass type, JavaType base) {
-            Class<?> raw = type.getRawType();
-            // A member is asked about when it is written on its own, and must carry its tag then too.
-            return Stream.concat(Stream.of(raw), Stream.of(raw.getInterfaces()))
-                            .anyMatch(each -> each.isInterface() && each.isSealed())
-                    ? new StdTypeResolverBuilder()
-                            .init(JsonTypeInfo.Id.NAME, null)
-                            .inclusion(JsonTypeInfo.As.WRAPPER_ARRAY)
-                    : null;
-        }
-
-        @Override
-        public List<NamedType> findSubtypes(Annotated type) {
-            Class<?>[] members = type.getRawType().getPermittedSubclasses();
-            return members == null
-                    ? List.of(new NamedType(type.getRawType(), type.getRawType().getSimpleName()))
-                    : Stream.of(members)
-                            .map(member -> new NamedType(member, member.getSimpleName()))
-                            .toList();
-        }
+    private static ByteWriter start(int expectedSize) {
+        return new ByteWriter(expectedSize).code(OrderFormat.VERSION);
     }
 }

@@ -32,7 +32,7 @@ public record RouterSettings(
         AnswerOptions answers,
         Batching batching) {
 
-    public static final long KEEP_IN_MEMORY_MILLIS = 5_000;
+    public static final long KEEP_IN_MEMORY_MILLIS = 1_000;
 
     /**
      * A venue, and how to reach it.

@@ -168,13 +168,7 @@ public final class Desk {
     /** The switch, if any, that stops this order. */
     public @Nullable Kill killOf(OrderKey key) {
         for (Kill kill : kills) {
-            boolean covers = switch (kill.scope()) {
-                case DESK -> true;
-                case TRADER -> kill.name().equals(key.trader());
-                case CONTRACT -> kill.name().equals(key.contract());
-                case VENUE -> false;
-            };
-            if (covers) {
+            if (kill.covers(key)) {
                 return kill;
             }
         }

@@ -1,5 +1,6 @@
 package io.crossvenue.core.desk;
 
+import io.crossvenue.core.order.OrderKey;
 import java.util.Locale;
 
 /**
@@ -17,6 +18,16 @@ public record Kill(Scope scope, String name) {
         TRADER,
         CONTRACT,
         VENUE
+    }
+
+    /** Whether it stops this order. A venue's stops none. */
+    public boolean covers(OrderKey key) {
+        return switch (scope) {
+            case DESK -> true;
+            case TRADER -> name.equals(key.trader());
+            case CONTRACT -> name.equals(key.contract());
+            case VENUE -> false;
+        };
     }
 
     public String describe() {

@@ -117,6 +117,12 @@ public sealed interface Command {
     /** Replaces the desk with the whole one that has been staged. */
     record AdoptDesk(long token, int slices) implements Command {}
 
+    /** From here on a kill switch only starts one of the {@link KillSweeps}. */
+    record SliceKills() implements Command {}
+
+    /** The next of the {@link KillSweeps} stops at most this many orders. */
+    record SweepKills(int orders) implements Command {}
+
     /** Forgets finished orders through this version, which a majority of the replicas have stored. */
     record Evict(long through) implements Command {}
 

@@ -5,11 +5,12 @@ import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Terms;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.LongUnaryOperator;
 
 /** What one trader's orders in memory could add to their position in one contract, kept as running sums. */
 final class Exposure {
-    /** By version. Only those that have traded. */
-    private final NavigableMap<Long, Order> finished = new TreeMap<>();
+    /** By version: {@link Order#netYesSince} of those that have traded. */
+    private final NavigableMap<Long, LongUnaryOperator> finished = new TreeMap<>();
 
     private int open;
     private long buying;
@@ -19,16 +20,22 @@ final class Exposure {
         if (!order.isFinal()) {
             sum(order, 1);
         } else if (!order.fills().isEmpty() || !order.corrections().isEmpty()) {
-            finished.put(order.version(), order);
+            long netYes = order.netYes();
+            // Only a corrected order is kept whole, since the rest are in memory as bytes.
+            finished.put(order.version(), order.end() == null ? through -> netYes : order::netYesSince);
         }
     }
 
     void remove(Order order) {
         if (order.isFinal()) {
-            finished.remove(order.version());
+            removeFinished(order.version());
         } else {
             sum(order, -1);
         }
+    }
+
+    void removeFinished(long version) {
+        finished.remove(version);
     }
 
     boolean isEmpty() {
@@ -38,8 +45,9 @@ final class Exposure {
     /** In this side's direction, on top of a holding that counts all finished orders through that version. */
     long most(Side side, long throughVersion) {
         long most = side == Side.BUY ? buying : selling;
-        for (Order order : finished.tailMap(throughVersion, false).values()) {
-            most += most(order, side, throughVersion);
+        for (LongUnaryOperator netYesSince :
+                finished.tailMap(throughVersion, false).values()) {
+            most += side.cost(netYesSince.applyAsLong(throughVersion));
         }
         return most;
     }

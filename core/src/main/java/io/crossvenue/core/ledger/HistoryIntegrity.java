@@ -8,6 +8,7 @@ import io.crossvenue.core.desk.Revision;
 import io.crossvenue.core.ledger.HistoryState.Checkpoint;
 import io.crossvenue.core.ledger.HistoryState.Restart;
 import io.crossvenue.core.order.Child;
+import io.crossvenue.core.order.GrowingList;
 import io.crossvenue.core.order.Note;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderIds;
@@ -155,6 +156,9 @@ public final class HistoryIntegrity {
 
     /** A cancel is remembered only until its child has ended. */
     void changed(Order order) {
+        if (cancels.isEmpty()) {
+            return;
+        }
         cancels.computeIfPresent(order.id(), (id, children) -> {
             List<String> live =
                     children.stream().filter(child -> isLive(order, child)).toList();
@@ -199,7 +203,7 @@ public final class HistoryIntegrity {
     }
 
     private void remember(String childId) {
-        cancels.merge(OrderIds.parentOf(childId), List.of(childId), (others, one) -> OrderDraft.plus(others, childId));
+        cancels.merge(OrderIds.parentOf(childId), List.of(childId), (others, one) -> GrowingList.plus(others, childId));
     }
 
     private static boolean isLive(Order order, String childId) {

@@ -1,5 +1,6 @@
 package io.crossvenue.core.ledger;
 
+import io.crossvenue.core.order.GrowingList;
 import io.crossvenue.core.order.Note;
 import java.util.List;
 import java.util.Objects;
@@ -81,7 +82,7 @@ public record HistoryState(
                     lastEntryMicros,
                     ordersThrough,
                     unchecked,
-                    OrderDraft.plus(waived, venue),
+                    GrowingList.plus(waived, venue),
                     closed,
                     copied);
         }

@@ -9,6 +9,7 @@ import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Fill;
+import io.crossvenue.core.order.GrowingList;
 import io.crossvenue.core.order.Hold;
 import io.crossvenue.core.order.Note;
 import io.crossvenue.core.order.Order;
@@ -57,7 +58,9 @@ final class Interventions {
         Terms wanted = amendment.applyTo(latest);
         conflictIf(ledger.orders().byKey(order.keyOf(amendment)) != null, "amendId is already in use");
         conflictIf(order.terms().immediate(), "an ioc order cannot be amended");
-        conflictIf(order.isFinal() || order.stop() != null, "the order has ended or is being cancelled");
+        conflictIf(
+                order.isFinal() || order.stop() != null || ledger.kills().by(order) != null,
+                "the order has ended or is being cancelled");
         conflictIf(wanted.size() < order.filled(), "size is below the " + order.filled() + " already filled");
         boolean retreats = wanted.size() <= latest.size() && !bolder(wanted, latest);
         conflictIf(
@@ -69,7 +72,7 @@ final class Interventions {
                 || wanted.size() > order.terms().size()) {
             RiskCheck.order(ledger, order.key(), wanted, amend.checked().holding(), order.number());
         }
-        draft.amendments = OrderDraft.plus(draft.amendments, amendment);
+        draft.amendments = GrowingList.plus(draft.amendments, amendment);
         draft.amending = wanted;
         draft.note(amend.by(), "amended to " + wanted.size() + " at " + Dollars.priceText(wanted.limit()));
     }
@@ -82,10 +85,9 @@ final class Interventions {
             return false;
         }
         if (bolder(order.terms(), wanted)
-                && !order.children().stream()
-                        .allMatch(child -> child.settled()
-                                || RiskCheck.keepsLimit(
-                                        desk, order.key().contract(), wanted, child.intent(), draft.atMicros))) {
+                && !order.unsettledChildren().stream()
+                        .allMatch(child -> RiskCheck.keepsLimit(
+                                desk, order.key().contract(), wanted, child.intent(), draft.atMicros))) {
             return false;
         }
         draft.terms = wanted;

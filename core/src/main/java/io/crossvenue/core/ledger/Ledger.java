@@ -9,14 +9,18 @@ import io.crossvenue.core.desk.DeskChanges;
 import io.crossvenue.core.desk.DeskStaging;
 import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.desk.Revision;
+import io.crossvenue.core.format.RequestFormat;
 import io.crossvenue.core.order.Child;
+import io.crossvenue.core.order.ChildList;
 import io.crossvenue.core.order.ChildState;
+import io.crossvenue.core.order.GrowingList;
 import io.crossvenue.core.order.Holding;
 import io.crossvenue.core.order.Intent;
 import io.crossvenue.core.order.Note;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.core.order.OrderKey;
+import io.crossvenue.core.order.PackedOrder;
 import io.crossvenue.core.order.Status;
 import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.Terms;
@@ -27,6 +31,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +40,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Ledger {
     private static final int ALERTS_MAX = 100;
+
+    /** A slice of a sweep looks at no more orders than this, however few of them its switch covers. */
+    private static final int SWEEP_VISITS_MAX = 4_000;
 
     private final OrderIds ids;
     private final Listener listener;
@@ -45,6 +53,7 @@ public final class Ledger {
     private final Map<String, Note> halts = new LinkedHashMap<>();
     private List<Note> alerts;
     private FollowUps followUps;
+    private KillSweeps kills;
     private Desk desk;
     private DeskStaging staging;
     private long lastNumber;
@@ -55,6 +64,9 @@ public final class Ledger {
     /** Hears what commands do. */
     public interface Listener {
         void changed(Order order);
+
+        /** It follows {@link #changed} for each final version. */
+        default void ended(PackedOrder order) {}
 
         /** The order's newest child has passed every check. */
         default void accepted(Order order) {}
@@ -75,22 +87,28 @@ public final class Ledger {
                 ids,
                 new LedgerState(
                         0, 0, 0, List.of(), List.of(), List.of(), List.of(), 0, null, null, List.of(), null, null,
-                        List.of()),
+                        List.of(), null),
                 listener);
     }
 
     public Ledger(OrderIds ids, LedgerState state, Listener listener) {
-        this(ids, state, state.wholeDesk() == null ? Desk.of(state.desk()) : Desk.of(state.wholeDesk()), listener);
+        this(
+                ids,
+                state,
+                state.wholeDesk() == null ? Desk.of(state.desk()) : Desk.of(state.wholeDesk()),
+                new OrderTable(state.orders()),
+                listener);
     }
 
-    private Ledger(OrderIds ids, LedgerState state, Desk desk, Listener listener) {
+    private Ledger(OrderIds ids, LedgerState state, Desk desk, OrderTable orders, Listener listener) {
         this.ids = ids;
         this.desk = desk;
         staging = Objects.requireNonNullElse(state.staging(), DeskStaging.NONE);
         this.listener = listener;
         sessions = new FixSessions(state.sessions());
         fences = new OrderFences(state.fences());
-        orders = new OrderTable(state.orders());
+        this.orders = orders;
+        kills = Objects.requireNonNullElse(state.kills(), KillSweeps.NONE);
         history = new HistoryIntegrity(this, Objects.requireNonNullElse(state.history(), HistoryState.NONE));
         state.halts().forEach(halt -> halts.put(halt.by(), halt));
         alerts = state.alerts();
@@ -101,22 +119,24 @@ public final class Ledger {
         clockMicros = state.clockMicros();
     }
 
-    /** Quick, because orders are immutable and shared. */
-    public LedgerState state() {
-        return state(orders.withSuperseded(), desk.whole(), staging);
+    /** The state as it is now. This call is quick, and leaves the work to whichever thread asks the supplier. */
+    public Supplier<LedgerState> frozenState() {
+        LedgerState rest = state(desk.whole(), staging);
+        Supplier<List<Order>> held = orders.frozen();
+        return () -> rest.with(held.get());
     }
 
     /** All but the parts that can be large: the orders and the desk. */
     public LedgerState smallParts() {
-        return state(List.of(), null, null);
+        return state(null, null);
     }
 
-    private LedgerState state(List<Order> held, @Nullable DeskChange wholeDesk, @Nullable DeskStaging staged) {
+    private LedgerState state(@Nullable DeskChange wholeDesk, @Nullable DeskStaging staged) {
         return new LedgerState(
                 lastNumber,
                 version,
                 evictedThrough,
-                held,
+                List.of(),
                 List.of(),
                 List.copyOf(halts.values()),
                 alerts,
@@ -126,11 +146,13 @@ public final class Ledger {
                 sessions.all(),
                 history.state(),
                 followUps,
-                fences.all());
+                fences.all(),
+                kills);
     }
 
+    /** Quick, because it shares the orders and copies only arrays of numbers. */
     public Ledger copy(Listener other) {
-        return new Ledger(ids, state(orders.withSuperseded(), null, staging), desk, other);
+        return new Ledger(ids, state(null, staging), desk, new OrderTable(orders), other);
     }
 
     public OrderIds ids() {
@@ -185,6 +207,10 @@ public final class Ledger {
         if (enterBy != 0 && enterBy < clockMicros) {
             throw new Refusal(Kind.NEVER_ENTERED, "enterBy has passed: the order was never entered, and never will be");
         }
+    }
+
+    public KillSweeps kills() {
+        return kills;
     }
 
     public FollowUps followUps() {
@@ -284,6 +310,12 @@ public final class Ledger {
             return sessions.save(save.sessions());
         } else if (command instanceof Command.OfHistory step) {
             return history.apply(step, atMicros);
+        } else if (command instanceof Command.SliceKills) {
+            boolean changes = !kills.sliced();
+            kills = new KillSweeps(true, kills.sweeps());
+            return changes;
+        } else if (command instanceof Command.SweepKills sweep) {
+            return kills.pending() && sweep(sweep.orders(), atMicros);
         } else if (command instanceof Command.SkipTo skip) {
             return skipTo(skip.count());
         } else if (command instanceof Command.Contradicted word) {
@@ -344,7 +376,7 @@ public final class Ledger {
         put(new Order(
                 ids.of(number),
                 number,
-                key,
+                SharedNames.of(desk, key),
                 terms,
                 terms,
                 List.of(),
@@ -355,7 +387,7 @@ public final class Ledger {
                 Status.WORKING,
                 List.of(),
                 List.of(),
-                submit.arrival(),
+                terms.immediate() ? submit.arrival() : RequestFormat.packed(submit.arrival()),
                 List.of(),
                 atMicros,
                 atMicros,
@@ -371,8 +403,9 @@ public final class Ledger {
     private boolean route(OrderDraft draft, Intent intent) {
         RiskCheck.intent(this, draft.old, intent, draft.atMicros);
         String id = OrderIds.child(draft.old.id(), draft.children.size() + 1);
-        draft.children = OrderDraft.plus(
-                draft.children, new Child(id, intent, ChildState.PENDING, 0, 0, draft.atMicros, 0, 0, 0, ""));
+        Intent kept = intent.resting() ? SharedNames.of(desk, draft.old.key().contract(), intent) : intent;
+        draft.children = ChildList.plus(
+                draft.children, new Child(id, kept, ChildState.PENDING, 0, 0, draft.atMicros, 0, 0, 0, ""));
         Order order = draft.build();
         Invariant.check(order.reserved() <= order.terms().size(), "a parent could overfill");
         put(order);
@@ -449,7 +482,7 @@ public final class Ledger {
     }
 
     private boolean amend(OrderDraft draft, Command.Amend amend) {
-        if (draft.amendments.contains(amend.amendment())) {
+        if (orders.byKey(draft.old.keyOf(amend.amendment())) != null && draft.amendments.contains(amend.amendment())) {
             return false;
         }
         requireFresh(amend.checked());
@@ -488,9 +521,13 @@ public final class Ledger {
             }
         }
         // No order is entered under a switch that is on, and none loses its stop, so only a new switch has work to do.
-        if (next.kills().stream()
-                .anyMatch(kill ->
-                        kill.scope() != Kill.Scope.VENUE && !before.kills().contains(kill))) {
+        List<Kill> thrown = next.kills().stream()
+                .filter(kill ->
+                        kill.scope() != Kill.Scope.VENUE && !before.kills().contains(kill))
+                .toList();
+        if (kills.sliced()) {
+            thrown.forEach(kill -> kills = kills.plus(kill, by, lastNumber));
+        } else if (!thrown.isEmpty()) {
             for (Order order : orders.open()
                     .filter(order -> desk.killOf(order.key()) != null)
                     .toList()) {
@@ -501,6 +538,29 @@ public final class Ledger {
             stop(draft(order.number(), atMicros), Stop.RELISTED, by);
         }
         listener.rulesChanged();
+        return true;
+    }
+
+    private boolean sweep(int most, long atMicros) {
+        KillSweeps.Sweep sweep = kills.sweeps().get(0);
+        TraderOrders theirs = sweep.kill().scope() == Kill.Scope.TRADER
+                ? orders.indexesOf(sweep.kill().name())
+                : null;
+        long number = sweep.after();
+        for (int visits = 0, stops = 0; number < sweep.through(); visits++) {
+            Order next = theirs == null ? orders.openAfter(number) : orders.byNumber(theirs.openAbove(number));
+            if (next == null || next.number() > sweep.through()) {
+                number = sweep.through();
+            } else if (visits == SWEEP_VISITS_MAX || stops >= most) {
+                break;
+            } else {
+                number = next.number();
+                stops += sweep.kill().covers(next.key()) && stop(draft(number, atMicros), Stop.KILL_SWITCH, sweep.by())
+                        ? 1
+                        : 0;
+            }
+        }
+        kills = kills.advanced(number);
         return true;
     }
 
@@ -527,13 +587,16 @@ public final class Ledger {
 
     private void put(Order order) {
         version = order.version();
-        orders.put(order);
+        byte[] bytes = orders.put(order);
         history.changed(order);
         listener.changed(order);
+        if (bytes != null) {
+            listener.ended(new PackedOrder(order, bytes));
+        }
     }
 
     void alert(Note alert) {
-        alerts = OrderDraft.plus(alerts.subList(alerts.size() < ALERTS_MAX ? 0 : 1, alerts.size()), alert);
+        alerts = GrowingList.plus(alerts.subList(alerts.size() < ALERTS_MAX ? 0 : 1, alerts.size()), alert);
         listener.alerted(alert);
     }
 }

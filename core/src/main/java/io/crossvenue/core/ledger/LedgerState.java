@@ -31,9 +31,29 @@ public record LedgerState(
         List<FixSession> sessions,
         @Nullable HistoryState history,
         @Nullable FollowUps followUps,
-        List<OrderFences.Fence> fences) {
+        List<OrderFences.Fence> fences,
+        @Nullable KillSweeps kills) {
     public LedgerState {
         fences = Objects.requireNonNullElse(fences, List.of());
         sessions = Objects.requireNonNullElse(sessions, List.of());
+    }
+
+    public LedgerState with(List<Order> others) {
+        return new LedgerState(
+                lastNumber,
+                version,
+                evictedThrough,
+                others,
+                desk,
+                halts,
+                alerts,
+                clockMicros,
+                wholeDesk,
+                staging,
+                sessions,
+                history,
+                followUps,
+                fences,
+                kills);
     }
 }

@@ -3,10 +3,12 @@ package io.crossvenue.core.ledger;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Child;
+import io.crossvenue.core.order.ChildList;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Correction;
 import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.Fill;
+import io.crossvenue.core.order.GrowingList;
 import io.crossvenue.core.order.Hold;
 import io.crossvenue.core.order.Note;
 import io.crossvenue.core.order.Order;
@@ -16,8 +18,6 @@ import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.Timeline;
 import io.crossvenue.core.order.TradeList;
 import io.crossvenue.core.order.VenueWord;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -67,13 +67,6 @@ final class OrderDraft {
         timeline = old.timeline();
     }
 
-    static <T> List<T> plus(List<T> list, T item) {
-        List<T> longer = new ArrayList<>(list.size() + 1);
-        longer.addAll(list);
-        longer.add(item);
-        return Collections.unmodifiableList(longer);
-    }
-
     Child child(String childId) {
         Child child = old.child(childId);
         if (child == null) {
@@ -83,9 +76,7 @@ final class OrderDraft {
     }
 
     void replace(Child child) {
-        List<Child> changed = new ArrayList<>(children);
-        changed.replaceAll(other -> other.id().equals(child.id()) ? child : other);
-        children = Collections.unmodifiableList(changed);
+        children = ChildList.with(children, child);
     }
 
     @Nullable
@@ -130,16 +121,12 @@ final class OrderDraft {
     }
 
     void note(String by, String text) {
-        notes = plus(notes, new Note(atMicros, by, text));
+        notes = GrowingList.plus(notes, new Note(atMicros, by, text));
     }
 
     Order build() {
-        boolean settled = true;
-        long reserved = 0;
-        for (Child child : children) {
-            settled &= child.settled();
-            reserved += child.reserved();
-        }
+        boolean settled = ChildList.allSettled(children);
+        long reserved = ChildList.reserved(children);
         if (amending != null && (settled || (amending.limit() == terms.limit() && reserved <= amending.size()))) {
             // Fills that beat the amendment stand, so the size comes down no further than to them.
             terms = amending.with(Math.max(amending.size(), Math.min(reserved, terms.size())), amending.limit());
@@ -183,7 +170,8 @@ final class OrderDraft {
         } else if (stop != null) {
             return Status.CANCELLING;
         }
-        boolean idle = hold != null && children.stream().noneMatch(child -> child.state() == ChildState.WORKING);
+        boolean idle = hold != null
+                && ChildList.unsettled(children).stream().noneMatch(child -> child.state() == ChildState.WORKING);
         return idle || (free > 0 && children.size() >= childrenMax) ? Status.PAUSED : Status.WORKING;
     }
 }

@@ -70,6 +70,7 @@ public final class RiskCheck {
         }
         Refusal.require(
                 !order.isFinal() && order.stop() == null && order.amending() == null, "the order takes no children");
+        Refusal.require(ledger.kills().by(order) == null, "a kill switch is stopping the order");
         Refusal.require(!order.atChildCap(), "the order is at its cap on children");
         Refusal.require(intent.size() >= 1 && intent.size() <= order.free(), "the order could overfill");
         Refusal.require(ledger.mayRouteTo(name), "routing to the venue has stopped");

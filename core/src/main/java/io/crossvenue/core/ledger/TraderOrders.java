@@ -1,36 +1,78 @@
 package io.crossvenue.core.ledger;
 
+import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.Side;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.function.LongPredicate;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The newest version of each of one trader's orders in memory, with the indexes that lists, streams and limits need. */
+/** The indexes of one trader's orders in memory, for repeats, lists, streams and limits. Its streams are lazy. */
 public final class TraderOrders {
-    private final Map<Long, Order> orders = new LinkedHashMap<>();
-    private final SortedOrders open = new SortedOrders(order -> !order.isFinal(), Order::number);
-    private final SortedOrders byNumber = new SortedOrders(order -> true, Order::number);
-    private final SortedOrders byVersion = new SortedOrders(order -> true, Order::version);
+    private final OrderTable table;
+
+    /** Each order's version, with {@link OrderTable#mark}. */
+    private final SortedLongs byNumber;
+
+    private final KeyHashes byKey;
+
+    /** Cancels may share an id, which then finds the latest of their orders. */
+    private final Map<OrderKey, Long> byCancel;
+
+    /** Orders' numbers. Null until a stream first catches up. */
+    private @Nullable SortedLongs byVersion;
+
     /** By contract. Null until a position limit is first checked. */
     private @Nullable Map<String, Exposure> exposures;
 
-    TraderOrders() {}
-
-    public NavigableMap<Long, Order> openByNumber() {
-        return open.read(all());
+    TraderOrders(OrderTable table) {
+        this.table = table;
+        byNumber = new SortedLongs();
+        byKey = new KeyHashes();
+        byCancel = new HashMap<>();
     }
 
-    public NavigableMap<Long, Order> byNumber() {
-        return byNumber.read(all());
+    TraderOrders(OrderTable table, TraderOrders other) {
+        this.table = table;
+        byNumber = new SortedLongs(other.byNumber);
+        byKey = new KeyHashes(other.byKey);
+        byCancel = new HashMap<>(other.byCancel);
     }
 
-    public NavigableMap<Long, Order> byVersion() {
-        return byVersion.read(all());
+    /** With numbers below this one, highest first. */
+    public Stream<Order> below(long number, boolean openOnly) {
+        LongPredicate wanted = openOnly ? OrderTable::markedOpen : marked -> true;
+        return table.walk(number, from -> byNumber.keyBelow(from, wanted));
+    }
+
+    /** Those whose newest version is above this one, in version order. */
+    public Stream<Order> changedAfter(long version) {
+        SortedLongs index = byVersion();
+        return SortedLongs.walk(version, from -> index.keyAbove(from, number -> true))
+                .mapToObj(each -> table.get(index.get(each)));
+    }
+
+    /** Oldest first. */
+    Stream<Order> all() {
+        return table.walk(0, from -> byNumber.keyAbove(from, marked -> true));
+    }
+
+    /** The number of the open order that follows this number, or {@link SortedLongs#NONE}. */
+    long openAbove(long number) {
+        return byNumber.keyAbove(number, OrderTable::markedOpen);
+    }
+
+    /** The number of the order that has this key, or 0. */
+    long numberOf(OrderKey key) {
+        return key.isOfCancel()
+                ? byCancel.getOrDefault(key, 0L)
+                : byKey.find(KeyHashes.of(key), number -> table.get(number).answersTo(key));
     }
 
     /** See {@link Exposure#most(Side, long)}. */
@@ -43,39 +85,67 @@ public final class TraderOrders {
         return exposure == null ? 0 : exposure.most(side, throughVersion);
     }
 
-    void put(Order order) {
-        replace(orders.put(order.number(), order), order);
+    void put(@Nullable Order old, Order order) {
+        long number = order.number();
+        byNumber.put(number, OrderTable.mark(order.version(), order));
+        if (old == null) {
+            byKey.add(KeyHashes.of(order.key()), number);
+        }
+        List<Amendment> amendments = order.amendments();
+        for (int i = old == null ? 0 : old.amendments().size(); i < amendments.size(); i++) {
+            byKey.add(KeyHashes.of(order.keyOf(amendments.get(i))), number);
+        }
+        if (!order.timeline().cancelId().isEmpty()) {
+            byCancel.merge(order.key().ofCancel(order.timeline().cancelId()), number, Math::max);
+        }
+        if (byVersion != null) {
+            byVersion.remove(old == null ? SortedLongs.NONE : old.version());
+            byVersion.put(order.version(), number);
+        }
+        expose(old, order);
     }
 
-    void remove(Order order) {
-        replace(orders.remove(order.number()), null);
+    void evict(EndedOrder ended) {
+        byNumber.remove(ended.number);
+        byKey.remove(ended.keyHash, ended.number);
+        if (ended.hasOtherKeys) {
+            Order order = ended.unpack();
+            order.amendments().forEach(each -> byKey.remove(KeyHashes.of(order.keyOf(each)), ended.number));
+            byCancel.remove(order.key().ofCancel(order.timeline().cancelId()), ended.number);
+        }
+        if (byVersion != null) {
+            byVersion.remove(ended.version);
+        }
+        if (exposures != null) {
+            exposures.computeIfPresent(ended.contract, (contract, exposure) -> {
+                exposure.removeFinished(ended.version);
+                return exposure.isEmpty() ? null : exposure;
+            });
+        }
     }
 
-    private Stream<Order> all() {
-        return orders.values().stream();
+    private SortedLongs byVersion() {
+        if (byVersion == null) {
+            SortedLongs index = new SortedLongs();
+            LongStream.of(byNumber.values()).sorted().forEach(marked -> index.put(OrderTable.unmark(marked), 0));
+            SortedLongs.walk(0, from -> byNumber.keyAbove(from, marked -> true))
+                    .forEach(number -> index.put(OrderTable.unmark(byNumber.get(number)), number));
+            byVersion = index;
+        }
+        return byVersion;
     }
 
-    private void replace(@Nullable Order old, @Nullable Order next) {
-        open.replace(old, next);
-        byNumber.replace(old, next);
-        byVersion.replace(old, next);
-        expose(old, next);
-    }
-
-    private void expose(@Nullable Order old, @Nullable Order next) {
-        Order either = next == null ? old : next;
-        if (exposures == null || either == null) {
+    private void expose(@Nullable Order old, Order next) {
+        if (exposures == null) {
             return;
         }
-        Exposure exposure = exposures.computeIfAbsent(either.key().contract(), contract -> new Exposure());
+        Exposure exposure = exposures.computeIfAbsent(next.key().contract(), contract -> new Exposure());
         if (old != null) {
             exposure.remove(old);
         }
-        if (next != null) {
-            exposure.add(next);
-        }
+        exposure.add(next);
         if (exposure.isEmpty()) {
-            exposures.remove(either.key().contract());
+            exposures.remove(next.key().contract());
         }
     }
 }

@@ -45,7 +45,7 @@ public record Correction(Kind kind, String id, Fill trade) implements TradeList.
         return trade.childId();
     }
 
-    /** What it added to the size that the order traded. */
+    @Override
     public long sizeChange() {
         return switch (kind) {
             case BUST -> -trade.size();

@@ -44,6 +44,11 @@ public record Fill(
         return execId;
     }
 
+    @Override
+    public long sizeChange() {
+        return size;
+    }
+
     /** The venue's time if it gave one, else ours. Exports and reconciliation select by this. */
     public long tradedAtMicros() {
         return venueAtMicros != 0 ? venueAtMicros : atMicros;

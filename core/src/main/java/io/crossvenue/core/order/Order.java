@@ -51,6 +51,7 @@ public record Order(
     public static final int FILLS_CAP = 10_000;
 
     public Order {
+        children = ChildList.of(children);
         fills = TradeList.of(fills);
         words = TradeList.of(Objects.requireNonNullElse(words, List.of()));
         timeline = Objects.requireNonNullElse(timeline, Timeline.NONE);
@@ -59,11 +60,7 @@ public record Order(
 
     /** Counts only fills whose price and fee are known, so it may lag the venues. */
     public long filled() {
-        long filled = 0;
-        for (Fill fill : fills) {
-            filled += fill.size();
-        }
-        return filled;
+        return TradeList.sizeChange(fills);
     }
 
     public long feesMicros() {
@@ -93,11 +90,7 @@ public record Order(
 
     /** Filled, plus all that its children may yet fill. The budget rule keeps this within the size. */
     public long reserved() {
-        long reserved = 0;
-        for (Child child : children) {
-            reserved += child.reserved();
-        }
-        return reserved;
+        return ChildList.reserved(children);
     }
 
     /** What new children may take. */
@@ -110,12 +103,12 @@ public record Order(
     }
 
     public boolean childrenSettled() {
-        for (Child child : children) {
-            if (!child.settled()) {
-                return false;
-            }
-        }
-        return true;
+        return ChildList.allSettled(children);
+    }
+
+    /** Oldest first. It costs nothing for the children that have settled. */
+    public List<Child> unsettledChildren() {
+        return ChildList.unsettled(children);
     }
 
     public boolean atChildCap() {
@@ -123,12 +116,18 @@ public record Order(
     }
 
     public @Nullable Child child(String childId) {
-        for (int i = children.size() - 1; i >= 0; i--) {
-            if (children.get(i).id().equals(childId)) {
-                return children.get(i);
-            }
+        int place = ChildList.placeOf(children, childId);
+        return place < 0 ? null : children.get(place);
+    }
+
+    /** Whether this is its own key, or that of one of its amendments. */
+    public boolean answersTo(OrderKey other) {
+        boolean found = key.equals(other);
+        for (int i = amendments.size() - 1; i >= 0 && !found; i--) {
+            found = amendments.get(i).id().equals(other.clientOrderId())
+                    && keyOf(amendments.get(i)).equals(other);
         }
-        return null;
+        return found;
     }
 
     /** Its own key, one for each amendment, and one for its cancel if that has an id. */
@@ -179,11 +178,7 @@ public record Order(
 
     /** The size of {@link #netFills}. */
     public long netFilled() {
-        long net = filled();
-        for (Correction correction : corrections) {
-            net += correction.sizeChange();
-        }
-        return net;
+        return filled() + TradeList.sizeChange(corrections);
     }
 
     /** What its fills and corrections added to the trader's holding of YES. */

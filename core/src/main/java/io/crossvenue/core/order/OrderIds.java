@@ -8,6 +8,7 @@ import java.util.Locale;
  */
 public record OrderIds(String cluster, int shard) {
     private static final int RADIX = 36;
+    private static final int PLACE_DIGITS_MAX = 9;
 
     /** The shard that holds a contract. Stored data depends on it, so it may never change. */
     public static int shardOfContract(String contract, int shards) {
@@ -24,6 +25,24 @@ public record OrderIds(String cluster, int shard) {
 
     public static String child(String orderId, int place) {
         return orderId + "-" + place;
+    }
+
+    /** The place that {@link #child} wrote into this id, or 0 if it wrote none. */
+    public static int placeOf(String childId) {
+        int start = childId.indexOf('-') + 1;
+        int length = childId.length();
+        if (start == 0 || start == length || length - start > PLACE_DIGITS_MAX || childId.charAt(start) == '0') {
+            return 0;
+        }
+        int place = 0;
+        for (int i = start; i < length; i++) {
+            int digit = childId.charAt(i) - '0';
+            if (digit < 0 || digit > 9) {
+                return 0;
+            }
+            place = 10 * place + digit;
+        }
+        return place;
     }
 
     public static String parentOf(String childId) {

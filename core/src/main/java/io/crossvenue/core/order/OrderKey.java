@@ -20,6 +20,11 @@ public record OrderKey(String trader, String contract, String clientOrderId) {
         return new OrderKey(trader, contract, '\1' + cancelId);
     }
 
+    /** Whether {@link #ofCancel} made it. */
+    public boolean isOfCancel() {
+        return clientOrderId.startsWith("\1");
+    }
+
     /** Ids may hold any text but control characters, which FIX could not carry back. */
     public static void checkId(String field, String id) {
         if (id.isEmpty() || id.length() > ID_LENGTH_MAX) {

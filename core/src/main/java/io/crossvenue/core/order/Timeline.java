@@ -1,7 +1,5 @@
 package io.crossvenue.core.order;
 
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 
 /**
@@ -35,20 +33,20 @@ public record Timeline(long firstVersion, List<OrderStep> steps, String cancelId
         if (next == null) {
             return order;
         }
-        List<OrderStep> steps = new ArrayList<>(old.steps);
-        if (count > 0 && overtakes(next, stepAfter(order, count), stepAfter(order, count - 1), order)) {
-            steps.remove(count - 1);
-        }
-        steps.add(next);
-        return order.with(new Timeline(old.firstVersion, Collections.unmodifiableList(steps), old.cancelId));
+        boolean replaces = count > 0 && overtakes(next, stepAfter(order, count), stepAfter(order, count - 1), order);
+        List<OrderStep> kept = replaces ? old.steps.subList(0, count - 1) : old.steps;
+        return order.with(new Timeline(old.firstVersion, GrowingList.plus(kept, next), old.cancelId));
     }
 
     /** An order can pause and go on any number of times, so only the last of a run with no trade in it is kept. */
     private static boolean overtakes(OrderStep next, OrderStep last, OrderStep before, Order order) {
+        List<Fill> fills = order.fills();
+        List<Correction> corrections = order.corrections();
         return next.sameButForPause(last)
                 && last.sameButForPause(before)
-                && order.fills().stream().allMatch(fill -> fill.version() < last.version())
-                && order.corrections().stream().allMatch(each -> each.trade().version() < last.version());
+                && (fills.isEmpty() || fills.get(fills.size() - 1).version() < last.version())
+                && (corrections.isEmpty()
+                        || corrections.get(corrections.size() - 1).trade().version() < last.version());
     }
 
     private static OrderStep stepAfter(Order order, int steps) {

@@ -48,7 +48,7 @@ class CancelLogTest {
         confirmCancel();
         assertThat(shard.ledger.alerts()).isEmpty();
         assertThat(shard.order(order).isFinal()).isEqualTo(cause.equals("trader"));
-        assertThat(shard.ledger.state().history().cancels()).isEmpty();
+        assertThat(shard.ledger.frozenState().get().history().cancels()).isEmpty();
     }
 
     @Test

@@ -54,7 +54,7 @@ class StandingStateTest {
                 shard.commit();
                 if (step >= seed) {
                     long through = random.nextLong(shard.ledger.version() + 1);
-                    PlainOrderTable.check(shard.ledger, "T", "C", through);
+                    PlainOrderTable.check(shard.ledger.orders(), "T", "C", through);
                     shard.market.books("C").forEach(this::checkOwnSizes);
                     checkHealth();
                 }

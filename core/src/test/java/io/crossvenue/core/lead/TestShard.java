@@ -1,5 +1,7 @@
 package io.crossvenue.core.lead;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.crossvenue.core.Fees;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.RoutingEvent;
@@ -10,6 +12,8 @@ import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.desk.Revision;
 import io.crossvenue.core.desk.Trader;
 import io.crossvenue.core.desk.VenueTerms;
+import io.crossvenue.core.format.ByteWriter;
+import io.crossvenue.core.format.OrderFormat;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.ledger.CommandBatch;
 import io.crossvenue.core.ledger.Ledger;
@@ -215,6 +219,10 @@ final class TestShard implements Leader.Listener, Ledger.Listener {
     @Override
     public void changed(Order order) {
         standby.follow(order);
+        if (order.fills().size() + order.corrections().size() + order.children().size() < 50) {
+            assertThat(OrderFormat.unpack(OrderFormat.pack(order, new ByteWriter(0))))
+                    .isEqualTo(order);
+        }
     }
 
     @Override

@@ -12,21 +12,29 @@ import java.util.List;
 public final class PlainOrderTable {
     private PlainOrderTable() {}
 
-    public static void check(Ledger ledger, String trader, String contract, long through) {
-        OrderTable table = ledger.orders();
+    public static void check(OrderTable table, String trader, String contract, long through) {
         Comparator<Order> byNumber = Comparator.comparingLong(Order::number);
         List<Order> theirs = table.all().stream()
                 .filter(order -> order.key().trader().equals(trader))
                 .sorted(byNumber)
                 .toList();
         TraderOrders indexed = table.indexesOf(trader);
-        assertThat(List.copyOf(table.openByNumber().values()))
-                .isEqualTo(table.open().toList());
-        assertThat(List.copyOf(indexed.byNumber().values())).isEqualTo(theirs);
-        assertThat(List.copyOf(indexed.openByNumber().values()))
-                .isEqualTo(theirs.stream().filter(order -> !order.isFinal()).toList());
-        assertThat(List.copyOf(indexed.byVersion().values()))
+        assertThat(table.open().toList())
+                .isEqualTo(
+                        table.all().stream().filter(order -> !order.isFinal()).toList());
+        assertThat(table.openBelow(Long.MAX_VALUE).toList())
+                .isEqualTo(table.open().sorted(byNumber.reversed()).toList());
+        assertThat(table.of(trader).toList()).isEqualTo(theirs);
+        assertThat(indexed.below(Long.MAX_VALUE, false).toList())
+                .isEqualTo(theirs.stream().sorted(byNumber.reversed()).toList());
+        assertThat(indexed.below(Long.MAX_VALUE, true).toList())
                 .isEqualTo(theirs.stream()
+                        .filter(order -> !order.isFinal())
+                        .sorted(byNumber.reversed())
+                        .toList());
+        assertThat(indexed.changedAfter(through).toList())
+                .isEqualTo(theirs.stream()
+                        .filter(order -> order.version() > through)
                         .sorted(Comparator.comparingLong(Order::version))
                         .toList());
         assertThat(table.pausedCount())

@@ -23,6 +23,8 @@ class TradeListTest {
             int any = random.nextInt(n + 2);
             String id = "e" + Math.max(0, any + random.nextInt(-5, 5));
             assertThat(quick.get(any)).isEqualTo(plain.get(any));
+            assertThat(TradeList.sizeChange(quick.get(any)))
+                    .isEqualTo(plain.get(any).size());
             assertThat(TradeList.find(quick.get(any), "A-1", id)).isEqualTo(TradeList.find(plain.get(any), "A-1", id));
         }
     }

@@ -12,8 +12,10 @@ import io.crossvenue.lab.audit.Violations;
 import io.crossvenue.lab.scenario.Scenario;
 import io.crossvenue.platform.Host;
 import io.crossvenue.replication.ReplicationEvent;
+import io.crossvenue.router.Codec;
 import io.crossvenue.router.RouterEvent;
 import io.crossvenue.router.archive.OrderStore;
+import io.crossvenue.router.format.Cbor;
 import io.crossvenue.router.front.Front;
 import io.crossvenue.venue.config.VenueSettings;
 import io.crossvenue.virtual.DiskFullException;
@@ -98,6 +100,10 @@ final class InvariantChecker {
 
     void repeated(Order finished, Front.Accepted answer) {
         Order told = answer.order();
+        if (!Codec.decode(Codec.encode(finished), Order.class)
+                .equals(Codec.decode(Cbor.encode(finished), Order.class))) {
+            violations.add("formats-differ", finished.id() + " does not come back from its binary form as from CBOR");
+        }
         boolean correctedSince = told.id().equals(finished.id())
                 && told.ended().equals(finished.ended())
                 && told.version() > finished.version()

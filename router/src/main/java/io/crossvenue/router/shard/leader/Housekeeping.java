@@ -3,15 +3,14 @@ package io.crossvenue.router.shard.leader;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.ledger.Ledger;
-import io.crossvenue.core.order.Order;
 import io.crossvenue.router.RouterSettings;
 import io.crossvenue.router.archive.Archive;
 
 /** What a leader proposes of its own accord: fresh numbers, and evicting archived orders. */
 public final class Housekeeping {
     private static final long EVICT_EVERY_MILLIS = 250;
-    /** A shard makes far fewer than one change to its orders in this time. */
-    private static final long MICROS_PER_NUMBER = 10;
+    /** No thread can plan, log and apply a change in this time, so versions never catch up with the cluster's age. */
+    private static final long MICROS_PER_NUMBER = 1;
 
     private final RouterSettings settings;
     private final LeaderTerm term;
@@ -48,15 +47,8 @@ public final class Housekeeping {
 
     private void evict() {
         long stored = Math.min(archive.safeThrough(), archive.storedThrough());
-        long now = term.wallMicros();
-        long through = 0;
-        for (Order order : committed.orders().finished()) {
-            if (order.version() > stored
-                    || Math.abs(now - order.updatedAtMicros()) < settings.keepInMemoryMillis() * 1_000) {
-                break;
-            }
-            through = order.version();
-        }
+        long through =
+                committed.orders().evictableThrough(stored, term.wallMicros(), settings.keepInMemoryMillis() * 1_000);
         if (through > term.leader.ahead().evictedThrough()) {
             term.leader.propose(new Command.Evict(through));
         }

@@ -5,8 +5,8 @@ import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.ledger.OrderTable;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderIds;
+import io.crossvenue.core.order.PackedOrder;
 import java.util.Iterator;
-import java.util.NavigableMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -50,29 +50,23 @@ public final class CommittedLedger {
     /** With numbers below the one given, highest first. An empty owner stands for everyone, and for open orders. */
     Iterator<Order> newest(String owner, boolean openOnly, long beforeNumber) {
         OrderTable orders = ledger.get().orders();
-        NavigableMap<Long, Order> byNumber = owner.isEmpty()
-                ? orders.openByNumber()
-                : openOnly
-                        ? orders.indexesOf(owner).openByNumber()
-                        : orders.indexesOf(owner).byNumber();
-        return byNumber.headMap(beforeNumber, false).descendingMap().values().iterator();
-    }
-
-    /** In version order. */
-    Iterator<Order> changedAfter(String trader, long version) {
-        return ledger.get()
-                .orders()
-                .indexesOf(trader)
-                .byVersion()
-                .tailMap(version, false)
-                .values()
+        return (owner.isEmpty()
+                        ? orders.openBelow(beforeNumber)
+                        : orders.indexesOf(owner).below(beforeNumber, openOnly))
                 .iterator();
     }
 
     /** In version order. */
+    Iterator<Order> changedAfter(String trader, long version) {
+        return ledger.get().orders().indexesOf(trader).changedAfter(version).iterator();
+    }
+
+    /** In version order. */
     Iterator<Order> finishedAfter(long version) {
-        return ledger.get().orders().finished().stream()
-                .filter(order -> order.version() > version)
+        return ledger.get()
+                .orders()
+                .finishedAfter(version)
+                .map(PackedOrder::order)
                 .iterator();
     }
 }

@@ -38,9 +38,7 @@ import io.crossvenue.router.shard.reads.CommittedLedger;
 import io.crossvenue.router.shard.reads.ReplicaReads;
 import io.crossvenue.router.venues.FeedReader;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -190,14 +188,14 @@ public final class Shard implements StateMachine {
                 finished.accept(order);
             }
         }
-        check.applied(applied);
+        check.applied(applied.atMicros());
         reads.resume();
     }
 
     @Override
     public Supplier<byte[]> snapshot() {
-        LedgerState state = ledger.state();
-        return () -> Codec.encode(state);
+        Supplier<LedgerState> state = ledger.frozenState();
+        return () -> Codec.encode(state.get());
     }
 
     @Override
@@ -208,7 +206,7 @@ public final class Shard implements StateMachine {
         standBy();
         check.restored(ledger);
         archive.restored(ledger.evictedThrough());
-        ledger.orders().finished().forEach(order -> archive.add(new PackedOrder(order, Codec.encode(order))));
+        ledger.orders().finishedAfter(0).forEach(archive::add);
         followDesk();
         reads.restored();
         loop.execute(() -> {
@@ -376,7 +374,7 @@ public final class Shard implements StateMachine {
 
     /** What the entry being applied has done. */
     private final class Effects implements Ledger.Listener {
-        final Map<Long, Order> changed = new LinkedHashMap<>();
+        final List<Order> changed = new ArrayList<>();
         final List<Order> accepted = new ArrayList<>();
 
         /** Every final version, even one that a later command of the entry has corrected. */
@@ -386,11 +384,12 @@ public final class Shard implements StateMachine {
 
         @Override
         public void changed(Order order) {
-            changed.remove(order.number());
-            changed.put(order.number(), order);
-            if (order.isFinal()) {
-                ended.add(new PackedOrder(order, Codec.encode(order)));
-            }
+            changed.add(order);
+        }
+
+        @Override
+        public void ended(PackedOrder order) {
+            ended.add(order);
         }
 
         @Override
@@ -415,8 +414,9 @@ public final class Shard implements StateMachine {
         }
 
         AppliedEntry take(long atMicros) {
+            changed.removeIf(order -> !ledger.orders().isNewest(order));
             AppliedEntry applied = new AppliedEntry(
-                    atMicros, List.copyOf(changed.values()), List.copyOf(accepted), List.copyOf(ended), rulesChanged);
+                    atMicros, List.copyOf(changed), List.copyOf(accepted), List.copyOf(ended), rulesChanged);
             changed.clear();
             accepted.clear();
             ended.clear();

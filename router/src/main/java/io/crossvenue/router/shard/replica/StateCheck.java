@@ -2,10 +2,9 @@ package io.crossvenue.router.shard.replica;
 
 import io.crossvenue.core.Time;
 import io.crossvenue.core.desk.Desk;
-import io.crossvenue.core.ledger.AppliedEntry;
 import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.ledger.LedgerState;
-import io.crossvenue.core.order.Order;
+import io.crossvenue.core.ledger.OrderImage;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.replication.Replica;
 import io.crossvenue.replication.peer.Link;
@@ -14,8 +13,6 @@ import io.crossvenue.router.Codec;
 import io.crossvenue.router.RouterEvent;
 import io.crossvenue.router.call.Inbox;
 import io.crossvenue.router.shard.leader.RouterContext;
-import java.util.Collection;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -52,7 +49,6 @@ final class StateCheck {
     private final Map<Integer, NavigableMap<Long, Long>> others = new LinkedHashMap<>();
     private Ledger ledger;
     private StateHash hash = new StateHash();
-    private Map<Long, Order> changed = new HashMap<>();
     private long lastSecond;
     private long indexAtTick;
     private boolean hashing;
@@ -80,23 +76,13 @@ final class StateCheck {
     void restored(Ledger restored) {
         ledger = restored;
         hash = new StateHash();
-        changed = new HashMap<>();
         own.clear();
-        note(restored.orders().all());
     }
 
-    void applied(AppliedEntry entry) {
-        note(entry.changed());
-        long atMicros = entry.atMicros();
+    void applied(long atMicros) {
         if (atMicros / SECOND_MICROS != lastSecond) {
             lastSecond = atMicros / SECOND_MICROS;
             measure(replica.status().appliedIndex());
-        }
-    }
-
-    private void note(Collection<Order> orders) {
-        if (routers.size() > 1) {
-            orders.forEach(order -> changed.put(order.number(), order));
         }
     }
 
@@ -116,10 +102,9 @@ final class StateCheck {
         }
         hashing = true;
         StateHash running = hash;
-        Collection<Order> orders = changed.values();
+        OrderImage orders = ledger.orders().image();
         Desk desk = ledger.desk();
         LedgerState rest = ledger.smallParts();
-        changed = new HashMap<>();
         worker.execute(() -> {
             Point point = new Point(index, running.update(orders, desk, rest));
             loop.execute(() -> {

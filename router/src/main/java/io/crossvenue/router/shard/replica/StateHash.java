@@ -2,12 +2,10 @@ package io.crossvenue.router.shard.replica;
 
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.ledger.LedgerState;
-import io.crossvenue.core.order.Order;
+import io.crossvenue.core.ledger.OrderImage;
 import io.crossvenue.router.Codec;
-import java.util.Collection;
-import java.util.HashMap;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
 
@@ -16,32 +14,23 @@ import java.util.zip.CRC32C;
  * depends on the state alone, not on whether that came from a snapshot or from the log. Used on one thread.
  */
 final class StateHash {
-    private final Map<Long, Long> open = new HashMap<>();
-    private final Map<Long, Finished> finished = new HashMap<>();
+    private OrderImage orders = OrderImage.EMPTY;
+    private long[] bySlot = {};
     private Desk desk = Desk.EMPTY;
     private long deskHash;
     private long ordersHash;
 
-    private record Finished(long version, long hash) {}
-
-    /** @param changed every order that has changed since the last call */
-    long update(Collection<Order> changed, Desk newDesk, LedgerState rest) {
-        for (Order order : changed) {
-            Long wasOpen = open.remove(order.number());
-            Finished wasFinished = finished.remove(order.number());
-            long hash = of(order);
-            ordersHash += hash - (wasOpen == null ? 0 : wasOpen) - (wasFinished == null ? 0 : wasFinished.hash);
-            if (order.isFinal()) {
-                finished.put(order.number(), new Finished(order.version(), hash));
-            } else {
-                open.put(order.number(), hash);
-            }
+    /** Each call must be for the same ledger, at a later moment. */
+    long update(OrderImage newOrders, Desk newDesk, LedgerState rest) {
+        if (bySlot.length < newOrders.slots()) {
+            bySlot = Arrays.copyOf(bySlot, 2 * newOrders.slots());
         }
-        finished.values().removeIf(order -> {
-            boolean evicted = order.version <= rest.evictedThrough();
-            ordersHash -= evicted ? order.hash : 0;
-            return evicted;
+        newOrders.forEachChangeSince(orders, (bytes, slot) -> {
+            long hash = ofBytes(bytes);
+            ordersHash += hash - bySlot[slot];
+            bySlot[slot] = hash;
         });
+        orders = newOrders;
         if (!newDesk.equals(desk)) {
             desk = newDesk;
             deskHash = of(List.of(
@@ -50,9 +39,12 @@ final class StateHash {
         return ordersHash + deskHash + of(rest);
     }
 
-    /** Two checksums make 64 bits. This guards against faults, not against forgery. */
     private static long of(Object value) {
-        byte[] bytes = Codec.encode(value);
+        return ofBytes(Codec.encode(value));
+    }
+
+    /** Two checksums make 64 bits, which are 0 for no bytes. This guards against faults, not against forgery. */
+    private static long ofBytes(byte[] bytes) {
         CRC32C high = new CRC32C();
         CRC32 low = new CRC32();
         high.update(bytes);

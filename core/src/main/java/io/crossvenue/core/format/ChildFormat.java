@@ -1,0 +1,130 @@
+package io.crossvenue.core.format;
+
+import io.crossvenue.core.order.Child;
+import io.crossvenue.core.order.Execution;
+import io.crossvenue.core.order.Fill;
+import io.crossvenue.core.order.Intent;
+import io.crossvenue.core.order.Listing;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderIds;
+import io.crossvenue.core.order.Restatement;
+import io.crossvenue.core.order.VenueWord;
+import java.util.List;
+
+/** The binary forms of children and their trades. They are stored. Times are written as offsets from a base. */
+public final class ChildFormat {
+    private ChildFormat() {}
+
+    public static void intent(ByteWriter out, Intent intent, long baseMicros) {
+        Listing listing = intent.listing();
+        out.text(listing.venue()).text(listing.symbol()).code(Codes.OUTCOME.of(listing.outcome()));
+        out.number(intent.price()).number(intent.size()).flag(intent.resting());
+        out.time(intent.lastEntryMicros(), baseMicros).number(intent.tick()).text(intent.fence());
+    }
+
+    public static Intent intent(ByteReader in, long baseMicros) {
+        Listing listing = in.shared(new Listing(in.name(), in.name(), Codes.OUTCOME.read(in)));
+        return new Intent(
+                listing, in.intNumber(), in.number(), in.flag(), in.time(baseMicros), in.intNumber(), in.name());
+    }
+
+    public static void execution(ByteWriter out, Execution execution, long baseMicros) {
+        out.text(execution.execId())
+                .number(execution.price())
+                .number(execution.size())
+                .signed(execution.feeMicros());
+        out.time(execution.venueAtMicros(), baseMicros).code(Codes.LIQUIDITY.of(execution.liquidity()));
+        out.optional(
+                execution.restatement(),
+                (to, word) -> to.text(word.id()).flag(word.bust()).number(word.venueAtMicros()));
+    }
+
+    public static Execution execution(ByteReader in, long baseMicros) {
+        return new Execution(
+                in.text(),
+                in.intNumber(),
+                in.number(),
+                in.signed(),
+                in.time(baseMicros),
+                Codes.LIQUIDITY.read(in),
+                in.optional(from -> new Restatement(from.text(), from.flag(), from.number())));
+    }
+
+    /** An id that follows from the parent's is written as the child's place. */
+    static void child(ByteWriter out, Child child, Order parent) {
+        int place = OrderIds.placeOf(child.id());
+        boolean derived = place > 0
+                && child.id().indexOf('-') == parent.id().length()
+                && child.id().startsWith(parent.id());
+        out.number(derived ? place : 0);
+        if (!derived) {
+            out.text(child.id());
+        }
+        long base = parent.createdAtMicros();
+        intent(out, child.intent(), base);
+        out.code(Codes.CHILD_STATE.of(child.state())).number(child.filled()).number(child.itemised());
+        out.time(child.createdAtMicros(), base)
+                .time(child.acknowledgedAtMicros(), base)
+                .time(child.endedAtMicros(), base);
+        out.number(child.queries()).text(child.reason());
+    }
+
+    static Child child(ByteReader in, String parentId, long base) {
+        int place = in.intNumber();
+        return new Child(
+                place == 0 ? in.text() : OrderIds.child(parentId, place),
+                intent(in, base),
+                Codes.CHILD_STATE.read(in),
+                in.number(),
+                in.number(),
+                in.time(base),
+                in.time(base),
+                in.time(base),
+                in.intNumber(),
+                in.name());
+    }
+
+    /** The child's id and venue are written as its place, if the parent has that child. */
+    static void fill(ByteWriter out, Fill fill, Order parent) {
+        int place = OrderIds.placeOf(fill.childId());
+        Child child = place > 0 && place <= parent.children().size()
+                ? parent.children().get(place - 1)
+                : null;
+        if (child != null && child.id().equals(fill.childId()) && child.venue().equals(fill.venue())) {
+            out.number(place);
+        } else {
+            out.number(0).text(fill.childId()).text(fill.venue());
+        }
+        out.text(fill.execId()).number(fill.price()).number(fill.size()).signed(fill.feeMicros());
+        out.time(fill.atMicros(), parent.createdAtMicros()).number(parent.version() - fill.version());
+        out.time(fill.venueAtMicros(), parent.createdAtMicros()).code(Codes.LIQUIDITY.of(fill.liquidity()));
+    }
+
+    static Fill fill(ByteReader in, List<Child> children, long base, long parentVersion) {
+        long place = in.number();
+        ByteReader.require(place >= 0 && place <= children.size(), "a fill is of no child");
+        Child child = place == 0 ? null : children.get((int) place - 1);
+        String childId = child == null ? in.text() : child.id();
+        String venue = child == null ? in.name() : child.venue();
+        return new Fill(
+                childId,
+                in.text(),
+                venue,
+                in.intNumber(),
+                in.number(),
+                in.signed(),
+                in.time(base),
+                parentVersion - in.number(),
+                in.time(base),
+                Codes.LIQUIDITY.read(in));
+    }
+
+    static void word(ByteWriter out, VenueWord word) {
+        out.text(word.childId()).optional(word.execution(), (to, execution) -> execution(to, execution, 0));
+        out.number(word.filled()).flag(word.ended()).number(word.version());
+    }
+
+    static VenueWord word(ByteReader in) {
+        return new VenueWord(in.text(), in.optional(from -> execution(from, 0)), in.number(), in.flag(), in.number());
+    }
+}

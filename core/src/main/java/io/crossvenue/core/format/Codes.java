@@ -1,0 +1,41 @@
+package io.crossvenue.core.format;
+
+import io.crossvenue.core.order.ChildState;
+import io.crossvenue.core.order.Correction;
+import io.crossvenue.core.order.Hold;
+import io.crossvenue.core.order.LiquidityFlag;
+import io.crossvenue.core.order.Outcome;
+import io.crossvenue.core.order.PassedOver;
+import io.crossvenue.core.order.Side;
+import io.crossvenue.core.order.Status;
+import io.crossvenue.core.order.Stop;
+import io.crossvenue.core.order.TimeInForce;
+
+/** Every stored enum's codes. A new constant goes at the end of its list here, wherever it stands in its enum. */
+public final class Codes {
+    public static final EnumCodes<Side> SIDE = new EnumCodes<>(Side.class, "BUY SELL");
+    public static final EnumCodes<Outcome> OUTCOME = new EnumCodes<>(Outcome.class, "YES NO");
+    public static final EnumCodes<TimeInForce> TIME_IN_FORCE = new EnumCodes<>(TimeInForce.class, "IOC GTD GTC");
+    public static final EnumCodes<LiquidityFlag> LIQUIDITY =
+            new EnumCodes<>(LiquidityFlag.class, "UNKNOWN MAKER TAKER");
+    public static final EnumCodes<Correction.Kind> CORRECTION =
+            new EnumCodes<>(Correction.Kind.class, "BUST LATE_FILL PRICE");
+    public static final EnumCodes<Status> STATUS =
+            new EnumCodes<>(Status.class, "WORKING PAUSED CANCELLING FILLED CANCELLED EXPIRED");
+    public static final EnumCodes<ChildState> CHILD_STATE =
+            new EnumCodes<>(ChildState.class, "PENDING WORKING FILLED CANCELLED REJECTED LOST ABANDONED");
+    public static final EnumCodes<Stop> STOP = new EnumCodes<>(
+            Stop.class,
+            "TRADER NO_LIQUIDITY NO_VENUE CHILD_CAP TIME_UP SETTLED FILL_CAP KILL_SWITCH RELISTED EXPIRY"
+                    + " CONTRACT_CLOSED OPERATOR OWN_ORDER_AHEAD VENUES_LEFT_OUT VENUES_HALTED VENUE_UNAVAILABLE"
+                    + " LISTING_TERMS");
+    public static final EnumCodes<Hold> HOLD = new EnumCodes<>(
+            Hold.class,
+            "NOT_LISTED NO_VENUE VENUES_HALTED VENUES_REJECTING BELOW_MIN_SIZE NO_PRICE VENUES_BUSY CHILD_CAP"
+                    + " ON_HALTED_VENUE CANCEL_AWAITS_HALTED_VENUE");
+    public static final EnumCodes<PassedOver.Why> PASSED_OVER = new EnumCodes<>(
+            PassedOver.Why.class,
+            "NOT_CHOSEN POST_ONLY SWITCHED_OFF HALTED NO_CONTACT OWN_ORDER_AHEAD CLAIMED TERMS OWN_ORDER");
+
+    private Codes() {}
+}

@@ -1,0 +1,10 @@
+package io.crossvenue.core.format;
+
+/** Bytes that are not what they should be, or text that cannot be written. */
+public final class FormatException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    public FormatException(String why) {
+        super(why);
+    }
+}

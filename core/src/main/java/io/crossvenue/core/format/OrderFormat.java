@@ -1,0 +1,117 @@
+package io.crossvenue.core.format;
+
+import io.crossvenue.core.order.Child;
+import io.crossvenue.core.order.Correction;
+import io.crossvenue.core.order.End;
+import io.crossvenue.core.order.Note;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderKey;
+import io.crossvenue.core.order.OrderStep;
+import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.order.Timeline;
+import java.util.List;
+
+/** The binary form of an order. It is stored, so once it is released a change needs a new {@link #VERSION}. */
+public final class OrderFormat {
+    /** The first byte of everything in the binary formats. Version 1 is CBOR. */
+    public static final int VERSION = 2;
+
+    private OrderFormat() {}
+
+    /** An order that stands alone, with its version byte. The writer is only a place to work in. */
+    public static byte[] pack(Order order, ByteWriter scratch) {
+        scratch.truncate(0);
+        write(scratch.code(VERSION), order);
+        return scratch.toBytes();
+    }
+
+    public static Order unpack(byte[] bytes) {
+        ByteReader in = new ByteReader(bytes);
+        ByteReader.require(in.code() == VERSION, "an order is in an unknown format");
+        return in.whole(read(in));
+    }
+
+    public static void write(ByteWriter out, Order order) {
+        long base = order.createdAtMicros();
+        out.text(order.id()).number(order.number()).number(order.version()).number(base);
+        RequestFormat.key(out, order.key());
+        RequestFormat.terms(out, order.submitted());
+        out.optional(order.terms().equals(order.submitted()) ? null : order.terms(), RequestFormat::terms);
+        out.list(order.children(), (to, child) -> ChildFormat.child(to, child, order));
+        out.list(order.amendments(), RequestFormat::amendment).optional(order.amending(), RequestFormat::terms);
+        out.code(Codes.STOP.of(order.stop())).flag(order.unanswered()).number(order.childrenMax());
+        out.code(Codes.STATUS.of(order.status()));
+        out.list(order.fills(), (to, fill) -> ChildFormat.fill(to, fill, order));
+        RequestFormat.arrival(out, order.arrival());
+        out.list(
+                order.notes(),
+                (to, note) -> to.time(note.atMicros(), base).text(note.by()).text(note.text()));
+        out.time(order.updatedAtMicros(), base);
+        out.list(
+                order.corrections(),
+                (to, each) -> ChildFormat.fill(
+                        to.code(Codes.CORRECTION.of(each.kind())).text(each.id()), each.trade(), order));
+        out.code(Codes.HOLD.of(order.hold()));
+        out.optional(order.end(), (to, end) -> to.number(end.atMicros()).number(end.version()));
+        Timeline timeline = order.timeline();
+        out.number(order.version() - timeline.firstVersion());
+        out.list(timeline.steps(), (to, step) -> step(to, step, order)).text(timeline.cancelId());
+        out.list(order.words(), ChildFormat::word);
+    }
+
+    public static Order read(ByteReader in) {
+        String id = in.text();
+        long number = in.number();
+        long version = in.number();
+        long base = in.number();
+        OrderKey key = RequestFormat.key(in);
+        Terms submitted = RequestFormat.terms(in);
+        Terms terms = in.flag() ? RequestFormat.terms(in) : submitted;
+        List<Child> children = in.list(from -> ChildFormat.child(from, id, base));
+        return new Order(
+                id,
+                number,
+                key,
+                submitted,
+                terms,
+                in.list(RequestFormat::amendment),
+                in.optional(RequestFormat::terms),
+                Codes.STOP.readOptional(in),
+                in.flag(),
+                in.intNumber(),
+                Codes.STATUS.read(in),
+                children,
+                in.list(from -> ChildFormat.fill(from, children, base, version)),
+                RequestFormat.arrival(in),
+                in.list(from -> new Note(from.time(base), from.name(), from.text())),
+                base,
+                in.time(base),
+                version,
+                in.list(from -> new Correction(
+                        Codes.CORRECTION.read(from), from.text(), ChildFormat.fill(from, children, base, version))),
+                Codes.HOLD.readOptional(in),
+                in.optional(from -> new End(from.number(), from.number())),
+                new Timeline(version - in.number(), in.list(from -> step(from, base, version)), in.text()),
+                in.list(ChildFormat::word));
+    }
+
+    private static void step(ByteWriter out, OrderStep step, Order order) {
+        out.number(order.version() - step.version()).time(step.atMicros(), order.createdAtMicros());
+        out.number(step.requested()).number(step.replaced()).number(step.size()).number(step.limit());
+        out.flag(step.cancelling()).flag(step.cancelNamed());
+        out.optional(step.pause(), (to, pause) -> to.flag(pause.unanswered()).code(Codes.HOLD.of(pause.hold())));
+    }
+
+    private static OrderStep step(ByteReader in, long base, long version) {
+        return new OrderStep(
+                version - in.number(),
+                in.time(base),
+                in.intNumber(),
+                in.intNumber(),
+                in.number(),
+                in.intNumber(),
+                in.flag(),
+                in.flag(),
+                in.optional(from -> new OrderStep.Pause(from.flag(), Codes.HOLD.readOptional(from))));
+    }
+}

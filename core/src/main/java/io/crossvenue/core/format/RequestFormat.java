@@ -1,0 +1,125 @@
+package io.crossvenue.core.format;
+
+import io.crossvenue.core.order.Amendment;
+import io.crossvenue.core.order.Arrival;
+import io.crossvenue.core.order.FixOrigin;
+import io.crossvenue.core.order.Level;
+import io.crossvenue.core.order.OrderKey;
+import io.crossvenue.core.order.OrderOptions;
+import io.crossvenue.core.order.PassedOver;
+import io.crossvenue.core.order.Terms;
+
+/** The binary forms of what a trader asks for, and of the market that the request met. They are stored. */
+public final class RequestFormat {
+    private RequestFormat() {}
+
+    public static void key(ByteWriter out, OrderKey key) {
+        out.text(key.trader()).text(key.contract()).text(key.clientOrderId());
+    }
+
+    public static OrderKey key(ByteReader in) {
+        return new OrderKey(in.name(), in.name(), in.text());
+    }
+
+    public static void terms(ByteWriter out, Terms terms) {
+        out.code(Codes.SIDE.of(terms.side())).code(Codes.OUTCOME.of(terms.outcome()));
+        out.number(terms.size()).number(terms.limit());
+        out.code(Codes.TIME_IN_FORCE.of(terms.timeInForce())).number(terms.expireAtMicros());
+        out.optional(terms.options().equals(OrderOptions.NONE) ? null : terms.options(), RequestFormat::options);
+    }
+
+    public static Terms terms(ByteReader in) {
+        return new Terms(
+                Codes.SIDE.read(in),
+                Codes.OUTCOME.read(in),
+                in.number(),
+                in.intNumber(),
+                Codes.TIME_IN_FORCE.read(in),
+                in.number(),
+                in.flag() ? options(in) : OrderOptions.NONE);
+    }
+
+    public static void amendment(ByteWriter out, Amendment amendment) {
+        out.text(amendment.id())
+                .number(amendment.size())
+                .number(amendment.limit())
+                .flag(amendment.setsLimit());
+    }
+
+    public static Amendment amendment(ByteReader in) {
+        return new Amendment(in.text(), in.number(), in.intNumber(), in.flag());
+    }
+
+    public static void arrival(ByteWriter out, Arrival arrival) {
+        out.block(PackedList.bytesOf(arrival.seen(), RequestFormat::level));
+        out.text(arrival.bestVenue()).number(arrival.bestSize()).signed(arrival.bestSurplusMicros());
+        out.block(PackedList.bytesOf(arrival.passedOver(), RequestFormat::passedOver));
+        out.signed(arrival.steppingAsideMicros());
+    }
+
+    public static Arrival arrival(ByteReader in) {
+        return new Arrival(
+                PackedList.of(in.block(), RequestFormat::level),
+                in.name(),
+                in.number(),
+                in.signed(),
+                PackedList.of(in.block(), RequestFormat::passedOver),
+                in.signed());
+    }
+
+    /** An equal arrival whose levels stay bytes until they are read. It takes a third of the memory. */
+    public static Arrival packed(Arrival arrival) {
+        return arrival.seen() instanceof PackedList
+                ? arrival
+                : new Arrival(
+                        PackedList.of(arrival.seen(), RequestFormat::level, RequestFormat::level),
+                        arrival.bestVenue(),
+                        arrival.bestSize(),
+                        arrival.bestSurplusMicros(),
+                        PackedList.of(arrival.passedOver(), RequestFormat::passedOver, RequestFormat::passedOver),
+                        arrival.steppingAsideMicros());
+    }
+
+    private static void options(ByteWriter out, OrderOptions options) {
+        out.signed(options.workForMillis())
+                .list(options.venues(), ByteWriter::text)
+                .flag(options.postOnly());
+        out.number(options.enterByMicros()).text(options.account()).optional(options.fix(), RequestFormat::origin);
+    }
+
+    private static OrderOptions options(ByteReader in) {
+        return new OrderOptions(
+                (int) in.signed(),
+                in.list(ByteReader::name),
+                in.flag(),
+                in.number(),
+                in.name(),
+                in.optional(RequestFormat::origin));
+    }
+
+    private static void origin(ByteWriter out, FixOrigin origin) {
+        out.number(origin.token()).number(origin.staleAtMicros());
+        out.list(origin.routing(), (to, field) -> to.number(field.tag()).text(field.value()));
+    }
+
+    private static FixOrigin origin(ByteReader in) {
+        return new FixOrigin(
+                in.number(), in.number(), in.list(from -> new FixOrigin.Field(from.intNumber(), from.name())));
+    }
+
+    private static void level(ByteWriter out, Level level) {
+        out.text(level.venue()).number(level.price()).signed(level.netMicros()).number(level.size());
+    }
+
+    private static Level level(ByteReader in) {
+        return new Level(in.text(), in.intNumber(), in.signed(), in.number());
+    }
+
+    private static void passedOver(ByteWriter out, PassedOver level) {
+        out.text(level.venue()).number(level.price()).number(level.size()).code(Codes.PASSED_OVER.of(level.why()));
+    }
+
+    private static PassedOver passedOver(ByteReader in) {
+        return new PassedOver(in.text(), in.intNumber(), in.number(), Codes.PASSED_OVER.read(in));
+    }
+}

@@ -1,0 +1,134 @@
+package io.crossvenue.core.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.Kill;
+import io.crossvenue.core.desk.Limits;
+import io.crossvenue.core.desk.Revision;
+import io.crossvenue.core.desk.Trader;
+import io.crossvenue.core.order.Amendment;
+import io.crossvenue.core.order.Arrival;
+import io.crossvenue.core.order.Holding;
+import io.crossvenue.core.order.Note;
+import io.crossvenue.core.order.OrderKey;
+import io.crossvenue.core.order.Outcome;
+import io.crossvenue.core.order.Side;
+import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.order.TimeInForce;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class KillSweepsTest {
+    private static final Command.Checked FRESH = new Command.Checked(0, Holding.NONE);
+    private static final Kill ANN = new Kill(Kill.Scope.TRADER, "ann");
+
+    private Ledger ledger = LedgerTest.withOneOrder();
+
+    @BeforeEach
+    void addTraders() {
+        revise(new DeskChange.PutTraders(Stream.of("ann", "bob")
+                .map(name -> new Trader(name, false, List.of(), Limits.DEFAULT))
+                .toList()));
+    }
+
+    @Test
+    void inAnOlderLogASwitchStopsEveryOrderAtOnce() {
+        submit("ann", 9);
+
+        turn(Kill.DESK, true);
+
+        assertThat(ledger.orders().openCount()).isZero();
+        assertThat(ledger.kills().pending()).isFalse();
+    }
+
+    @Test
+    void anOrderThatWaitsForItsTurnTakesNoChildAndNoAmendment() {
+        ledger.apply(new Command.SliceKills(), 0);
+        turn(Kill.DESK, true);
+        turn(Kill.DESK, false);
+
+        assertThatThrownBy(() -> ledger.apply(LedgerTest.route(5_000, 60), 0)).hasMessageContaining("kill switch");
+        assertThatThrownBy(() -> ledger.apply(new Command.Amend(1, new Amendment("a", 5, 0), FRESH, "T"), 0))
+                .hasMessageContaining("being cancelled");
+    }
+
+    @Test
+    void aSweepOutlivesItsSwitchAndASnapshotAndSparesLaterOrders() {
+        ledger.apply(new Command.SliceKills(), 0);
+        submit("ann", 9);
+        turn(Kill.DESK, true);
+        ledger.apply(new Command.SweepKills(4), 0);
+        assertThat(ledger.orders().openCount()).isEqualTo(6);
+
+        turn(Kill.DESK, false);
+        submit("bob", 2);
+        ledger = new Ledger(ledger.ids(), ledger.frozenState().get(), order -> {});
+        sweepAll();
+
+        assertThat(traders()).containsExactly("bob", "bob");
+        assertThat(ledger.orders().open()).allMatch(order -> ledger.kills().by(order) == null);
+        assertThat(ledger.orders().byNumber(10).notes()).extracting(Note::by).containsExactly("risk");
+    }
+
+    @Test
+    void aSmallSweepNeitherWaitsForALargeOneNorStopsOthersOrders() {
+        ledger.apply(new Command.SliceKills(), 0);
+        submit("ann", 50);
+        submit("bob", 2);
+        turn(ANN, true);
+        turn(new Kill(Kill.Scope.TRADER, "bob"), true);
+
+        ledger.apply(new Command.SweepKills(5), 0);
+        ledger.apply(new Command.SweepKills(5), 0);
+        assertThat(traders()).hasSize(46).doesNotContain("bob");
+        sweepAll();
+
+        assertThat(traders()).containsExactly("T");
+    }
+
+    @Test
+    void aSwitchThatIsThrownAgainAlsoStopsWhatCameBetween() {
+        ledger.apply(new Command.SliceKills(), 0);
+        submit("ann", 5);
+        turn(ANN, true);
+        ledger.apply(new Command.SweepKills(1), 0);
+        turn(ANN, false);
+        submit("ann", 5);
+        turn(ANN, true);
+        sweepAll();
+
+        assertThat(traders()).containsExactly("T");
+    }
+
+    private void sweepAll() {
+        for (int slice = 0; slice < 100; slice++) {
+            ledger.apply(new Command.SweepKills(3), 0);
+        }
+        assertThat(ledger.kills().pending()).isFalse();
+    }
+
+    private List<String> traders() {
+        return ledger.orders().open().map(order -> order.key().trader()).toList();
+    }
+
+    private void submit(String trader, int orders) {
+        Terms terms = new Terms(Side.BUY, Outcome.YES, 100, 5_200, TimeInForce.GTC, 0);
+        for (int i = 0; i < orders; i++) {
+            ledger.apply(
+                    new Command.Submit(new OrderKey(trader, "C", "o" + ledger.version()), terms, FRESH, Arrival.UNSEEN),
+                    0);
+        }
+    }
+
+    private void turn(Kill kill, boolean on) {
+        revise(new DeskChange.SetKill(kill, on));
+    }
+
+    private void revise(DeskChange change) {
+        ledger.apply(new Command.Revise(new Revision(ledger.desk().revision() + 1, 0, "risk", 0, change)), 0);
+    }
+}

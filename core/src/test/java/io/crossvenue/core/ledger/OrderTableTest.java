@@ -1,0 +1,189 @@
+package io.crossvenue.core.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossvenue.core.format.OrderFormat;
+import io.crossvenue.core.order.Amendment;
+import io.crossvenue.core.order.Arrival;
+import io.crossvenue.core.order.GrowingList;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderKey;
+import io.crossvenue.core.order.Outcome;
+import io.crossvenue.core.order.PackedOrder;
+import io.crossvenue.core.order.Side;
+import io.crossvenue.core.order.Status;
+import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.order.TimeInForce;
+import io.crossvenue.core.order.Timeline;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The table against plain maps, through copies, snapshots and evictions. */
+class OrderTableTest {
+    private static final Terms TERMS = new Terms(Side.BUY, Outcome.YES, 100, 5_200, TimeInForce.GTC, 0);
+
+    private final Random random = new Random(1);
+    private final NavigableMap<Long, Order> plain = new TreeMap<>();
+    private final List<Order> finished = new ArrayList<>();
+    private final List<Order> evicted = new ArrayList<>();
+    private OrderTable table = new OrderTable(List.of());
+    private long number;
+    private long version;
+
+    @Test
+    void itAgreesWithPlainMapsWhateverHappens() {
+        for (int round = 0; round < 120; round++) {
+            int entering = round % 40 < 20 ? 60 : 5;
+            IntStream.range(0, 300).forEach(step -> step(entering));
+            switch (random.nextInt(6)) {
+                case 0 -> table = new OrderTable(table);
+                case 1 -> table = new OrderTable(table.frozen().get());
+                case 2, 3 -> evict(version - random.nextInt(400));
+                default -> {}
+            }
+            check();
+        }
+        assertThat(evicted).hasSizeGreaterThan(2 * OrderSlots.PAGE);
+    }
+
+    @Test
+    void aCopyAndASnapshotSeeNothingThatFollows() {
+        IntStream.range(0, 3_000).forEach(step -> step(50));
+        List<Order> then = table.all();
+        OrderTable copy = new OrderTable(table);
+        var frozen = table.frozen();
+
+        IntStream.range(0, 3_000).forEach(step -> step(50));
+        evict(version);
+
+        assertThat(copy.all()).isEqualTo(then);
+        assertThat(new OrderTable(frozen.get()).all()).isEqualTo(then);
+        then.forEach(order -> assertThat(copy.byKey(order.key())).isEqualTo(order));
+        copy.evict(version);
+        check();
+    }
+
+    @Test
+    void theChangesBetweenImagesAddUpToTheTable() {
+        Map<Integer, byte[]> slots = new HashMap<>();
+        OrderImage last = OrderImage.EMPTY;
+        for (int round = 0; round < 30; round++) {
+            IntStream.range(0, random.nextInt(400)).forEach(step -> step(50));
+            evict(version - random.nextInt(400));
+            OrderImage image = table.image();
+            image.forEachChangeSince(last, (bytes, slot) -> slots.put(slot, bytes));
+            last = image;
+
+            assertThat(slots.values().stream()
+                            .filter(bytes -> bytes.length > 0)
+                            .map(OrderFormat::unpack)
+                            .sorted(Comparator.comparingLong(Order::number))
+                            .toList())
+                    .isEqualTo(List.copyOf(plain.values()));
+        }
+    }
+
+    @Test
+    void keysWithOneHashAreToldApart() {
+        OrderKey first = new OrderKey("ann", "Aa", "1");
+        OrderKey second = new OrderKey("ann", "BB", "1");
+        assertThat(KeyHashes.of(first)).isEqualTo(KeyHashes.of(second));
+
+        put(order(1, first, List.of(), Status.FILLED));
+        assertThat(table.byKey(second)).isNull();
+        put(order(2, second, List.of(), Status.WORKING));
+        assertThat(table.byKey(first)).isEqualTo(plain.get(1L));
+        evict(version);
+
+        assertThat(table.byKey(first)).isNull();
+        assertThat(table.byKey(second)).isEqualTo(plain.get(2L));
+    }
+
+    private void step(int enteringPercent) {
+        Map.Entry<Long, Order> any = plain.floorEntry(number - random.nextLong(random.nextBoolean() ? 20 : number + 1));
+        if (any == null || random.nextInt(100) < enteringPercent) {
+            number += random.nextInt(50) == 0 ? 100 : 1;
+            put(order(number, new OrderKey("t" + random.nextInt(3), "C", "o" + number), List.of(), Status.WORKING));
+            return;
+        }
+        // An order that has left memory comes back when it is corrected.
+        Order old = !evicted.isEmpty() && random.nextInt(50) == 0
+                ? evicted.remove(random.nextInt(evicted.size()))
+                : any.getValue();
+        boolean amends = !old.isFinal() && random.nextInt(4) == 0;
+        put(order(
+                old.number(),
+                old.key(),
+                amends ? GrowingList.plus(old.amendments(), new Amendment("a" + version, 5, 0)) : old.amendments(),
+                amends ? Status.PAUSED : Status.CANCELLED));
+    }
+
+    private Order order(long itsNumber, OrderKey key, List<Amendment> amendments, Status status) {
+        return new Order(
+                "X" + itsNumber,
+                itsNumber,
+                key,
+                TERMS,
+                TERMS,
+                amendments,
+                null,
+                null,
+                false,
+                9,
+                status,
+                List.of(),
+                List.of(),
+                Arrival.UNSEEN,
+                List.of(),
+                0,
+                0,
+                ++version,
+                List.of(),
+                null,
+                null,
+                Timeline.NONE,
+                List.of());
+    }
+
+    private void put(Order order) {
+        table.put(order);
+        plain.put(order.number(), order);
+        if (order.isFinal()) {
+            finished.add(order);
+        }
+    }
+
+    private void evict(long through) {
+        table.evict(through);
+        finished.stream()
+                .filter(order -> order.version() <= through && plain.remove(order.number(), order))
+                .forEach(evicted::add);
+        finished.removeIf(order -> order.version() <= through);
+    }
+
+    private void check() {
+        assertThat(table.all()).isEqualTo(List.copyOf(plain.values()));
+        assertThat(table.finishedAfter(0).map(PackedOrder::order).toList()).isEqualTo(finished);
+        assertThat(table.openCount()).isEqualTo(table.open().count());
+        assertThat(plain.values())
+                .allMatch(order -> order.keys().stream().allMatch(key -> order.equals(table.byKey(key))));
+        assertThat(evicted)
+                .allMatch(order -> table.byNumber(order.number()) == null
+                        && order.keys().stream().allMatch(key -> table.byKey(key) == null));
+        long from = random.nextLong(number);
+        assertThat(table.openAfter(from))
+                .isEqualTo(plain.tailMap(from, false).values().stream()
+                        .filter(order -> !order.isFinal())
+                        .findFirst()
+                        .orElse(null));
+        PlainOrderTable.check(table, "t" + random.nextInt(3), "C", random.nextLong(version));
+    }
+}

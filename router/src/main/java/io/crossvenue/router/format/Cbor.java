@@ -1,0 +1,102 @@
+package io.crossvenue.router.format;
+
+import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
+import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.PropertyAccessor;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JavaType;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.cfg.MapperConfig;
+import com.fasterxml.jackson.databind.introspect.Annotated;
+import com.fasterxml.jackson.databind.introspect.AnnotatedClass;
+import com.fasterxml.jackson.databind.introspect.NopAnnotationIntrospector;
+import com.fasterxml.jackson.databind.jsontype.NamedType;
+import com.fasterxml.jackson.databind.jsontype.TypeResolverBuilder;
+import com.fasterxml.jackson.databind.jsontype.impl.StdTypeResolverBuilder;
+import com.fasterxml.jackson.dataformat.cbor.databind.CBORMapper;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The form of whatever has no binary one, and of all that releases up to 0.2.0 stored: a version byte, then CBOR. A record
+ * is an array of its components, a member of a sealed interface is tagged with its name, and so is an enum constant. A
+ * stored type may therefore gain components at its end, and may never be renamed or reordered.
+ */
+public final class Cbor {
+    public static final int VERSION = 1;
+
+    private static final ObjectMapper MAPPER = CBORMapper.builder()
+            .annotationIntrospector(new RecordsAsArrays())
+            .visibility(PropertyAccessor.IS_GETTER, Visibility.NONE)
+            .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+            .build();
+
+    private Cbor() {}
+
+    public static byte[] encode(Object value) {
+        try {
+            ByteArrayOutputStream out = new ByteArrayOutputStream(512);
+            out.write(VERSION);
+            MAPPER.writeValue(out, value);
+            return out.toByteArray();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Throws {@link UncheckedIOException} if the bytes are anything else. */
+    public static <T> T decode(byte[] bytes, Class<T> type) {
+        try {
+            if (bytes.length == 0 || bytes[0] != VERSION) {
+                throw new IOException(type.getSimpleName() + " is not in format version " + VERSION);
+            }
+            T value = MAPPER.readValue(bytes, 1, bytes.length - 1, type);
+            if (value == null) {
+                throw new IOException(type.getSimpleName() + " is missing");
+            }
+            return value;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Stands in for annotations, so that the core needs none. */
+    private static final class RecordsAsArrays extends NopAnnotationIntrospector {
+        private static final long serialVersionUID = 1;
+
+        @Override
+        public JsonFormat.Value findFormat(Annotated type) {
+            return type instanceof AnnotatedClass && type.getRawType().isRecord()
+                    ? JsonFormat.Value.forShape(JsonFormat.Shape.ARRAY)
+                    : JsonFormat.Value.empty();
+        }
+
+        @Override
+        public @Nullable TypeResolverBuilder<?> findTypeResolver(
+                MapperConfig<?> config, AnnotatedClass type, JavaType base) {
+            Class<?> raw = type.getRawType();
+            // A member is asked about when it is written on its own, and must carry its tag then too.
+            return Stream.concat(Stream.of(raw), Stream.of(raw.getInterfaces()))
+                            .anyMatch(each -> each.isInterface() && each.isSealed())
+                    ? new StdTypeResolverBuilder()
+                            .init(JsonTypeInfo.Id.NAME, null)
+                            .inclusion(JsonTypeInfo.As.WRAPPER_ARRAY)
+                    : null;
+        }
+
+        @Override
+        public List<NamedType> findSubtypes(Annotated type) {
+            Class<?>[] members = type.getRawType().getPermittedSubclasses();
+            return members == null
+                    ? List.of(new NamedType(type.getRawType(), type.getRawType().getSimpleName()))
+                    : Stream.of(members)
+                            .map(member -> new NamedType(member, member.getSimpleName()))
+                            .toList();
+        }
+    }
+}

@@ -1,0 +1,122 @@
+package io.crossvenue.router.format;
+
+import io.crossvenue.core.format.ByteReader;
+import io.crossvenue.core.format.ByteWriter;
+import io.crossvenue.core.format.ChildFormat;
+import io.crossvenue.core.format.Codes;
+import io.crossvenue.core.format.FormatException;
+import io.crossvenue.core.format.RequestFormat;
+import io.crossvenue.core.ledger.Command;
+import io.crossvenue.core.ledger.CommandBatch;
+import io.crossvenue.core.order.Holding;
+
+/** The binary form of a log entry. Frequent commands have a stored code and a form of their own. Any other is {@link Cbor}. */
+public final class EntryFormat {
+    private static final int OTHER = 0;
+    private static final int SUBMIT = 1;
+    private static final int ROUTE = 2;
+    private static final int REPORT = 3;
+    private static final int STOP_ORDER = 4;
+    private static final int AMEND = 5;
+    private static final int ENACT_AMENDMENT = 6;
+    private static final int CANCEL_CHILD = 7;
+    private static final int SPARE = 8;
+    private static final int MARK_HELD = 9;
+    private static final int EVICT = 10;
+    private static final int ANNOTATE = 11;
+    private static final int MARK_UNANSWERED = 12;
+
+    private EntryFormat() {}
+
+    public static void write(ByteWriter out, CommandBatch entry) {
+        out.number(entry.atMicros()).list(entry.commands(), (to, command) -> command(to, command, entry.atMicros()));
+    }
+
+    public static CommandBatch read(ByteReader in) {
+        long atMicros = in.number();
+        return new CommandBatch(atMicros, in.list(from -> command(from, atMicros)));
+    }
+
+    private static void command(ByteWriter out, Command command, long atMicros) {
+        if (command instanceof Command.Report report) {
+            out.code(REPORT).number(report.order()).text(report.childId());
+            out.code(Codes.CHILD_STATE.of(report.state())).number(report.filled());
+            out.list(report.executions(), (to, execution) -> ChildFormat.execution(to, execution, atMicros));
+            out.number(report.queries()).text(report.reason());
+        } else if (command instanceof Command.Route route) {
+            ChildFormat.intent(out.code(ROUTE).number(route.order()), route.intent(), atMicros);
+        } else if (command instanceof Command.Submit submit) {
+            RequestFormat.key(out.code(SUBMIT), submit.key());
+            RequestFormat.terms(out, submit.terms());
+            checked(out, submit.checked());
+            RequestFormat.arrival(out, submit.arrival());
+            out.flag(submit.keepsTimeline());
+        } else if (command instanceof Command.StopOrder stop) {
+            out.code(STOP_ORDER).number(stop.order()).code(Codes.STOP.of(stop.why()));
+            out.text(stop.by()).optionalText(stop.cancelId());
+        } else if (command instanceof Command.Amend amend) {
+            RequestFormat.amendment(out.code(AMEND).number(amend.order()), amend.amendment());
+            checked(out, amend.checked());
+            out.text(amend.by());
+        } else if (command instanceof Command.EnactAmendment enact) {
+            out.code(ENACT_AMENDMENT).number(enact.order());
+        } else if (command instanceof Command.CancelChild cancel) {
+            out.code(CANCEL_CHILD).number(cancel.order()).text(cancel.childId());
+        } else if (command instanceof Command.Spare spare) {
+            out.code(SPARE).number(spare.order()).text(spare.note());
+        } else if (command instanceof Command.MarkHeld mark) {
+            out.code(MARK_HELD).number(mark.order()).code(Codes.HOLD.of(mark.why()));
+        } else if (command instanceof Command.Evict evict) {
+            out.code(EVICT).number(evict.through());
+        } else if (command instanceof Command.Annotate annotate) {
+            out.code(ANNOTATE).number(annotate.order()).text(annotate.note());
+        } else if (command instanceof Command.MarkUnanswered mark) {
+            out.code(MARK_UNANSWERED).number(mark.order()).flag(mark.unanswered());
+        } else {
+            out.code(OTHER).block(Cbor.encode(command));
+        }
+    }
+
+    private static Command command(ByteReader in, long atMicros) {
+        return switch (in.code()) {
+            case REPORT ->
+                new Command.Report(
+                        in.number(),
+                        in.text(),
+                        Codes.CHILD_STATE.read(in),
+                        in.number(),
+                        in.list(from -> ChildFormat.execution(from, atMicros)),
+                        in.intNumber(),
+                        in.text());
+            case ROUTE -> new Command.Route(in.number(), ChildFormat.intent(in, atMicros));
+            case SUBMIT ->
+                new Command.Submit(
+                        RequestFormat.key(in),
+                        RequestFormat.terms(in),
+                        checked(in),
+                        RequestFormat.arrival(in),
+                        in.flag());
+            case STOP_ORDER -> new Command.StopOrder(in.number(), Codes.STOP.read(in), in.text(), in.optionalText());
+            case AMEND -> new Command.Amend(in.number(), RequestFormat.amendment(in), checked(in), in.text());
+            case ENACT_AMENDMENT -> new Command.EnactAmendment(in.number());
+            case CANCEL_CHILD -> new Command.CancelChild(in.number(), in.text());
+            case SPARE -> new Command.Spare(in.number(), in.text());
+            case MARK_HELD -> new Command.MarkHeld(in.number(), Codes.HOLD.readOptional(in));
+            case EVICT -> new Command.Evict(in.number());
+            case ANNOTATE -> new Command.Annotate(in.number(), in.text());
+            case MARK_UNANSWERED -> new Command.MarkUnanswered(in.number(), in.flag());
+            case OTHER -> Cbor.decode(in.block(), Command.class);
+            default -> throw new FormatException("a command is unknown");
+        };
+    }
+
+    private static void checked(ByteWriter out, Command.Checked checked) {
+        out.number(checked.through())
+                .signed(checked.holding().netYes())
+                .number(checked.holding().throughVersion());
+    }
+
+    private static Command.Checked checked(ByteReader in) {
+        return new Command.Checked(in.number(), new Holding(in.signed(), in.number()));
+    }
+}
