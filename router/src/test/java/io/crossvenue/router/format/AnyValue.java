@@ -48,6 +48,8 @@ public final class AnyValue {
             return number();
         } else if (raw == int.class || raw == Integer.class) {
             return (int) number();
+        } else if (raw == double.class) {
+            return random.nextDouble();
         } else if (raw == boolean.class) {
             return random.nextBoolean();
         } else if (raw == String.class) {

@@ -1,0 +1,70 @@
+package io.crossvenue.router.call;
+
+import io.crossvenue.core.Refusal;
+import io.crossvenue.core.format.ByteReader;
+import io.crossvenue.core.format.ByteWriter;
+import io.crossvenue.core.format.EnumCodes;
+import io.crossvenue.core.format.FormatException;
+import io.crossvenue.core.format.OrderFormat;
+
+/** The binary form of the notices that are frequent or carry orders. */
+final class NoticeFormat {
+    private static final int ONE = 1;
+    private static final int ONE_AT = 2;
+    private static final int MANY = 3;
+    private static final int CHANGES = 4;
+    private static final int CONFIRMED = 5;
+    private static final int DESK_AT = 6;
+    private static final int SHED = 7;
+    private static final int REFUSED = 8;
+
+    private static final EnumCodes<Refusal.Kind> KIND = new EnumCodes<>(
+            Refusal.Kind.class,
+            "INVALID NOT_FOUND CONFLICT NOT_ALLOWED TOO_FAST UNAVAILABLE OUTCOME_UNKNOWN NEVER_ENTERED FORGOTTEN");
+
+    private NoticeFormat() {}
+
+    /** Returns false if the notice has no binary form. */
+    static boolean write(ByteWriter out, Notice notice) {
+        out.number(notice.id());
+        if (notice instanceof Notice.One one) {
+            OrderFormat.write(out.code(ONE), one.order());
+            out.flag(one.changed());
+        } else if (notice instanceof Notice.OneAt at) {
+            out.code(ONE_AT).text(at.orderId()).number(at.version()).flag(at.changed());
+        } else if (notice instanceof Notice.Many many) {
+            out.code(MANY).list(many.orders(), OrderFormat::write);
+        } else if (notice instanceof Notice.Changes changes) {
+            out.code(CHANGES)
+                    .list(changes.orders(), OrderFormat::write)
+                    .number(changes.through())
+                    .flag(changes.more());
+        } else if (notice instanceof Notice.Confirmed confirmed) {
+            CallFormat.desk(out.code(CONFIRMED).number(confirmed.version()), confirmed.desk());
+        } else if (notice instanceof Notice.DeskAt at) {
+            CallFormat.desk(out.code(DESK_AT), at.version());
+        } else if (notice instanceof Notice.Shed) {
+            out.code(SHED);
+        } else if (notice instanceof Notice.Refused refused) {
+            out.code(REFUSED).code(KIND.of(refused.kind())).text(refused.detail());
+        } else {
+            return false;
+        }
+        return true;
+    }
+
+    static Notice read(ByteReader in) {
+        long id = in.number();
+        return switch (in.code()) {
+            case ONE -> new Notice.One(id, OrderFormat.read(in), in.flag());
+            case ONE_AT -> new Notice.OneAt(id, in.text(), in.number(), in.flag());
+            case MANY -> new Notice.Many(id, in.list(OrderFormat::read));
+            case CHANGES -> new Notice.Changes(id, in.list(OrderFormat::read), in.number(), in.flag());
+            case CONFIRMED -> new Notice.Confirmed(id, in.number(), CallFormat.desk(in));
+            case DESK_AT -> new Notice.DeskAt(id, CallFormat.desk(in));
+            case SHED -> new Notice.Shed(id);
+            case REFUSED -> new Notice.Refused(id, KIND.read(in), in.text());
+            default -> throw new FormatException("a notice is unknown");
+        };
+    }
+}
