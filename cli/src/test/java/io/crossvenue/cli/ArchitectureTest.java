@@ -168,6 +168,26 @@ class ArchitectureTest {
     }
 
     @Test
+    void readsCannotReachWhatALeaderHasOnlyProposed() {
+        noClasses()
+                .that()
+                .resideInAPackage(in("router.shard.reads"))
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage(in("core.lead"), in("router.shard.leader"))
+                .check(CODE);
+        noClasses()
+                .that()
+                .resideInAPackage(in("router.shard.reads"))
+                .and()
+                .doNotHaveSimpleName("CommittedLedger")
+                .should()
+                .dependOnClassesThat()
+                .haveSimpleName("Ledger")
+                .check(CODE);
+    }
+
+    @Test
     void noStateIsSharedBetweenSimulatedProcesses() {
         fields().that().areStatic().should().beFinal().check(CODE);
     }

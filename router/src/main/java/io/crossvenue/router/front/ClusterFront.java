@@ -81,7 +81,7 @@ public final class ClusterFront implements Front {
             desk = newer;
             // The listeners end what revoked keys had open, before the shards pass on what they held back.
             List.copyOf(deskListeners).forEach(Runnable::run);
-            shards.forEach(shard -> shard.deskHeard(newer));
+            shards.forEach(shard -> shard.links.deskHeard(newer));
         }
     }
 
@@ -250,7 +250,7 @@ public final class ClusterFront implements Front {
 
     @Override
     public boolean ready() {
-        return desk.revision() > 0 && shards.stream().allMatch(ShardClient::hasCaughtUp);
+        return desk.revision() > 0 && shards.stream().allMatch(shard -> shard.links.hasCaughtUp());
     }
 
     @Override
@@ -260,7 +260,7 @@ public final class ClusterFront implements Front {
 
     @Override
     public boolean anyLeaderInReach() {
-        return shards.stream().anyMatch(ShardClient::hearsLeader);
+        return shards.stream().anyMatch(shard -> shard.links.hearsLeader());
     }
 
     private CompletableFuture<Page> page(

@@ -109,12 +109,11 @@ final class LeaderCalls {
         return null;
     }
 
-    /** No flood of orders or quotes leaves a cancel without room, and none of cancels an operator or a read index. */
+    /** Quotes leave room for orders, orders for cancels, and cancels for operators and read indexes. */
     private static int room(Call call) {
-        if (call instanceof Call.Submit
-                || call instanceof Call.Fence
-                || call instanceof Call.Amend
-                || call instanceof Call.ShowQuote) {
+        if (call instanceof Call.ShowQuote) {
+            return PENDING_MAX / 10;
+        } else if (call instanceof Call.Submit || call instanceof Call.Fence || call instanceof Call.Amend) {
             return PENDING_MAX;
         }
         return (call instanceof Call.Cancel ? 2 : 3) * PENDING_MAX;

@@ -1,7 +1,6 @@
 package io.crossvenue.router.front;
 
 import io.crossvenue.core.Refusal;
-import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.platform.Host;
 import io.crossvenue.platform.Loop;
@@ -17,13 +16,13 @@ import java.util.stream.Stream;
 
 /** One front's way to one shard: calls go to its leader, and reads to the nearest replica that keeps up. */
 final class ShardClient {
+    final ShardLinks links;
     final LeaderCalls calls;
     final ShardReads reads;
 
     private final int shard;
     private final Loop loop;
     private final Membership membership;
-    private final ShardLinks links;
 
     ShardClient(Host host, Loop loop, Membership membership, int shard) {
         this.shard = shard;
@@ -80,21 +79,9 @@ final class ShardClient {
                         "it was saved, and its order could not be read; repeat it: " + refusal.detail())));
     }
 
-    boolean hearsLeader() {
-        return links.hearsLeader();
-    }
-
-    boolean hasCaughtUp() {
-        return links.hasCaughtUp();
-    }
-
     boolean reopening() {
         LinkedReplica leader = links.leader();
         return leader != null && leader.role().reopening();
-    }
-
-    void deskHeard(Desk newer) {
-        links.deskHeard(newer);
     }
 
     Stream<Front.ReplicaView> replicas() {

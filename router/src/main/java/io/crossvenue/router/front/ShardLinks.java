@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * and the source for reads, which is this router's own replica whenever that keeps up.
  */
 final class ShardLinks {
+    /** Added to the rank of a leader on another router, whose thread is better spent on orders. */
+    private static final long OTHERS_LEADER = 1L << 32;
+
     private final Host host;
     private final Loop loop;
     private final int self;
@@ -149,9 +152,11 @@ final class ShardLinks {
         boolean stays = current != null && current.keepsUp();
         LinkedReplica best = current == null ? leader : current;
         long bestRank = Long.MAX_VALUE;
+        // A source that keeps up gives way only to the own replica, or to a follower if it is another router's leader.
+        long rankToMove = !stays ? Long.MAX_VALUE : othersLeader(best) ? OTHERS_LEADER : 1;
         for (LinkedReplica each : replicas) {
             long rank = rank(each);
-            if (each.ready() && rank < bestRank && (!stays || rank == 0)) {
+            if (each.ready() && rank < bestRank && rank < rankToMove) {
                 best = each;
                 bestRank = rank;
             }
@@ -169,8 +174,11 @@ final class ShardLinks {
     private long rank(LinkedReplica replica) {
         int router = replica.link.router();
         long spread = router == self ? 0 : 1 + Math.floorMod(router + self, replicas.size());
-        boolean othersLeader = router != self && replica.equals(leader);
-        return spread + (othersLeader ? 1L << 32 : 0) + (replica.onProbation() ? 1L << 33 : 0);
+        return spread + (othersLeader(replica) ? OTHERS_LEADER : 0) + (replica.onProbation() ? 2 * OTHERS_LEADER : 0);
+    }
+
+    private boolean othersLeader(@Nullable LinkedReplica replica) {
+        return replica != null && replica.equals(leader) && replica.link.router() != self;
     }
 
     /** Lag is counted in checks, so that a pause of this process is not held against a replica. */
