@@ -24,7 +24,12 @@ public interface Loop extends Executor {
      * Calls the step until it returns false, within the {@link TimeBudget} that all such jobs of this loop share. The first
      * steps may run before this returns. Keep a step to some tens of microseconds, such as one order or one page.
      */
-    void inSlices(BooleanSupplier step);
+    default void inSlices(BooleanSupplier step) {
+        inSlices(step.getClass(), step);
+    }
+
+    /** The same for a step that wraps another. The kind is that one's class, and so tells where in the code it was made. */
+    void inSlices(Class<?> kind, BooleanSupplier step);
 
     /**
      * Asks that a turn which has had work be followed by the next no sooner than this after its start, so that more input

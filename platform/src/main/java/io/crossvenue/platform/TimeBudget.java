@@ -2,11 +2,14 @@ package io.crossvenue.platform;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 
 /**
  * The share of one loop's time that its large jobs get between them. A small job runs at once. When the share is used
- * up, the loop sees to its sockets and timers, and then the jobs take their steps in turn, so none holds up another.
+ * up, the loop sees to its sockets and timers, and then the jobs take their steps in turn. Each kind of job has one
+ * turn, so a job for each of thousands of contracts cannot starve the one for expiries or the one for streams.
  * Netty bounds nothing of this: it looks at its clock only after every 64 tasks.
  */
 public final class TimeBudget {
@@ -16,7 +19,10 @@ public final class TimeBudget {
     static final int STEPS_MAX = 250;
 
     private final Loop loop;
-    private final Deque<BooleanSupplier> jobs = new ArrayDeque<>();
+    private final Map<Class<?>, Deque<BooleanSupplier>> jobsByKind = new HashMap<>();
+    /** The kinds that have jobs. */
+    private final Deque<Deque<BooleanSupplier>> turns = new ArrayDeque<>();
+
     private long periodBeganNs;
     private long spentNs;
     private int steps;
@@ -27,7 +33,11 @@ public final class TimeBudget {
     }
 
     /** See {@link Loop#inSlices}. */
-    public void run(BooleanSupplier step) {
+    public void run(Class<?> kind, BooleanSupplier step) {
+        Deque<BooleanSupplier> jobs = jobsByKind.computeIfAbsent(kind, unused -> new ArrayDeque<>());
+        if (jobs.isEmpty()) {
+            turns.add(jobs);
+        }
         jobs.add(step);
         if (!busy) {
             work();
@@ -42,20 +52,30 @@ public final class TimeBudget {
             spentNs = 0;
             steps = 0;
         }
-        while (!jobs.isEmpty() && steps < STEPS_MAX && spentNs < SHARE_NS) {
-            BooleanSupplier job = jobs.remove();
-            if (job.getAsBoolean()) {
-                jobs.add(job);
-            }
+        while (!turns.isEmpty() && steps < STEPS_MAX && spentNs < SHARE_NS) {
+            step(turns.remove());
             long beforeNs = nowNs;
             nowNs = loop.nowNs();
             spentNs += nowNs - beforeNs;
             steps++;
         }
-        busy = !jobs.isEmpty() || spentNs >= SHARE_NS;
+        busy = !turns.isEmpty() || spentNs >= SHARE_NS;
         if (busy) {
             // A timer, unlike a task, lets the loop read its sockets first.
             loop.schedule(Math.max(0, periodBeganNs + PERIOD_NS - nowNs), this::nextPeriod);
+        }
+    }
+
+    /** The job stays in its queue meanwhile, so that a job of the same kind which it starts adds no second turn. */
+    private void step(Deque<BooleanSupplier> jobs) {
+        BooleanSupplier job = jobs.getFirst();
+        boolean more = job.getAsBoolean();
+        jobs.removeFirst();
+        if (more) {
+            jobs.add(job);
+        }
+        if (!jobs.isEmpty()) {
+            turns.add(jobs);
         }
     }
 

@@ -46,6 +46,19 @@ class TimeBudgetTest implements Loop {
     }
 
     @Test
+    void thousandsOfJobsOfOneKindLeaveAnotherKindHalfTheSteps() {
+        for (int contract = 0; contract < 3_000; contract++) {
+            inSlices(job("walk", 100, 0));
+        }
+        inSlices(() -> steps.add("stream"));
+        steps.clear();
+
+        timers.remove().run();
+
+        assertThat(steps).filteredOn("stream"::equals).hasSize(TimeBudget.STEPS_MAX / 2);
+    }
+
+    @Test
     void stepsThatTakeNoTimeAreCounted() {
         inSlices(job("a", 3 * TimeBudget.STEPS_MAX, 0));
         assertThat(steps).hasSize(TimeBudget.STEPS_MAX);
@@ -91,7 +104,7 @@ class TimeBudgetTest implements Loop {
     }
 
     @Override
-    public void inSlices(BooleanSupplier step) {
-        budget.run(step);
+    public void inSlices(Class<?> kind, BooleanSupplier step) {
+        budget.run(kind, step);
     }
 }

@@ -70,8 +70,8 @@ final class VirtualLoop implements Loop {
     }
 
     @Override
-    public void inSlices(BooleanSupplier step) {
-        budget.run(step);
+    public void inSlices(Class<?> kind, BooleanSupplier step) {
+        budget.run(kind, step);
     }
 
     @Override

@@ -99,7 +99,7 @@ class StreamOutboxTest implements StreamOutbox.Socket {
         }
 
         @Override
-        public void inSlices(BooleanSupplier step) {
+        public void inSlices(Class<?> kind, BooleanSupplier step) {
             throw new AssertionError("an outbox paces itself");
         }
 

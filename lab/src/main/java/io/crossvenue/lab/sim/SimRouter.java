@@ -124,6 +124,7 @@ final class SimRouter {
             if (othersLead.getNow(false) || world.nowNs() >= deadlineNs) {
                 stopping.host.kill();
             } else {
+                stopping.router.handOver();
                 endOnceOthersLead(stopping, deadlineNs);
             }
         });

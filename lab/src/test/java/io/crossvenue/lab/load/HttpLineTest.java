@@ -109,8 +109,8 @@ class HttpLineTest implements TraderLine.Listener {
     /** A loop whose timers fall due only when the test runs them. */
     private record HeldTimers(Loop real, BlockingQueue<Runnable> timers) implements Loop {
         @Override
-        public void inSlices(BooleanSupplier step) {
-            real.inSlices(step);
+        public void inSlices(Class<?> kind, BooleanSupplier step) {
+            real.inSlices(kind, step);
         }
 
         @Override

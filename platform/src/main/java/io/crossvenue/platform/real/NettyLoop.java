@@ -67,8 +67,8 @@ final class NettyLoop implements Loop {
     }
 
     @Override
-    public void inSlices(BooleanSupplier step) {
-        budget.run(step);
+    public void inSlices(Class<?> kind, BooleanSupplier step) {
+        budget.run(kind, step);
     }
 
     @Override

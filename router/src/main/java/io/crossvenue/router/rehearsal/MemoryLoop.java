@@ -77,8 +77,8 @@ final class MemoryLoop implements Loop {
     }
 
     @Override
-    public void inSlices(BooleanSupplier step) {
-        budget.run(step);
+    public void inSlices(Class<?> kind, BooleanSupplier step) {
+        budget.run(kind, step);
     }
 
     @Override

@@ -138,9 +138,9 @@ public final class RouterProcess implements AutoCloseable {
     /** If no other router takes over within a second, the rest elect a leader as after a crash. */
     private static void handOver(Router router) {
         LOG.info("Stopping, after handing over any shard that this router leads");
-        router.handOver();
         long deadlineNs = System.nanoTime() + SECOND_NS;
         while (System.nanoTime() - deadlineNs < 0 && !othersLead(router)) {
+            router.handOver(); // Again each time: a moment ago no follower may have been caught up.
             LockSupport.parkNanos(HANDOVER_POLL_NS);
         }
     }

@@ -226,7 +226,7 @@ public final class LeaderTerm implements Leader.Listener, Time {
 
     @Override
     public void inSlices(BooleanSupplier step) {
-        loop.inSlices(() -> !over && step.getAsBoolean());
+        loop.inSlices(step.getClass(), () -> !over && step.getAsBoolean());
     }
 
     private void flush() {
