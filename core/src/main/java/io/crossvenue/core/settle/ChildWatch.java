@@ -9,7 +9,7 @@ import io.crossvenue.core.venue.VenueOrder;
 import org.jspecify.annotations.Nullable;
 
 /** What one leader knows of one unsettled child, beyond what the ledger holds. */
-final class ChildWatch {
+final class ChildWatch extends WatchList.Link {
     static final long NEVER = Long.MIN_VALUE;
 
     final long order;
@@ -23,6 +23,7 @@ final class ChildWatch {
     @Nullable
     VenueConnection boundTo;
 
+    long filled;
     boolean acknowledged;
     boolean ended;
     boolean cancelWanted;
@@ -33,6 +34,9 @@ final class ChildWatch {
 
     /** Its query waits for a connection or for its turn, so the time until the next one starts only when it has left. */
     boolean asleep;
+
+    /** The {@link MessageScheduler} counts it among the children that have yet to be written. */
+    boolean unwritten;
 
     long proposedNs;
     long writtenNs = NEVER;
@@ -47,7 +51,9 @@ final class ChildWatch {
     long lastQueryId;
     long lastQueryNs;
     int asked;
-    Time.Alarm alarm = Time.Alarm.NONE;
+
+    /** For its next query. A quiet child has none, even if it is waiting. */
+    Time.@Nullable Alarm alarm;
 
     ChildWatch(Order order, Child child, long nowNs) {
         this.order = order.number();
@@ -60,6 +66,7 @@ final class ChildWatch {
     }
 
     void follow(Child child) {
+        filled = child.filled();
         acknowledged = child.state() != ChildState.PENDING;
         ended = child.state().ended();
     }
@@ -67,6 +74,13 @@ final class ChildWatch {
     /** Resting, as far as we know, with nothing outstanding. */
     boolean quiet() {
         return acknowledged && !ended && !venueOrder.immediate() && !cancelWanted && !doubted;
+    }
+
+    void cancelAlarm() {
+        if (alarm != null) {
+            alarm.cancel();
+            alarm = null;
+        }
     }
 
     long waitedNs(long nowNs) {

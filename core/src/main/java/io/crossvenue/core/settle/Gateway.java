@@ -144,6 +144,11 @@ public final class Gateway {
         return poller.watched();
     }
 
+    /** In this term. */
+    public long childrenSent() {
+        return poller.childrenWritten();
+    }
+
     /** How long a child has waited for an answer; negative if it is not waiting. */
     public long waitedNs(String childId) {
         ChildWatch watch = poller.watch(childId);
@@ -251,7 +256,7 @@ public final class Gateway {
     public void cancel(String childId) {
         ChildWatch watch = poller.watch(childId);
         if (watch != null && !watch.cancelWanted && !watch.ended) {
-            watch.cancelWanted = true;
+            poller.cancelWanted(watch);
             // A child that has not been written never will be.
             if (watch.boundTo == null) {
                 listener.logCancel(watch.order, venue.name(), childId, () -> poller.cancel(watch));
@@ -272,9 +277,9 @@ public final class Gateway {
     /** The venue has answered a logon. */
     public void connected(VenueConnection connection, long venueMicros) {
         clock(venueMicros);
-        poller.connected(connection);
+        boolean listWanted = poller.connected(connection, venueMicros);
         strays.connected();
-        massStatus.connected(venueMicros);
+        massStatus.connected(venueMicros, listWanted);
     }
 
     public void disconnected() {
@@ -375,7 +380,7 @@ public final class Gateway {
         if (reply.about() != About.QUERY) {
             listener.count(reply.about() == About.CANCEL ? RoutingEvent.CANCEL_REFUSED : RoutingEvent.OUTCOME_VAGUE);
             if (watch != null && watch.asked == 0 && reply.trouble() == Trouble.NONE) {
-                poller.askNow(watch);
+                poller.askAboutNow(watch);
             }
         }
     }

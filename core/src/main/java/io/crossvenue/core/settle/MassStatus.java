@@ -9,21 +9,32 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a venue's list of this session's children, a page at a time and within the message limits. It asks for a page
- * until it comes, and begins the list again on a new connection. It concludes nothing.
+ * until it comes, and begins the list again on a new connection. It concludes nothing. The {@link StatusPoller} sees every
+ * page, and after a logon may have a list of its own read first.
  */
 public final class MassStatus {
     private static final long ASK_AGAIN_NS = 50 * Time.MILLIS;
     private static final int DOUBLINGS_MAX = 4;
 
+    /** Reading a page takes the thread that trading needs. */
+    private static final long BETWEEN_LOGON_PAGES_NS = 5 * Time.MILLIS;
+
     private final Time time;
     private final StatusPoller poller;
     private @Nullable Reader reader;
+
+    /** Goes ahead of the reader's list, unless that is urgent, and so will serve as well. */
+    private @Nullable Reader afterLogon;
 
     /** Of the page that is awaited; empty if none is. */
     private String requestId = "";
 
     private Time.Alarm alarm = Time.Alarm.NONE;
     private long requests;
+
+    /** How many lists have been begun. */
+    private long turns;
+
     private long firstLogonMicros = Long.MAX_VALUE;
     private long sinceMicros;
     private long asOfMicros;
@@ -60,47 +71,61 @@ public final class MassStatus {
         this.poller = poller;
     }
 
-    /** Starts now, or at the next logon. It replaces a list that is being read. */
+    /** Starts now, or at the next logon. It replaces the last reader. */
     public void read(Reader next) {
         reader = next;
-        begin();
+        if (afterLogon == null || next.urgent()) {
+            afterLogon = null;
+            begin();
+        }
     }
 
-    void connected(long venueMicros) {
+    void connected(long venueMicros, boolean listWanted) {
+        afterLogon = listWanted && (reader == null || !reader.urgent()) ? new OpenChildren() : null;
         firstLogonMicros = Math.min(firstLogonMicros, venueMicros);
         begin();
     }
 
     void received(StatusPage page) {
-        Reader reading = reader;
+        Reader reading = current();
         if (reading == null || !page.requestId().equals(requestId)) {
             return;
         }
         stopAsking();
         asOfMicros = Math.min(asOfMicros, page.asOfMicros());
-        long turn = requests;
+        poller.listed(page);
+        long turn = turns;
         reading.page(page.children(), () -> {
-            if (turn != requests || poller.session() == null) {
+            if (turn != turns || poller.session() == null) {
                 return;
             }
             if (page.nextCursor() != 0 && !reading.enough()) {
                 request(reading, page.nextCursor());
             } else {
-                reader = null;
+                poller.resting.listEnded();
+                if (afterLogon == null) {
+                    reader = null;
+                }
                 reading.ended(asOfMicros, asOfMicros >= firstLogonMicros);
             }
         });
     }
 
+    private @Nullable Reader current() {
+        return afterLogon == null ? reader : afterLogon;
+    }
+
     private void begin() {
         stopAsking();
+        turns++;
+        Reader reading = current();
         VenueConnection session = poller.session();
-        if (reader != null && session != null && !session.guarantees().listsOrders()) {
-            reader.unavailable(poller.timing.venueMicros(time.nowNs()));
-        } else if (reader != null && session != null) {
-            sinceMicros = reader.sinceMicros(poller.timing.venueMicros(time.nowNs()));
+        if (reading != null && session != null && !session.guarantees().listsOrders()) {
+            reading.unavailable(poller.timing.venueMicros(time.nowNs()));
+        } else if (reading != null && session != null) {
+            sinceMicros = reading.sinceMicros(poller.timing.venueMicros(time.nowNs()));
             asOfMicros = Long.MAX_VALUE;
-            request(reader, 0);
+            request(reading, 0);
         }
     }
 
@@ -124,5 +149,39 @@ public final class MassStatus {
         requestId = "";
         alarm.cancel();
         poller.scheduler.forgetPage();
+    }
+
+    /** Asks for the children that are open now. */
+    private final class OpenChildren implements Reader {
+        @Override
+        public long sinceMicros(long venueMicros) {
+            return venueMicros;
+        }
+
+        @Override
+        public boolean urgent() {
+            return false;
+        }
+
+        @Override
+        public void page(List<ListedChild> children, Runnable next) {
+            time.after(BETWEEN_LOGON_PAGES_NS, next);
+        }
+
+        @Override
+        public boolean enough() {
+            return poller.resting.allConfirmed();
+        }
+
+        @Override
+        public void unavailable(long venueMicros) {
+            ended(venueMicros, true);
+        }
+
+        @Override
+        public void ended(long asOfMicros, boolean current) {
+            afterLogon = null;
+            begin();
+        }
     }
 }

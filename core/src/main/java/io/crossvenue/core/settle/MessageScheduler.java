@@ -37,6 +37,9 @@ final class MessageScheduler {
     /** Of cancels, and of queries. More could overrun our send buffer, or with their answers the venue's. */
     private static final int UNANSWERED_MAX = 2_000;
 
+    /** Of a turn, and of the unanswered queries. The rest is kept for cancels and urgent queries. */
+    private static final int SWEEPS_MAX = 250;
+
     /** Children that wait for a slow commit are all written at once when it comes. */
     private static final int UNWRITTEN_MAX = 4_000;
 
@@ -45,11 +48,6 @@ final class MessageScheduler {
     private final TokenBucket trickle;
     private final Consumer<ChildWatch> sendCancel;
     private final Consumer<ChildWatch> sendQuery;
-    private final Set<ChildWatch> unwritten = new HashSet<>();
-
-    /** If a cancel's answer is lost, the query that follows frees its place. */
-    private final Set<ChildWatch> cancelsUnanswered = new HashSet<>();
-
     private final Set<ChildWatch> cancels = new LinkedHashSet<>();
     private final Set<ChildWatch> urgent = new LinkedHashSet<>();
     private final Set<ChildWatch> sweeps = new LinkedHashSet<>();
@@ -59,6 +57,11 @@ final class MessageScheduler {
 
     /** Queries that no watch waits for, by their subject. They take turns with the urgent ones, so that neither starves. */
     private final Map<Object, Runnable> asides = new LinkedHashMap<>();
+
+    private int unwritten;
+
+    /** If a cancel's answer is lost, the query that follows frees its place. */
+    private final Set<ChildWatch> cancelsUnanswered = new HashSet<>();
 
     private boolean asidesTurn = true;
     private @Nullable Runnable page;
@@ -94,7 +97,7 @@ final class MessageScheduler {
     /** Any child may need queries, so none is sent while those already waiting would take over a second to ask. */
     boolean roomForChild() {
         return cancels.isEmpty()
-                && unwritten.size() < UNWRITTEN_MAX
+                && unwritten < UNWRITTEN_MAX
                 && urgent.size() <= queries.perSec()
                 && messages.has(KEPT_FROM_CHILDREN, time.nowNs());
     }
@@ -111,11 +114,13 @@ final class MessageScheduler {
 
     void childProposed(ChildWatch watch) {
         messages.take();
-        unwritten.add(watch);
+        watch.unwritten = true;
+        unwritten++;
     }
 
     void childWritten(ChildWatch watch) {
-        unwritten.remove(watch);
+        unwritten -= watch.unwritten ? 1 : 0;
+        watch.unwritten = false;
     }
 
     void cancel(ChildWatch watch) {
@@ -167,7 +172,7 @@ final class MessageScheduler {
     }
 
     void forget(ChildWatch watch) {
-        unwritten.remove(watch);
+        childWritten(watch);
         cancels.remove(watch);
         cancelsUnanswered.remove(watch);
         urgent.remove(watch);
@@ -209,8 +214,12 @@ final class MessageScheduler {
             asidesTurn = false;
             first(asides.values()).run();
         }
-        drain(urgent, 0, now);
-        drain(sweeps, KEPT_FROM_SWEEPS, now);
+        while (!urgent.isEmpty() && takeQuery(0, now)) {
+            askFirst(urgent);
+        }
+        while (!sweeps.isEmpty() && takeQuery(KEPT_FROM_SWEEPS, now)) {
+            askFirst(sweeps);
+        }
         boolean idle = cancels.isEmpty()
                 && strayCancels.isEmpty()
                 && page == null
@@ -226,11 +235,9 @@ final class MessageScheduler {
         }
     }
 
-    private void drain(Set<ChildWatch> waiting, double kept, long now) {
-        while (!waiting.isEmpty() && takeQuery(kept, now)) {
-            asidesTurn = true;
-            sendQuery.accept(first(waiting));
-        }
+    private void askFirst(Set<ChildWatch> waiting) {
+        asidesTurn = true;
+        sendQuery.accept(first(waiting));
     }
 
     /** Spends a query, if one is left that nothing more urgent could need. */
@@ -239,8 +246,9 @@ final class MessageScheduler {
     }
 
     private boolean takeQuery(double kept, long now) {
-        boolean behind =
-                health.silent() || health.queriesUnread() > Math.min(UNREAD_SEC * queries.perSec(), UNANSWERED_MAX);
+        boolean sweep = kept > 0;
+        double unreadMax = Math.min(UNREAD_SEC * queries.perSec(), sweep ? SWEEPS_MAX : UNANSWERED_MAX);
+        boolean behind = health.silent() || health.queriesUnread() > unreadMax;
         boolean room = roomForMessage(kept, now) && queries.has(kept, now) && (!behind || trickle.has(0, now));
         if (room) {
             if (behind) {
@@ -257,7 +265,7 @@ final class MessageScheduler {
             turnStartNs = now;
             sentInTurn = 0;
         }
-        return sentInTurn < PER_TURN && messages.has(kept, now);
+        return sentInTurn < (kept > 0 ? SWEEPS_MAX : PER_TURN) && messages.has(kept, now);
     }
 
     private void takeMessage() {

@@ -2,7 +2,7 @@ package io.crossvenue.core.settle;
 
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.Order;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.Map;
 
 /**
@@ -10,13 +10,19 @@ import java.util.Map;
  * The {@link Gateway} of the term that the standby wins takes them all in one step.
  */
 public final class QuietChildren {
-    final Map<String, ChildWatch> watches = new LinkedHashMap<>();
+    final Map<String, ChildWatch> watches = new HashMap<>();
+    final WatchList inOrder = new WatchList();
 
     public void add(Order order, Child child, long nowNs) {
-        watches.put(child.id(), new ChildWatch(order, child, nowNs));
+        ChildWatch watch = new ChildWatch(order, child, nowNs);
+        watches.put(child.id(), watch);
+        inOrder.add(watch);
     }
 
     public void remove(String childId) {
-        watches.remove(childId);
+        ChildWatch watch = watches.remove(childId);
+        if (watch != null) {
+            watch.unlink();
+        }
     }
 }

@@ -8,10 +8,11 @@ import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.venue.Guarantees;
+import io.crossvenue.core.venue.ListedChild;
+import io.crossvenue.core.venue.StatusPage;
 import io.crossvenue.core.venue.VenueConnection;
 import io.crossvenue.core.venue.VenueOrder;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -26,9 +27,6 @@ import org.jspecify.annotations.Nullable;
  * nothing here concludes anything from an answer or from the lack of one.
  */
 final class StatusPoller {
-    private static final long SWEEP_EVERY_NS = 200 * Time.MILLIS;
-    private static final long SWEEP_AGE_NS = 2_000 * Time.MILLIS;
-    private static final int SWEPT_PER_TURN = 500;
     private static final long DOUBT_AGE_NS = 500 * Time.MILLIS;
 
     /** How seldom the order of a stuck child is looked at while its query cannot leave. */
@@ -38,22 +36,26 @@ final class StatusPoller {
     final VenueHealth health;
     final ChildOutcomes outcomes;
     final MessageScheduler scheduler;
+    final RestingChildren resting;
 
     private final Time time;
     private final QueryTiming queryTiming;
     private final QueryPace pace;
     private final Gateway.Listener listener;
 
-    /** Least recently heard of first. */
-    private Map<String, ChildWatch> watches = new LinkedHashMap<>();
+    private Map<String, ChildWatch> watches = new HashMap<>();
+
+    /** Those of the watches that are not quiet. The others are {@link #resting}. */
+    private final WatchList active = new WatchList();
 
     /** Those of the watches that need an answer. */
     private final Set<ChildWatch> waiting = new LinkedHashSet<>();
 
     private @Nullable VenueConnection session;
     private long nextQueryId;
-    private boolean sweeping;
-    private Time.Alarm logonOverdue = Time.Alarm.NONE;
+    private long childrenWritten;
+    private long logonNs;
+    private long logonMicros;
 
     StatusPoller(
             VenueTerms venue,
@@ -70,6 +72,7 @@ final class StatusPoller {
         health = new VenueHealth(time, timing);
         outcomes = new ChildOutcomes(time, timing);
         scheduler = new MessageScheduler(time, venue, shards, health, this::sendCancel, this::sendQuery);
+        resting = new RestingChildren(time, this::askInTurn, this::stuckSince);
         // An answer to an earlier leader's query can then never pass for an answer to ours.
         nextQueryId = (term << 36) + 1;
     }
@@ -98,14 +101,20 @@ final class StatusPoller {
         return watches.size();
     }
 
+    long childrenWritten() {
+        return childrenWritten;
+    }
+
     /** Nothing is said of the child until it has been {@link #written}. */
     void proposed(ChildWatch watch) {
         watches.put(watch.venueOrder.childId(), watch);
+        active.add(watch);
         scheduler.childProposed(watch);
     }
 
     void written(ChildWatch watch) {
         watch.writtenNs = time.nowNs();
+        childrenWritten++;
         scheduler.childWritten(watch);
         health.sent();
         outcomes.written(watch);
@@ -115,29 +124,30 @@ final class StatusPoller {
     }
 
     void inherited(ChildWatch watch) {
-        if (watches.putIfAbsent(watch.venueOrder.childId(), watch) == null) {
+        if (watches.putIfAbsent(watch.venueOrder.childId(), watch) != null) {
+            return;
+        }
+        if (session == null && watch.quiet()) {
+            startWaiting(watch, time.nowNs());
+            WatchList one = new WatchList();
+            one.add(watch);
+            resting.inherited(one);
+        } else {
+            watch.doubted = watch.quiet();
+            active.add(watch);
             await(watch, Gateway.STUCK_NS);
         }
     }
 
-    /** They count as waiting only if the logon fails, which saves a timer for each. */
     void inherited(QuietChildren quiet) {
-        Invariant.check(watches.isEmpty(), "a standby's children would replace others");
+        Invariant.check(watches.isEmpty() && session == null, "a standby's children come too late");
         watches = quiet.watches;
-        long sinceNs = time.nowNs();
-        logonOverdue = time.after(Gateway.STUCK_NS, () -> {
-            Iterator<ChildWatch> all = List.copyOf(watches.values()).iterator();
-            time.inSlices(() -> session == null && all.hasNext() && stuckSince(all.next(), sinceNs));
-        });
+        resting.inherited(quiet.inOrder);
     }
 
-    private boolean stuckSince(ChildWatch watch, long sinceNs) {
-        if (watch.waitingSinceNs == ChildWatch.NEVER && watch.equals(watches.get(watch.venueOrder.childId()))) {
-            watch.waitingSinceNs = sinceNs;
-            waiting.add(watch);
-            askNow(watch);
-        }
-        return true;
+    private void stuckSince(ChildWatch watch, long sinceNs) {
+        startWaiting(watch, sinceNs);
+        listener.waitChanged(watch.order);
     }
 
     /** The venue has told of the child, which the ledger now holds like this. */
@@ -152,14 +162,41 @@ final class StatusPoller {
         if (child.settled()) {
             forget(child.id());
         } else if (watch.quiet()) {
-            stopWaiting(watch);
+            confirm(watch);
         } else if (watch.cancelCommitted && !watch.ended && (answer || justArrived)) {
             cancelAgain(watch, justArrived && finality != Finality.ORDERED);
-        } else if (watch.waitingSinceNs == ChildWatch.NEVER) {
+        } else if (watch.alarm == null) {
+            active.add(watch);
             await(watch, overdueNs());
         } else if (watch.ended) {
             listener.count(RoutingEvent.END_BEFORE_FILLS);
         }
+    }
+
+    /**
+     * Any list brings a query for each quiet child that has moved on. After a logon it spares one for each that it shows
+     * as the ledger has it. A page from before the logon could hide a fill that was reported on the old connection.
+     */
+    void listed(StatusPage page) {
+        resting.listGoesOn();
+        for (ListedChild listed : page.children()) {
+            ChildWatch watch = watches.get(listed.childId());
+            if (watch == null || !watch.quiet()) {
+                continue;
+            }
+            if (!listed.open() || listed.filled() > watch.filled) {
+                listener.count(RoutingEvent.CHANGE_FOUND_BY_LIST);
+                askInTurn(watch);
+            } else if (watch.heardNs <= logonNs && listed.filled() == watch.filled && page.asOfMicros() >= logonMicros) {
+                confirm(watch);
+            }
+        }
+    }
+
+    /** Its cancel is about to be logged. */
+    void cancelWanted(ChildWatch watch) {
+        watch.cancelWanted = true;
+        active.add(watch);
     }
 
     /** The child's cancel has committed. */
@@ -170,8 +207,8 @@ final class StatusPoller {
         }
         if (session != null) {
             scheduler.cancel(watch);
-        } else if (watch.waitingSinceNs == ChildWatch.NEVER) {
-            await(watch, Gateway.STUCK_NS); // A standby's child, before the first logon, which sends the cancel.
+        } else if (watch.alarm == null) {
+            await(watch, Gateway.STUCK_NS); // The logon sends the cancel.
         }
     }
 
@@ -187,6 +224,7 @@ final class StatusPoller {
         if (watch != null && watch.quiet() && time.nowNs() - watch.heardNs > DOUBT_AGE_NS) {
             listener.count(RoutingEvent.FILL_SUSPECTED_FROM_FEED);
             watch.doubted = true;
+            active.add(watch);
             await(watch, overdueNs());
         }
     }
@@ -195,7 +233,8 @@ final class StatusPoller {
         ChildWatch watch = watches.remove(childId);
         if (watch != null) {
             waiting.remove(watch);
-            watch.alarm.cancel();
+            watch.unlink();
+            watch.cancelAlarm();
             scheduler.forget(watch);
         }
         if (watches.isEmpty()) {
@@ -203,48 +242,45 @@ final class StatusPoller {
         }
     }
 
-    /** Reports may have been missed, so every child is asked about. */
-    void connected(VenueConnection connection) {
+    /** Reports may have been missed, so every child is in question. Returns whether the quiet ones wait for a list. */
+    boolean connected(VenueConnection connection, long venueMicros) {
         session = connection;
-        logonOverdue.cancel();
+        logonNs = time.nowNs();
+        logonMicros = venueMicros;
         health.connected();
-        List<ChildWatch> written =
-                watches.values().stream().filter(watch -> watch.boundTo == null).toList();
+        List<ChildWatch> written = written();
         written.stream().filter(watch -> watch.cancelCommitted && !watch.ended).forEach(scheduler::cancel);
-        written.stream().filter(watch -> !watch.quiet()).forEach(this::askNow);
-        sweepFrom(written.stream().filter(ChildWatch::quiet).toList().iterator(), connection);
-    }
-
-    /** In slices, because a standing book can have a great many. */
-    private void sweepFrom(Iterator<ChildWatch> quiet, VenueConnection connection) {
-        for (int swept = 0; swept < SWEPT_PER_TURN && quiet.hasNext(); swept++) {
-            ChildWatch watch = quiet.next();
-            if (watch.quiet() && watch.equals(watches.get(watch.venueOrder.childId()))) {
-                stopWaiting(watch);
-                scheduler.sweep(watch);
-            }
-        }
-        if (quiet.hasNext()) {
-            time.after(0, () -> {
-                if (connection.equals(session)) {
-                    sweepFrom(quiet, connection);
-                }
-            });
-        }
+        written.forEach(this::askNow);
+        return resting.connected(connection.guarantees().listsOrders());
     }
 
     void disconnected() {
         session = null;
         health.disconnected();
         scheduler.clear();
-        for (ChildWatch watch : watches.values()) {
-            if (watch.boundTo == null && watch.waitingSinceNs == ChildWatch.NEVER) {
+        resting.disconnected();
+        for (ChildWatch watch : written()) {
+            if (watch.alarm == null) {
                 await(watch, Gateway.STUCK_NS);
             }
         }
     }
 
-    void askNow(ChildWatch watch) {
+    /** The active children that the venue may have. */
+    private List<ChildWatch> written() {
+        List<ChildWatch> all = active.copy(Integer.MAX_VALUE);
+        all.removeIf(watch -> watch.boundTo != null);
+        return all;
+    }
+
+    /** A vague reply about a quiet child puts it in doubt. */
+    void askAboutNow(ChildWatch watch) {
+        watch.doubted |= watch.quiet();
+        active.add(watch);
+        askNow(watch);
+    }
+
+    private void askNow(ChildWatch watch) {
         watch.asleep = false;
         if (session != null) {
             scheduler.ask(watch);
@@ -292,7 +328,7 @@ final class StatusPoller {
         watch.cancelSentNs = time.nowNs();
         health.sent();
         Objects.requireNonNull(session).cancel(watch.venueOrder);
-        if (watch.waitingSinceNs == ChildWatch.NEVER) {
+        if (watch.alarm == null) {
             await(watch, overdueNs());
         }
     }
@@ -308,8 +344,9 @@ final class StatusPoller {
         }
         health.sent();
         Objects.requireNonNull(session).query(watch.venueOrder, watch.lastQueryId, watch.fills.ask(watch.lastQueryId));
-        if (watch.waitingSinceNs == ChildWatch.NEVER) {
+        if (watch.alarm == null) {
             watch.doubted = true;
+            active.add(watch);
             await(watch, queryTiming.firstAskNs(timing, QueryTiming.NO_HURRY));
         } else if (watch.asleep) {
             await(watch, queryTiming.askAgainNs(timing, watch.asked));
@@ -324,39 +361,40 @@ final class StatusPoller {
 
     /** Notes that the child needs an answer, and asks for one after the delay. */
     private void await(ChildWatch watch, long delayNs) {
-        long now = time.nowNs();
         if (watch.waitingSinceNs == ChildWatch.NEVER) {
-            watch.waitingSinceNs = now;
-            waiting.add(watch);
+            startWaiting(watch, time.nowNs());
         }
-        watch.alarm.cancel();
+        watch.cancelAlarm();
         watch.alarm = time.after(delayNs, () -> askNow(watch));
+    }
+
+    private void startWaiting(ChildWatch watch, long sinceNs) {
+        if (waiting.add(watch)) {
+            watch.waitingSinceNs = sinceNs;
+        }
     }
 
     private void stopWaiting(ChildWatch watch) {
         if (watch.waitingSinceNs != ChildWatch.NEVER) {
+            watch.waitingSinceNs = ChildWatch.NEVER;
+            waiting.remove(watch);
             listener.waitChanged(watch.order);
-        }
-        watch.waitingSinceNs = ChildWatch.NEVER;
-        watch.asked = 0;
-        forget(watch.venueOrder.childId());
-        watches.put(watch.venueOrder.childId(), watch);
-        if (!sweeping) {
-            sweeping = true;
-            time.after(SWEEP_EVERY_NS, this::sweep);
         }
     }
 
-    /** A resting child's fill can be lost with no sign of it, so each is asked about in turn. */
-    private void sweep() {
-        watches.values().stream()
-                .filter(ChildWatch::quiet)
-                .findFirst()
-                .filter(watch -> session != null && time.nowNs() - watch.heardNs > SWEEP_AGE_NS)
-                .ifPresent(scheduler::sweep);
-        sweeping = !watches.isEmpty();
-        if (sweeping) {
-            time.after(SWEEP_EVERY_NS, this::sweep);
-        }
+    /** The child rests just as the ledger says. */
+    private void confirm(ChildWatch watch) {
+        stopWaiting(watch);
+        watch.heardNs = time.nowNs();
+        watch.asked = 0;
+        watch.cancelAlarm();
+        scheduler.forget(watch);
+        resting.confirmed(watch);
+    }
+
+    /** With a message that nothing more urgent needs. */
+    private void askInTurn(ChildWatch watch) {
+        stopWaiting(watch);
+        scheduler.sweep(watch);
     }
 }

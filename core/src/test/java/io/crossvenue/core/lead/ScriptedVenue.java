@@ -5,6 +5,8 @@ import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.Restatement;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.venue.Guarantees;
+import io.crossvenue.core.venue.ListedChild;
+import io.crossvenue.core.venue.StatusPage;
 import io.crossvenue.core.venue.VenueConnection;
 import io.crossvenue.core.venue.VenueOrder;
 import io.crossvenue.core.venue.VenueReport;
@@ -22,10 +24,12 @@ final class ScriptedVenue {
     final List<VenueOrder> orders = new ArrayList<>();
     final List<VenueOrder> cancels = new ArrayList<>();
     final List<Long> queries = new ArrayList<>();
+    final List<String> queried = new ArrayList<>();
     final List<String> listedCancels = new ArrayList<>();
     final List<String> pageRequests = new ArrayList<>();
     final List<Map.Entry<String, Long>> polls = new ArrayList<>();
     private final TestShard shard;
+    private int answered;
 
     ScriptedVenue(String name, TestShard shard) {
         this.name = name;
@@ -83,6 +87,7 @@ final class ScriptedVenue {
                             @Override
                             public void query(VenueOrder child, long queryId, long afterSize) {
                                 queries.add(queryId);
+                                queried.add(child.childId());
                             }
                         },
                         now());
@@ -126,8 +131,25 @@ final class ScriptedVenue {
                 child().childId(), now(), lastQuery(), now(), state, filled, List.of(fills), Trouble.NONE, ""));
     }
 
+    /** Says of each child asked about since the last call that it rests unfilled. */
+    void answersEveryQuery() {
+        for (; answered < queries.size(); answered++) {
+            says(new VenueReport.Found(
+                    queried.get(answered), now(), queries.get(answered), now(), ChildState.WORKING, 0, List.of(), Trouble.NONE, ""));
+        }
+    }
+
     void doesNotFind(String childId, long queryId, long lagMillis) {
         says(new VenueReport.NotFound(childId, now(), queryId, now() - lagMillis * 1_000));
+    }
+
+    /** Answers the last request for a page. */
+    void lists(List<ListedChild> children, long lagMillis, long nextCursor) {
+        String requestId = pageRequests.get(pageRequests.size() - 1).split(" ", 2)[0];
+        shard.leader
+                .gateway(name)
+                .received(new StatusPage(requestId, now(), now() - lagMillis * 1_000, children, nextCursor));
+        shard.commit();
     }
 
     void refuses(About about) {

@@ -28,6 +28,7 @@ import io.crossvenue.core.venue.VenueReport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Indexes give what a scan would, and a job on many orders is done in slices. */
@@ -133,15 +134,20 @@ class StandingStateTest {
     }
 
     @Test
-    void everyRestingChildIsAskedAboutAfterAReconnection() {
+    void everyRestingChildThatTheListLeavesOutIsAskedAboutAfterAReconnection() {
         restMany(0);
         shard.a.drop();
         shard.a.logOn();
+        shard.a.lists(List.of(), 0, 0);
 
-        shard.waitMillis(0);
+        for (int millis = 0; millis < 50; millis++) {
+            shard.waitMillis(1);
+            shard.a.answersEveryQuery();
+        }
 
-        assertThat(shard.leader.gateway("A").waitingChildIds().count()).isEqualTo(MANY);
-        assertThat(shard.a.queries.size()).isGreaterThanOrEqualTo(MANY);
+        assertThat(shard.a.queried)
+                .hasSize(MANY)
+                .containsAll(shard.a.orders.stream().map(child -> child.childId()).toList());
     }
 
     private void restMany(long expireAtMicros) {

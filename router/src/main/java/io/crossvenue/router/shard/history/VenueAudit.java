@@ -16,6 +16,7 @@ import io.crossvenue.router.archive.FinishedOrders;
 import io.crossvenue.router.shard.leader.ArchiveLookup;
 import io.crossvenue.router.shard.leader.LeaderTerm;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -30,14 +31,10 @@ import org.slf4j.LoggerFactory;
  */
 final class VenueAudit implements MassStatus.Reader {
     private static final Logger LOG = LoggerFactory.getLogger(VenueAudit.class);
-    private static final long EVERY_NS = 10_000 * Time.MILLIS;
-
-    /** Long lists are read less often, so that their cost stays a small share of the time. */
-    private static final long REST_PER_PAGE_NS = 250 * Time.MILLIS;
-
-    private static final long BETWEEN_PAGES_NS = 10 * Time.MILLIS;
     private static final long SOON_NS = 1_000 * Time.MILLIS;
     private static final long RETRY_NS = 20 * Time.MILLIS;
+
+    private static final int COMPARED_PER_STEP = 25;
 
     /** For the gap between the log's clock and the venue's, and for children that ended after their orders. */
     private static final long MARGIN_MICROS = 60_000_000;
@@ -54,11 +51,10 @@ final class VenueAudit implements MassStatus.Reader {
     private final UnknownChildren unknown = UnknownChildren.forgotten();
     private final UnknownChildren leftOver = UnknownChildren.leftOver();
     private final ForeignChildren foreign;
+    private final ListPace pace;
     private Time.Alarm next = Time.Alarm.NONE;
     private boolean reading;
     private boolean hurried;
-
-    private int pages;
 
     /** What the archive says of a child whose order is not in the ledger. */
     private enum Finding {
@@ -73,6 +69,7 @@ final class VenueAudit implements MassStatus.Reader {
         this.lookup = lookup;
         this.venue = venue;
         gateway = term.leader.gateway(venue);
+        pace = new ListPace(term.nowNs());
         keptMicros = retentionMillis * 1_000 - MARGIN_MICROS;
         lastNumberBeforeTerm = ahead().lastNumber();
         foreign = new ForeignChildren(host, ahead().ids().cluster(), text -> term.alert(venue, text));
@@ -91,8 +88,7 @@ final class VenueAudit implements MassStatus.Reader {
         next.cancel();
         reading = true;
         hurried = false;
-        pages = 0;
-
+        pace.began(term.nowNs(), gateway.childrenSent());
         gateway.massStatus().read(this);
     }
 
@@ -122,30 +118,41 @@ final class VenueAudit implements MassStatus.Reader {
 
     @Override
     public void page(List<ListedChild> children, Runnable nextPage) {
-        pages++;
         foreign.page(children);
-        Runnable goOn = () -> term.after(urgent() ? 0 : BETWEEN_PAGES_NS, nextPage);
+        long pauseNs = pace.page(children.size(), children.stream().filter(ListedChild::open).count());
+        Runnable goOn = () -> term.after(urgent() ? 0 : pauseNs, nextPage);
         List<ListedChild> absent = new ArrayList<>();
         List<ListedChild> evicted = new ArrayList<>();
-        for (ListedChild listed : children) {
-            long number = numberOf(listed);
-            Order order = ahead().orders().byNumber(number);
-            Child child = childOf(order, listed);
-            if (order != null && child == null) {
-                absent.add(listed);
-            } else if (child != null && child.settledByHand()) {
-                leftOver(listed);
-            } else if (order != null && child != null && listed.cancelledOnRequest()) {
-                term.leader.cancelledOnRequest(order, child);
-            } else if (order == null && needsArchive(number, listed)) {
-                evicted.add(listed);
+        Iterator<ListedChild> rest = children.iterator();
+        term.inSlices(() -> {
+            for (int compared = 0; compared < COMPARED_PER_STEP && rest.hasNext(); compared++) {
+                compare(rest.next(), absent, evicted);
             }
-        }
-        forgotten(absent);
-        if (evicted.isEmpty()) {
-            goOn.run();
-        } else {
-            searchArchive(evicted, goOn);
+            if (rest.hasNext()) {
+                return true;
+            }
+            forgotten(absent);
+            if (evicted.isEmpty()) {
+                goOn.run();
+            } else {
+                searchArchive(evicted, goOn);
+            }
+            return false;
+        });
+    }
+
+    private void compare(ListedChild listed, List<ListedChild> absent, List<ListedChild> evicted) {
+        long number = numberOf(listed);
+        Order order = ahead().orders().byNumber(number);
+        Child child = childOf(order, listed);
+        if (order != null && child == null) {
+            absent.add(listed);
+        } else if (child != null && child.settledByHand()) {
+            leftOver(listed);
+        } else if (order != null && child != null && listed.cancelledOnRequest()) {
+            term.leader.cancelledOnRequest(order, child);
+        } else if (order == null && needsArchive(number, listed)) {
+            evicted.add(listed);
         }
     }
 
@@ -186,7 +193,23 @@ final class VenueAudit implements MassStatus.Reader {
                     venue);
         }
         term.leader.propose(new Command.Listed(venue, asOfMicros));
-        startAfter(anyOpen || hurried ? SOON_NS : Math.max(EVERY_NS, pages * REST_PER_PAGE_NS));
+        pace.ended(term.nowNs());
+        if (anyOpen || hurried) {
+            startAfter(SOON_NS);
+        } else {
+            startWhenDue();
+        }
+    }
+
+    private void startWhenDue() {
+        next.cancel();
+        next = term.after(SOON_NS, () -> {
+            if (pace.due(term.nowNs(), gateway.childrenSent())) {
+                startAfter(0);
+            } else {
+                startWhenDue();
+            }
+        });
     }
 
     /** An order that this term numbered was in its ledger, so only the archive's reads are spared by taking it as known. */
