@@ -49,6 +49,11 @@ public final class FixConnection extends FixLink {
     }
 
     @Override
+    protected void readEnded() {
+        listener.readEnded();
+    }
+
+    @Override
     protected boolean heardLogon() {
         return nextIn > 0;
     }
@@ -127,6 +132,9 @@ public final class FixConnection extends FixLink {
 
         /** An application message or a Reject, in sequence. It may come before an acceptor has answered the Logon. */
         void message(FixFields message);
+
+        /** All the messages that arrived together have been heard. */
+        default void readEnded() {}
 
         /** A Heartbeat or TestRequest. */
         default void heartbeat(FixFields heartbeat) {}

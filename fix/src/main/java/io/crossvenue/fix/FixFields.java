@@ -20,12 +20,16 @@ public final class FixFields {
     /** For each field: its tag, and where its value starts and ends. */
     private final int[] index;
 
+    /** A bit for each tag that is there, by its last six bits, so that most tags that are not cost no search. */
+    private final long tagBits;
+
     private final int from;
     private final int size;
     private final int textBytesMax;
     private final @Nullable Defect defect;
 
-    FixFields(byte[] bytes, int[] index, int from, int size, int textBytesMax, @Nullable Defect defect) {
+    FixFields(byte[] bytes, int[] index, long tagBits, int from, int size, int textBytesMax, @Nullable Defect defect) {
+        this.tagBits = tagBits;
         this.bytes = bytes;
         this.index = index;
         this.from = from;
@@ -42,7 +46,7 @@ public final class FixFields {
             moved[i] -= i % 3 == 0 ? 0 : start;
         }
         byte[] values = Arrays.copyOfRange(bytes, start, start + length());
-        return new FixFields(values, moved, from, size, textBytesMax, defect);
+        return new FixFields(values, moved, tagBits, from, size, textBytesMax, defect);
     }
 
     /** How many bytes lie between the start of the first value and the end of the last. */
@@ -65,8 +69,8 @@ public final class FixFields {
 
     /** The message's type, or 0 for one whose name has several characters. */
     public char type() {
-        String type = value(Tag.MSG_TYPE);
-        return type.length() == 1 ? type.charAt(0) : 0;
+        int at = find(Tag.MSG_TYPE);
+        return index[at + 2] - index[at + 1] == 1 ? charAt(index[at + 1]) : 0;
     }
 
     public boolean has(int tag) {
@@ -87,11 +91,11 @@ public final class FixFields {
     }
 
     public char character(int tag) {
-        String value = value(tag);
-        if (value.length() != 1) {
+        int at = find(tag);
+        if (index[at + 2] - index[at + 1] != 1) {
             throw malformed(tag, "one character");
         }
-        return value.charAt(0);
+        return charAt(index[at + 1]);
     }
 
     /** The field's bytes, read as UTF-8. */
@@ -100,12 +104,15 @@ public final class FixFields {
         if (index[at + 2] - index[at + 1] > textBytesMax) {
             throw malformed(tag, "at most " + textBytesMax + " bytes");
         }
-        return excerpt(tag);
+        return textAt(at);
     }
 
     /** The same for free text, which is cut short where {@link #text} would refuse it. */
     public String excerpt(int tag) {
-        int at = find(tag);
+        return textAt(find(tag));
+    }
+
+    private String textAt(int at) {
         int length = Math.min(textBytesMax, index[at + 2] - index[at + 1]);
         return new String(bytes, index[at + 1], length, StandardCharsets.UTF_8);
     }
@@ -124,14 +131,15 @@ public final class FixFields {
 
     /** The value times 10 to the power of {@code decimals}, exactly. */
     public long decimal(int tag, int decimals) {
-        String value = value(tag);
-        boolean negative = value.charAt(0) == '-';
+        int at = find(tag);
+        int end = index[at + 2];
+        boolean negative = bytes[index[at + 1]] == '-';
         boolean fraction = false;
         boolean digits = false;
         int missing = decimals;
         long scaled = 0;
-        for (int i = negative ? 1 : 0; i < value.length(); i++) {
-            char c = value.charAt(i);
+        for (int i = index[at + 1] + (negative ? 1 : 0); i < end; i++) {
+            char c = charAt(i);
             if (c == '.' && !fraction) {
                 fraction = true;
             } else if (c < '0' || c > '9' || (fraction && missing == 0 && c != '0')) {
@@ -156,19 +164,21 @@ public final class FixFields {
 
     /** A UTC timestamp with up to nine decimals, as microseconds since the epoch. */
     public long micros(int tag) {
-        String value = value(tag);
-        boolean shaped = value.length() >= 17 && value.length() != 18 && value.length() <= TIME_SHAPE.length();
-        for (int i = 0; shaped && i < value.length(); i++) {
-            char c = value.charAt(i);
+        int at = find(tag);
+        int start = index[at + 1];
+        int length = index[at + 2] - start;
+        boolean shaped = length >= 17 && length != 18 && length <= TIME_SHAPE.length();
+        for (int i = 0; shaped && i < length; i++) {
+            char c = charAt(start + i);
             shaped = TIME_SHAPE.charAt(i) == (c >= '0' && c <= '9' ? '0' : c);
         }
         if (!shaped) {
             throw malformed(tag, "a time like 20270131-23:59:59.123456");
         }
         try {
-            LocalDate date = LocalDate.of(digits(value, 0, 4), digits(value, 4, 6), digits(value, 6, 8));
-            LocalTime time = LocalTime.of(digits(value, 9, 11), digits(value, 12, 14), digits(value, 15, 17));
-            return (date.toEpochDay() * 86_400 + time.toSecondOfDay()) * 1_000_000 + digits(value, 18, 24);
+            LocalDate date = LocalDate.of(digits(at, 0, 4), digits(at, 4, 6), digits(at, 6, 8));
+            LocalTime time = LocalTime.of(digits(at, 9, 11), digits(at, 12, 14), digits(at, 15, 17));
+            return (date.toEpochDay() * 86_400 + time.toSecondOfDay()) * 1_000_000 + digits(at, 18, 24);
         } catch (DateTimeException e) {
             throw malformed(tag, "a time that exists");
         }
@@ -178,7 +188,7 @@ public final class FixFields {
     public List<FixFields> group(int countTag, int firstTag) {
         List<FixFields> entries = new ArrayList<>();
         for (int at = indexOf(firstTag, from); at >= 0; at = indexOf(firstTag, at + 1)) {
-            entries.add(new FixFields(bytes, index, at, size, textBytesMax, defect));
+            entries.add(new FixFields(bytes, index, tagBits, at, size, textBytesMax, defect));
         }
         if (entries.size() != (has(countTag) ? number(countTag) : 0)) {
             throw malformed(countTag, "the number of entries, " + entries.size());
@@ -186,10 +196,8 @@ public final class FixFields {
         return entries;
     }
 
-    /** One character for each byte. */
-    private String value(int tag) {
-        int at = find(tag);
-        return new String(bytes, index[at + 1], index[at + 2] - index[at + 1], StandardCharsets.ISO_8859_1);
+    private char charAt(int offset) {
+        return (char) (bytes[offset] & 0xFF);
     }
 
     private int find(int tag) {
@@ -201,6 +209,9 @@ public final class FixFields {
     }
 
     private int indexOf(int tag, int first) {
+        if ((tagBits & (1L << tag)) == 0) {
+            return -1;
+        }
         for (int position = first; position < size; position++) {
             if (tagAt(position) == tag) {
                 return position;
@@ -210,17 +221,17 @@ public final class FixFields {
     }
 
     private static long append(int tag, long number, int digit) {
-        if (number > (Long.MAX_VALUE - digit) / 10) {
+        if (number >= Long.MAX_VALUE / 10 && number > (Long.MAX_VALUE - digit) / 10) {
             throw malformed(tag, "a smaller number");
         }
         return number * 10 + digit;
     }
 
     /** Positions past the end count as zeros. */
-    private static int digits(String value, int start, int end) {
+    private int digits(int at, int start, int end) {
         int number = 0;
-        for (int i = start; i < end; i++) {
-            number = number * 10 + (i < value.length() ? value.charAt(i) - '0' : 0);
+        for (int i = index[at + 1] + start; i < index[at + 1] + end; i++) {
+            number = number * 10 + (i < index[at + 2] ? bytes[i] - '0' : 0);
         }
         return number;
     }

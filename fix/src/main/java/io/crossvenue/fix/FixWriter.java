@@ -2,24 +2,36 @@ package io.crossvenue.fix;
 
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.time.LocalDateTime;
-import java.time.ZoneOffset;
+import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.function.Consumer;
+import org.agrona.AsciiEncoding;
 
-/** Builds one outgoing message at a time. {@link FixLink#begin} starts each, and {@link #send} ends it. */
+/** Builds one outgoing message at a time, as bytes. {@link FixLink#begin} starts each, and {@link #send} ends it. */
 public final class FixWriter {
     private static final int HEADER_BYTES_MAX = 32;
 
+    /** Room for a tag, its two delimiters, and any number or time. */
+    private static final int FIELD_BYTES = 48;
+
+    private static final long MICROS_PER_DAY = 86_400_000_000L;
+
     private final FixSettings settings;
     private final Consumer<ByteBuffer> socket;
-    private final StringBuilder scratch = new StringBuilder();
+    private final byte[] prefix;
     private byte[] frame = new byte[512];
+    private ByteBuffer whole = ByteBuffer.wrap(frame);
     private int end;
+
+    /** The last day that was written, and its date as the number yyyymmdd. */
+    private long epochDay = Long.MIN_VALUE;
+
+    private long date;
 
     FixWriter(FixSettings settings, Consumer<ByteBuffer> socket) {
         this.settings = settings;
         this.socket = socket;
+        prefix = ("8=" + settings.beginString() + "\u00019=").getBytes(StandardCharsets.US_ASCII);
     }
 
     FixWriter begin() {
@@ -28,53 +40,61 @@ public final class FixWriter {
     }
 
     public FixWriter character(int tag, char value) {
-        field(tag).append(value);
-        return addScratch();
+        field(tag, 0);
+        return put(value).endField();
     }
 
     /** Writes UTF-8, cut to the size of a field. A control character becomes a space, so text cannot add a field. */
     public FixWriter text(int tag, String value) {
-        field(tag);
-        byte[] bytes = value.getBytes(StandardCharsets.UTF_8);
-        int length = Math.min(bytes.length, settings.fieldBytesMax());
-        while (length < bytes.length && (bytes[length] & 0xC0) == 0x80) {
-            length--;
-        }
+        int length = Math.min(value.length(), settings.fieldBytesMax());
+        field(tag, length);
         for (int i = 0; i < length; i++) {
-            scratch.append((char) Math.max(' ', bytes[i] & 0xFF));
+            char c = value.charAt(i);
+            if (c >= 0x80) {
+                return utf8(value);
+            }
+            frame[end + i] = (byte) Math.max(' ', c);
         }
-        return addScratch();
+        end += length;
+        return endField();
     }
 
     public FixWriter number(int tag, long value) {
-        field(tag).append(value);
-        return addScratch();
+        return decimal(tag, value, 0);
     }
 
     /** Writes {@code scaled} divided by 10 to the power of {@code decimals}, exactly. */
     public FixWriter decimal(int tag, long scaled, int decimals) {
-        int firstDigit = field(tag).length() + (scaled < 0 ? 1 : 0);
-        scratch.append(scaled);
-        while (scratch.length() - firstDigit <= decimals) {
-            scratch.insert(firstDigit, '0');
+        field(tag, decimals);
+        if (scaled < 0) {
+            put('-');
         }
+        // The least long has no opposite, and as many digits as the greatest.
+        int count = AsciiEncoding.digitCount(scaled == Long.MIN_VALUE ? Long.MAX_VALUE : Math.abs(scaled));
+        digits(scaled, Math.max(count, decimals + 1));
         if (decimals > 0) {
-            scratch.insert(scratch.length() - decimals, '.');
+            System.arraycopy(frame, end - decimals, frame, end - decimals + 1, decimals);
+            frame[end++ - decimals] = '.';
         }
-        return addScratch();
+        return endField();
     }
 
     /** A UTC timestamp, with as many decimals as the settings say. */
     public FixWriter micros(int tag, long sinceEpoch) {
-        LocalDateTime time = LocalDateTime.ofEpochSecond(Math.floorDiv(sinceEpoch, 1_000_000), 0, ZoneOffset.UTC);
-        int start = field(tag).length();
-        pad(time.getYear() * 10_000 + time.getMonthValue() * 100 + time.getDayOfMonth(), 10_000_000)
-                .append('-');
-        pad(time.getHour(), 10).append(':');
-        pad(time.getMinute(), 10).append(':');
-        pad(time.getSecond(), 10).append('.');
-        pad(Math.floorMod(sinceEpoch, 1_000_000), 100_000).setLength(start + 18 + settings.timeDecimals());
-        return addScratch();
+        long day = Math.floorDiv(sinceEpoch, MICROS_PER_DAY);
+        if (day != epochDay) {
+            LocalDate parts = LocalDate.ofEpochDay(day);
+            epochDay = day;
+            date = parts.getYear() * 10_000L + parts.getMonthValue() * 100L + parts.getDayOfMonth();
+        }
+        long micros = Math.floorMod(sinceEpoch, MICROS_PER_DAY);
+        long second = micros / 1_000_000;
+        field(tag, 0);
+        digits(date, 8).put('-');
+        digits(second / 3_600, 2).put(':').digits(second / 60 % 60, 2).put(':');
+        digits(second % 60, 2).put('.').digits(micros, 6);
+        end -= 6 - settings.timeDecimals();
+        return endField();
     }
 
     /** Runs the body, and returns the bytes of the fields that it wrote, for {@link #recorded}. */
@@ -94,46 +114,60 @@ public final class FixWriter {
     /** Never blocks. It does nothing on a connection that is not open. */
     public void send() {
         // The header goes in last, just before the body, because it holds the body's length.
-        field(8).append(settings.beginString())
-                .append("\u00019=")
-                .append(end - HEADER_BYTES_MAX)
-                .append('\u0001');
-        int start = HEADER_BYTES_MAX - scratch.length();
-        putScratch(start);
-        field(10);
-        pad(FixStream.checkSum(frame, start, end), 100);
-        addScratch();
-        socket.accept(ByteBuffer.wrap(frame, start, end - start));
+        int bodyEnd = end;
+        int bodyBytes = bodyEnd - HEADER_BYTES_MAX;
+        int lengthDigits = AsciiEncoding.digitCount(bodyBytes);
+        int start = HEADER_BYTES_MAX - prefix.length - lengthDigits - 1;
+        end = start;
+        recorded(prefix).digits(bodyBytes, lengthDigits).endField();
+        end = bodyEnd;
+        field(10, 0);
+        digits(FixStream.checkSum(frame, start, bodyEnd), 3).endField();
+        socket.accept(whole.limit(end).position(start));
     }
 
-    private StringBuilder field(int tag) {
-        scratch.setLength(0);
-        return scratch.append(tag).append('=');
-    }
-
-    private StringBuilder pad(int value, int firstPlace) {
-        for (int place = firstPlace; place > value && place > 1; place /= 10) {
-            scratch.append('0');
+    private FixWriter utf8(String value) {
+        byte[] bytes = value.getBytes(StandardCharsets.UTF_8);
+        int length = Math.min(bytes.length, settings.fieldBytesMax());
+        while (length < bytes.length && (bytes[length] & 0xC0) == 0x80) {
+            length--;
         }
-        return scratch.append(value);
+        makeRoom(length + 1);
+        for (int i = 0; i < length; i++) {
+            frame[end++] = (byte) Math.max(' ', bytes[i] & 0xFF);
+        }
+        return endField();
     }
 
-    private FixWriter addScratch() {
-        makeRoom(scratch.append('\u0001').length());
-        putScratch(end);
-        end += scratch.length();
+    private void field(int tag, int moreBytes) {
+        makeRoom(FIELD_BYTES + moreBytes);
+        digits(tag, AsciiEncoding.digitCount(tag)).put('=');
+    }
+
+    /** The last digits of the value, without its sign. */
+    private FixWriter digits(long value, int count) {
+        long rest = value;
+        for (int at = end + count - 1; at >= end; at--) {
+            frame[at] = (byte) ('0' + Math.abs(rest % 10));
+            rest /= 10;
+        }
+        end += count;
         return this;
+    }
+
+    private FixWriter put(char c) {
+        frame[end++] = (byte) c;
+        return this;
+    }
+
+    private FixWriter endField() {
+        return put((char) FixParser.SOH);
     }
 
     private void makeRoom(int bytes) {
         if (frame.length < end + bytes) {
             frame = Arrays.copyOf(frame, 2 * (end + bytes));
-        }
-    }
-
-    private void putScratch(int at) {
-        for (int i = 0; i < scratch.length(); i++) {
-            frame[at + i] = (byte) scratch.charAt(i);
+            whole = ByteBuffer.wrap(frame);
         }
     }
 }

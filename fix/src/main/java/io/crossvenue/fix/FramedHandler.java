@@ -30,6 +30,9 @@ public abstract class FramedHandler implements Connection.Handler {
     /** Called once, and never during a call to {@link #close(String)}. */
     protected abstract void ended(String why);
 
+    /** The frames of one read have all been delivered. It is also called if one of them closed the connection. */
+    protected void readEnded() {}
+
     /** Must close the connection, and may say something first. */
     protected void unreadable(String why) {
         close(why);
@@ -97,6 +100,7 @@ public abstract class FramedHandler implements Connection.Handler {
         } catch (MalformedException e) {
             unreadable("malformed input: " + e.getMessage());
         }
+        readEnded();
     }
 
     @Override

@@ -4,6 +4,7 @@ import io.crossvenue.core.venue.CorrectionPage;
 import io.crossvenue.core.venue.StatusPage;
 import io.crossvenue.core.venue.VenueConnection;
 import io.crossvenue.core.venue.VenueReport;
+import java.util.List;
 
 /**
  * One logon for orders. It never reconnects: once any part of it fails it says {@code closed}, drops whatever it has
@@ -30,6 +31,11 @@ public interface OrderSession extends VenueConnection {
 
         /** Reports may be late, lost, repeated or out of order. A reject that is not known to be final is unclear. */
         void report(VenueReport report);
+
+        /** The same as each in turn. It costs the router less, if they are about one child and arrived together. */
+        default void reports(List<VenueReport> reports) {
+            reports.forEach(this::report);
+        }
 
         void statusPage(StatusPage page);
 

@@ -1,6 +1,7 @@
 package io.crossvenue.adapter;
 
 import io.crossvenue.core.money.Dollars;
+import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.venue.VenueReport;
 import io.crossvenue.core.venue.VenueReport.About;
@@ -23,12 +24,11 @@ public final class ReportCheck {
     }
 
     public static boolean sound(VenueReport.Found report) {
-        return report.filled() >= 0
-                && report.filled() <= SIZE_MAX
-                && report.executions().stream()
-                        .allMatch(each -> each.size() > 0
-                                && each.size() <= SIZE_MAX
-                                && each.price() >= 0
-                                && each.price() <= Dollars.ONE);
+        for (Execution each : report.executions()) {
+            if (each.size() <= 0 || each.size() > SIZE_MAX || each.price() < 0 || each.price() > Dollars.ONE) {
+                return false;
+            }
+        }
+        return report.filled() >= 0 && report.filled() <= SIZE_MAX;
     }
 }

@@ -5,15 +5,21 @@ import io.crossvenue.adapter.VenueAccess;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.venue.Guarantees;
 import io.crossvenue.core.venue.VenueOrder;
+import io.crossvenue.core.venue.VenueReport;
 import io.crossvenue.venuefix.orders.OrderClient;
 import io.crossvenue.venuefix.orders.Reply;
 import io.crossvenue.venuefix.orders.Request;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 
 /** The router's calls as the dialect's requests, and its replies as reports. */
 final class FixOrderSession implements OrderSession, OrderClient.Listener {
     private final OrderSession.Listener router;
     private final OrderClient client;
+
+    /** The latest reports of this read, all about one child. */
+    private final List<VenueReport> together = new ArrayList<>();
 
     FixOrderSession(VenueAccess venue, String senderCompId, OrderSession.Listener router) {
         this.router = router;
@@ -86,11 +92,20 @@ final class FixOrderSession implements OrderSession, OrderClient.Listener {
 
     @Override
     public void heartbeat(long venueMicros) {
+        readEnded();
         router.heartbeat(venueMicros);
     }
 
     @Override
     public void received(Reply reply) {
+        if (reply instanceof Reply.Execution) {
+            if (!together.isEmpty() && !together.get(0).childId().equals(reply.id())) {
+                readEnded();
+            }
+            together.add(Replies.read(reply));
+            return;
+        }
+        readEnded();
         if (reply instanceof Reply.MassStatus page) {
             router.statusPage(Replies.page(page));
         } else if (reply instanceof Reply.Corrections page) {
@@ -99,6 +114,15 @@ final class FixOrderSession implements OrderSession, OrderClient.Listener {
             router.pageRefused(Replies.trouble(refused.reason()));
         } else {
             router.report(Replies.read(reply));
+        }
+    }
+
+    @Override
+    public void readEnded() {
+        if (!together.isEmpty()) {
+            List<VenueReport> reports = List.copyOf(together);
+            together.clear();
+            router.reports(reports);
         }
     }
 

@@ -25,13 +25,13 @@ final class Replies {
         long at = reply.atMicros();
         if (reply instanceof Reply.Execution report) {
             ChildState state = state(report.state());
-            List<Reply.Trade> trades = report.trade() == null ? List.of() : List.of(report.trade());
+            List<Execution> fills = report.trade() == null ? List.of() : List.of(execution(report.trade()));
             if (state == null || (state == ChildState.REJECTED && !rejectsForGood(report.reason()))) {
                 return new VenueReport.Unclear(id, at, About.ORDER, trouble(report.reason()));
             }
             String reason = words(report.reason());
             return new VenueReport.Found(
-                    id, at, 0, at, state, report.filled(), executions(trades), trouble(report.reason()), reason);
+                    id, at, 0, at, state, report.filled(), fills, trouble(report.reason()), reason);
         } else if (reply instanceof Reply.Status answer) {
             ChildState state = state(answer.state());
 

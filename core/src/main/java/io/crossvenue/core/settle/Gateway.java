@@ -306,6 +306,15 @@ public final class Gateway {
         corrections.received(page);
     }
 
+    /** The same as each in turn. */
+    public void received(List<VenueReport> reports) {
+        for (int from = 0, end; from < reports.size(); from = end) {
+            ChildWatch watch = poller.watch(reports.get(from).childId());
+            end = watch == null ? from + 1 : ReportRun.end(reports, from, watch);
+            received(ReportRun.join(reports.subList(from, end)));
+        }
+    }
+
     public void received(VenueReport report) {
         clock(report.atMicros());
         ChildWatch watch = poller.watch(report.childId());

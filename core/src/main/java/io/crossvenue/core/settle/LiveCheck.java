@@ -76,6 +76,9 @@ public final class LiveCheck {
     }
 
     void heard(VenueReport report) {
+        if (checks.isEmpty()) {
+            return;
+        }
         for (Check check : List.copyOf(checks)) {
             if (!check.venueOrder.childId().equals(report.childId())) {
                 continue;

@@ -187,7 +187,9 @@ final class StatusPoller {
             if (!listed.open() || listed.filled() > watch.filled) {
                 listener.count(RoutingEvent.CHANGE_FOUND_BY_LIST);
                 askInTurn(watch);
-            } else if (watch.heardNs <= logonNs && listed.filled() == watch.filled && page.asOfMicros() >= logonMicros) {
+            } else if (watch.heardNs <= logonNs
+                    && listed.filled() == watch.filled
+                    && page.asOfMicros() >= logonMicros) {
                 confirm(watch);
             }
         }

@@ -111,7 +111,8 @@ class AfterLogonTest {
             venue.answersEveryQuery();
             shard.waitMillis(5);
         }
-        assertThat(venue.queried).containsAll(IntStream.range(0, 2_999).mapToObj(this::id).toList());
+        assertThat(venue.queried)
+                .containsAll(IntStream.range(0, 2_999).mapToObj(this::id).toList());
         assertThat(venue.pageRequests).isEmpty();
     }
 

@@ -135,7 +135,15 @@ final class ScriptedVenue {
     void answersEveryQuery() {
         for (; answered < queries.size(); answered++) {
             says(new VenueReport.Found(
-                    queried.get(answered), now(), queries.get(answered), now(), ChildState.WORKING, 0, List.of(), Trouble.NONE, ""));
+                    queried.get(answered),
+                    now(),
+                    queries.get(answered),
+                    now(),
+                    ChildState.WORKING,
+                    0,
+                    List.of(),
+                    Trouble.NONE,
+                    ""));
         }
     }
 

@@ -28,7 +28,6 @@ import io.crossvenue.core.venue.VenueReport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Indexes give what a scan would, and a job on many orders is done in slices. */
@@ -147,7 +146,8 @@ class StandingStateTest {
 
         assertThat(shard.a.queried)
                 .hasSize(MANY)
-                .containsAll(shard.a.orders.stream().map(child -> child.childId()).toList());
+                .containsAll(
+                        shard.a.orders.stream().map(child -> child.childId()).toList());
     }
 
     private void restMany(long expireAtMicros) {

@@ -8,6 +8,8 @@ import io.crossvenue.core.venue.CorrectionPage;
 import io.crossvenue.core.venue.StatusPage;
 import io.crossvenue.core.venue.VenueReport;
 import io.crossvenue.platform.Host;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.slf4j.Logger;
@@ -91,6 +93,15 @@ public final class VenueSession {
         public void report(VenueReport report) {
             if (live()) {
                 gateway.received(ReportCheck.vetted(report));
+            }
+        }
+
+        @Override
+        public void reports(List<VenueReport> reports) {
+            if (live()) {
+                List<VenueReport> vetted = new ArrayList<>(reports);
+                vetted.replaceAll(ReportCheck::vetted);
+                gateway.received(vetted);
             }
         }
 

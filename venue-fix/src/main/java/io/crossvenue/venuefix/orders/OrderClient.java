@@ -93,6 +93,11 @@ public final class OrderClient {
         }
 
         @Override
+        public void readEnded() {
+            listener.readEnded();
+        }
+
+        @Override
         public void heartbeat(FixFields heartbeat) {
             listener.heartbeat(heartbeat.micros(Tag.SENDING_TIME));
         }
@@ -112,6 +117,9 @@ public final class OrderClient {
         void heartbeat(long venueMicros);
 
         void received(Reply reply);
+
+        /** All the replies that arrived together have been heard. */
+        default void readEnded() {}
 
         /** Called once: a failed connect, a refused logon, silence, an inbound gap, garbage, or either end's close. */
         void closed(String why);

@@ -119,7 +119,8 @@ final class VenueAudit implements MassStatus.Reader {
     @Override
     public void page(List<ListedChild> children, Runnable nextPage) {
         foreign.page(children);
-        long pauseNs = pace.page(children.size(), children.stream().filter(ListedChild::open).count());
+        long pauseNs = pace.page(
+                children.size(), children.stream().filter(ListedChild::open).count());
         Runnable goOn = () -> term.after(urgent() ? 0 : pauseNs, nextPage);
         List<ListedChild> absent = new ArrayList<>();
         List<ListedChild> evicted = new ArrayList<>();
