@@ -1,7 +1,6 @@
 package io.crossvenue.core.ledger;
 
 import io.crossvenue.core.order.OrderKey;
-import java.util.function.LongPredicate;
 
 /**
  * One trader's order numbers by the hashes of their keys, in one array with linear probing. A hash only suggests an
@@ -35,11 +34,11 @@ final class KeyHashes {
         return hash;
     }
 
-    /** The highest number with this hash that passes the check, or 0. */
-    long find(long hash, LongPredicate check) {
+    /** The highest number with this hash that is below the one given, or 0. */
+    long find(long hash, long below) {
         long found = 0;
         for (int at = home(hash); pairs[at + 1] != 0; at = next(at)) {
-            if (pairs[at] == hash && pairs[at + 1] > found && check.test(pairs[at + 1])) {
+            if (pairs[at] == hash && pairs[at + 1] > found && pairs[at + 1] < below) {
                 found = pairs[at + 1];
             }
         }

@@ -581,7 +581,10 @@ public final class Ledger {
 
     private boolean save(OrderDraft draft) {
         put(draft.build());
-        TradeAlerts.of(draft, desk, alerts).forEach(this::alert);
+        List<Note> raised = TradeAlerts.of(draft, desk, alerts);
+        if (!raised.isEmpty()) {
+            raised.forEach(this::alert);
+        }
         return true;
     }
 

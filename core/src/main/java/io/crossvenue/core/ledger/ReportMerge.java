@@ -5,6 +5,7 @@ import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.Fill;
+import java.util.List;
 
 /**
  * The child's life cycle, and safety rule 6. Reports merge by cumulative size and execution id, so that any order and
@@ -26,8 +27,15 @@ final class ReportMerge {
 
     /** Returns whether the report told us anything new. */
     boolean apply() {
-        report.executions().forEach(this::add);
-        report.executions().forEach(new CorrectionMerge(new ChildTrades(draft, child))::restate);
+        List<Execution> executions = report.executions();
+        boolean restates = false;
+        for (int i = 0; i < executions.size(); i++) {
+            add(executions.get(i));
+            restates |= executions.get(i).restatement() != null;
+        }
+        if (restates) {
+            executions.forEach(new CorrectionMerge(new ChildTrades(draft, child))::restate);
+        }
         long filled = Math.max(child.filled(), Math.max(report.filled(), itemised));
         ChildState state = nextState(filled);
         check(filled, state);

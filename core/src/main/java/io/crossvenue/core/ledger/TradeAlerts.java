@@ -4,9 +4,9 @@ import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.order.Correction;
 import io.crossvenue.core.order.Fill;
+import io.crossvenue.core.order.GrowingList;
 import io.crossvenue.core.order.Note;
 import io.crossvenue.core.order.Order;
-import java.util.ArrayList;
 import java.util.List;
 
 /** What operators are told of an order's new fills and corrections. */
@@ -22,17 +22,19 @@ final class TradeAlerts {
                 && draft.corrections.size() == old.corrections().size()) {
             return List.of();
         }
-        List<Note> alerts = new ArrayList<>(0);
-        for (Correction correction : draft.corrections.subList(old.corrections().size(), draft.corrections.size())) {
+        List<Note> alerts = List.of();
+        for (int i = old.corrections().size(); i < draft.corrections.size(); i++) {
+            Correction correction = draft.corrections.get(i);
             String whose = " (" + old.key().trader() + ", " + old.key().contract() + ")";
-            alerts.add(alert(draft, correction.trade(), correction.describe() + whose));
+            alerts = GrowingList.plus(alerts, alert(draft, correction.trade(), correction.describe() + whose));
         }
-        for (Fill trade : draft.fills.subList(old.fills().size(), draft.fills.size())) {
+        for (int i = old.fills().size(); i < draft.fills.size(); i++) {
+            Fill trade = draft.fills.get(i);
             VenueTerms venue = desk.venue(trade.venue());
             String how = venue == null ? "" : FeeCheck.overcharge(venue, old, trade);
             if (!how.isEmpty()) {
                 if (earlier.stream().noneMatch(alert -> toldOfOvercharge(alert, trade))) {
-                    alerts.add(alert(draft, trade, trade.venue() + " " + how));
+                    alerts = GrowingList.plus(alerts, alert(draft, trade, trade.venue() + " " + how));
                 }
                 break;
             }

@@ -70,9 +70,15 @@ public final class TraderOrders {
 
     /** The number of the order that has this key, or 0. */
     long numberOf(OrderKey key) {
-        return key.isOfCancel()
-                ? byCancel.getOrDefault(key, 0L)
-                : byKey.find(KeyHashes.of(key), number -> table.get(number).answersTo(key));
+        if (key.isOfCancel()) {
+            return byCancel.getOrDefault(key, 0L);
+        }
+        long hash = KeyHashes.of(key);
+        long number = byKey.find(hash, Long.MAX_VALUE);
+        while (number != 0 && !table.get(number).answersTo(key)) {
+            number = byKey.find(hash, number);
+        }
+        return number;
     }
 
     /** See {@link Exposure#most(Side, long)}. */

@@ -1,7 +1,5 @@
 package io.crossvenue.core.order;
 
-import java.util.Locale;
-
 /**
  * An order's id is its cluster's identity, two digits of its shard and its number there, in base 36. A child's id adds
  * a hyphen and its place among its parent's children, from 1.
@@ -50,8 +48,15 @@ public record OrderIds(String cluster, int shard) {
     }
 
     public String of(long number) {
-        String shardDigits = Integer.toString(shard / RADIX, RADIX) + Integer.toString(shard % RADIX, RADIX);
-        return cluster + (shardDigits + Long.toString(number, RADIX)).toUpperCase(Locale.ROOT);
+        int digits = 1;
+        for (long rest = number / RADIX; rest > 0; rest /= RADIX) {
+            digits++;
+        }
+        char[] id = new char[cluster.length() + 2 + digits];
+        cluster.getChars(0, cluster.length(), id, 0);
+        write(shard, id, cluster.length(), cluster.length() + 2);
+        write(number, id, cluster.length() + 2, id.length);
+        return new String(id);
     }
 
     /** The number in an id of this shard, or -1. */
@@ -59,6 +64,13 @@ public record OrderIds(String cluster, int shard) {
         int start = cluster.length() + 2;
         boolean ours = shardOfOrder(cluster, orderId) == shard && orderId.charAt(start) != '0';
         return ours ? digits(orderId, start, orderId.length()) : -1;
+    }
+
+    private static void write(long value, char[] id, int from, int to) {
+        long rest = value;
+        for (int i = to - 1; i >= from; i--, rest /= RADIX) {
+            id[i] = Character.toUpperCase(Character.forDigit((int) (rest % RADIX), RADIX));
+        }
     }
 
     private static long digits(String text, int from, int to) {

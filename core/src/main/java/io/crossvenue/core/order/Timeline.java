@@ -29,13 +29,24 @@ public record Timeline(long firstVersion, List<OrderStep> steps, String cancelId
     public static Order extend(Order order) {
         Timeline old = order.timeline();
         int count = old.steps.size();
-        OrderStep next = old.kept() ? stepAfter(order, count).towards(order, order.version()) : null;
+        OrderStep next =
+                old.kept() && !uneventful(order) ? stepAfter(order, count).towards(order, order.version()) : null;
         if (next == null) {
             return order;
         }
         boolean replaces = count > 0 && overtakes(next, stepAfter(order, count), stepAfter(order, count - 1), order);
         List<OrderStep> kept = replaces ? old.steps.subList(0, count - 1) : old.steps;
         return order.with(new Timeline(old.firstVersion, GrowingList.plus(kept, next), old.cancelId));
+    }
+
+    /** True of most orders for all their lives, and then no step need be made to find that it stands as it did. */
+    private static boolean uneventful(Order order) {
+        return order.timeline().steps.isEmpty()
+                && order.amendments().isEmpty()
+                && order.timeline().cancelId.isEmpty()
+                && order.status() != Status.PAUSED
+                && order.stop() != Stop.TRADER
+                && order.stop() != Stop.OPERATOR;
     }
 
     /** An order can pause and go on any number of times, so only the last of a run with no trade in it is kept. */

@@ -57,9 +57,15 @@ public final class LedgerBenchmark {
     private LedgerBenchmark() {
         FeeSchedule free = new FeeSchedule(FeeRates.FREE, FeeRates.FREE, 1, Rounding.UP);
         DeskChange desk = new DeskChange.Together(List.of(
-                new DeskChange.PutVenues(VENUES.stream().map(name -> new VenueTerms(name, Finality.ORDERED, 100, 100, 0, free)).toList()),
-                new DeskChange.PutContracts(IntStream.range(0, CONTRACTS).mapToObj(i -> new Contract("C" + i, "", List.of())).toList()),
-                new DeskChange.PutTraders(IntStream.range(0, TRADERS).mapToObj(i -> new Trader("T" + i, false, List.of(), Limits.DEFAULT)).toList())));
+                new DeskChange.PutVenues(VENUES.stream()
+                        .map(name -> new VenueTerms(name, Finality.ORDERED, 100, 100, 0, free))
+                        .toList()),
+                new DeskChange.PutContracts(IntStream.range(0, CONTRACTS)
+                        .mapToObj(i -> new Contract("C" + i, "", List.of()))
+                        .toList()),
+                new DeskChange.PutTraders(IntStream.range(0, TRADERS)
+                        .mapToObj(i -> new Trader("T" + i, false, List.of(), Limits.DEFAULT))
+                        .toList())));
         replay(entry(List.of(new Command.Revise(new Revision(1, 0, "bench", 0, desk)), new Command.SkipTo(number))));
     }
 
@@ -85,13 +91,17 @@ public final class LedgerBenchmark {
             commands.add(report(number, 1, ChildState.WORKING, 0, 0));
             replay(entry(commands));
         }
-        System.out.printf("%d resting orders take %d bytes each%n", orders, (heapBytes() - before) / Math.max(1, orders));
+        System.out.printf(
+                "%d resting orders take %d bytes each%n", orders, (heapBytes() - before) / Math.max(1, orders));
         for (int round = 0; round < 3; round++) {
             time("copy", 1, () -> ledger.copy(order -> {}));
             time("snapshot, on the shard's thread", 1, ledger::frozenState);
         }
         byte[] snapshot = Codec.encode(ledger.frozenState().get());
-        time("snapshot of " + snapshot.length + " bytes, on a worker", 1, () -> Codec.encode(ledger.frozenState().get()));
+        time(
+                "snapshot of " + snapshot.length + " bytes, on a worker",
+                1,
+                () -> Codec.encode(ledger.frozenState().get()));
         time("restore", 1, () -> new Ledger(ids, Codec.decode(snapshot, LedgerState.class), order -> {}));
     }
 
@@ -114,17 +124,20 @@ public final class LedgerBenchmark {
             log.add(entry(commands));
         }
         log.add(entry(reports));
-        time("parent of " + log.stream().mapToLong(entry -> entry.length).sum() / parents + " log bytes", parents, () -> {
-            long secondAgo = ledger.version();
-            for (int i = 0; i < log.size(); i++) {
-                replay(log.get(i));
-                if (i % (PARENTS_PER_SECOND / PARENTS_PER_ENTRY) == 0) {
-                    hash.update(ledger.orders().image(), ledger.desk(), ledger.smallParts());
-                    ledger.apply(new Command.Evict(secondAgo), 0);
-                    secondAgo = ledger.version();
-                }
-            }
-        });
+        time(
+                "parent of " + log.stream().mapToLong(entry -> entry.length).sum() / parents + " log bytes",
+                parents,
+                () -> {
+                    long secondAgo = ledger.version();
+                    for (int i = 0; i < log.size(); i++) {
+                        replay(log.get(i));
+                        if (i % (PARENTS_PER_SECOND / PARENTS_PER_ENTRY) == 0) {
+                            hash.update(ledger.orders().image(), ledger.desk(), ledger.smallParts());
+                            ledger.apply(new Command.Evict(secondAgo), 0);
+                            secondAgo = ledger.version();
+                        }
+                    }
+                });
     }
 
     /** Each amendment replaces the child of one of 200 quotes. */
@@ -140,7 +153,8 @@ public final class LedgerBenchmark {
             for (int place = from; place < from + 333; place++) {
                 for (long order = number - 199; order <= number; order++) {
                     log.add(entry(List.of(
-                            new Command.Amend(order, new Amendment("a" + order + "." + place, 0, 5_200 + place % 2), FRESH, "T"),
+                            new Command.Amend(
+                                    order, new Amendment("a" + order + "." + place, 0, 5_200 + place % 2), FRESH, "T"),
                             new Command.Spare(order, ""),
                             report(order, place, ChildState.CANCELLED, 0, 0),
                             route(order, 100, true),
@@ -167,8 +181,13 @@ public final class LedgerBenchmark {
     private void submit(List<Command> commands, TimeInForce timeInForce, long size) {
         number++;
         OrderKey key = new OrderKey("T" + random.nextInt(TRADERS), "C" + number % CONTRACTS, "order-" + number);
-        List<Level> seen = VENUES.stream().map(venue -> new Level(venue, 5_000, 501_750, 400)).toList();
-        commands.add(new Command.Submit(key, new Terms(Side.BUY, Outcome.YES, size, 5_200, timeInForce, 0), FRESH,
+        List<Level> seen = VENUES.stream()
+                .map(venue -> new Level(venue, 5_000, 501_750, 400))
+                .toList();
+        commands.add(new Command.Submit(
+                key,
+                new Terms(Side.BUY, Outcome.YES, size, 5_200, timeInForce, 0),
+                FRESH,
                 new Arrival(seen, "elm", size, 18_250 * size, List.of(), 0)));
     }
 
@@ -178,8 +197,16 @@ public final class LedgerBenchmark {
     }
 
     private Command report(long order, int place, ChildState state, long filled, long last) {
-        Execution fill = new Execution("X" + random.nextLong(1L << 40), 5_000, last, 0, nowMicros, LiquidityFlag.TAKER, null);
-        return new Command.Report(order, OrderIds.child(ids.of(order), place), state, filled, last == 0 ? List.of() : List.of(fill), 0, "");
+        Execution fill =
+                new Execution("X" + random.nextLong(1L << 40), 5_000, last, 0, nowMicros, LiquidityFlag.TAKER, null);
+        return new Command.Report(
+                order,
+                OrderIds.child(ids.of(order), place),
+                state,
+                filled,
+                last == 0 ? List.of() : List.of(fill),
+                0,
+                "");
     }
 
     private byte[] entry(List<Command> commands) {
@@ -196,7 +223,10 @@ public final class LedgerBenchmark {
         long bytes = threads.getCurrentThreadAllocatedBytes();
         long cpuNs = threads.getCurrentThreadCpuTime();
         work.run();
-        System.out.printf("%-48s %12.1f us %12d bytes%n", what, (threads.getCurrentThreadCpuTime() - cpuNs) / 1e3 / count,
+        System.out.printf(
+                "%-48s %12.1f us %12d bytes%n",
+                what,
+                (threads.getCurrentThreadCpuTime() - cpuNs) / 1e3 / count,
                 (threads.getCurrentThreadAllocatedBytes() - bytes) / count);
     }
 
