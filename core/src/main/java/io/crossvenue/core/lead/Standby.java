@@ -7,15 +7,14 @@ import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.core.settle.QuietChildren;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Inherits a follower's open orders ahead of a takeover. An order that only rests goes into the leader's indexes now, and
@@ -23,6 +22,8 @@ import java.util.Set;
  * is no gateway, timer or second ledger here, so a standby cannot send or propose anything.
  */
 final class Standby {
+    private static final long ALL = Long.MAX_VALUE;
+
     private final Ledger committed;
     private final Liquidity liquidity;
     private final RestingOrders restingOrders;
@@ -32,28 +33,23 @@ final class Standby {
 
     private final Set<Long> active = new HashSet<>();
     private final Map<String, QuietChildren> quietByVenue = new LinkedHashMap<>();
-    /** Those that were open when the standby was made, and have not been looked at. */
-    private Iterator<Order> unseen;
+    /** Orders that were open before the standby was made have been looked at up to this number. */
+    private long seenThrough;
 
     Standby(Ledger committed, Liquidity liquidity, RestingOrders restingOrders, Time time) {
         this.committed = committed;
         this.liquidity = liquidity;
         this.restingOrders = restingOrders;
         this.time = time;
-        unseen = committed.orders().open().toList().iterator();
     }
 
     /** Looks at one more order, and returns whether there was one. */
     boolean prepareNext() {
-        if (!unseen.hasNext()) {
-            unseen = Collections.emptyIterator();
-            return false;
+        Order next = nextUnseen();
+        if (next != null) {
+            follow(next);
         }
-        Order now = committed.orders().byNumber(unseen.next().number());
-        if (now != null) {
-            follow(now);
-        }
-        return true;
+        return next != null;
     }
 
     void follow(Order order) {
@@ -81,7 +77,9 @@ final class Standby {
             unindex(number);
             active.add(number);
         }
-        unseen.forEachRemaining(order -> active.add(order.number()));
+        for (Order next = nextUnseen(); next != null; next = nextUnseen()) {
+            active.add(next.number());
+        }
         return active.stream()
                 .filter(number -> !indexed.containsKey(number))
                 .sorted()
@@ -96,6 +94,12 @@ final class Standby {
 
     Map<String, QuietChildren> quietByVenue() {
         return quietByVenue;
+    }
+
+    private @Nullable Order nextUnseen() {
+        Order next = seenThrough == ALL ? null : committed.orders().openAfter(seenThrough);
+        seenThrough = next == null ? ALL : next.number();
+        return next;
     }
 
     private void index(Order order) {

@@ -70,7 +70,8 @@ public final class LeaderTerm implements Leader.Listener, Time {
         clock = context.clock().ofShard(shard);
         entryTimer = new EntryTimer(this, context.load()::gapNs, this::propose);
         leader = new Leader(committed, market, context.settings().membership().shards(), this, context.tactics(), this);
-        inSlices(leader::prepareNext);
+        // Not in this turn: a leader that has just stepped down has yet to send its successor the word.
+        after(0, () -> inSlices(leader::prepareNext));
     }
 
     /** This replica has won the term, and has applied every entry of earlier ones. */

@@ -1,0 +1,35 @@
+# A successor that is ready
+
+## The problem
+A new leader copied the ledger and then inherited each open order: its claims, its place in a queue, and a watch with a timer for each
+child. With 100,000 resting orders that took 1,040 to 1,130 ms in two real takeovers of release 0.2.0. The first child left after 1.5 to
+1.9 s, and 11,757 orders were refused. On separate machines, a SIGTERM beside 30,000 resting orders cost 2.9 s and 16,016 refusals.
+
+## Options
+| | Takeover, 100,000 resting | Cost on a follower |
+|---|--:|---|
+| Inherit after the election | 410 to 1,280 ms | None |
+| A second ledger that applies every command, with a whole leader and its gateways (a prototype) | 6 to 9 ms | Each command twice. Building it copied the ledger in one step of 200 to 280 ms. |
+| **Index only the orders that rest, from the committed ledger, and copy its tables at the takeover** | 2 to 12 ms | A set's insertion and removal for an immediate order. 4 to 8 µs, in slices, for each resting one. |
+
+The first and last rows are the thread's CPU time for `Leader.begin` and the inheriting after it: five takeovers each, alternating, in one
+JVM on a crowded machine, with 3,000 contracts and two venues. The higher figures are from before the code was compiled. They leave out the
+election and the logons. The prototype's figure is from real takeovers.
+
+## Why the last
+It became possible once the order table was pages and arrays, whose copy takes 1 to 8 ms. It also makes safety rules 2 and 4 a matter of
+structure. The prototype's standby had gateways, which had to be kept from sending and be given a term's query ids later. Here a gateway
+cannot be made before the term is won, and the resting children wait in `QuietChildren`, which has no connection.
+
+There is one way to take over. A standby that has seen only some orders, or none, treats the rest as under way and inherits them after the
+election. So nothing waits for a standby to be ready, and a cold start runs the same code.
+
+## What went wrong
+- Every inherited child used to count as waiting for an answer. A standby's do not, and the prototype lost the cancels that came before
+  its logon: 20 orders never ended. Such a cancel now makes its child wait.
+- For the same reason a failed logon showed no order as paused. One timer for each venue now does that.
+- A child's logged cancel changes no order, so a standby does not hear of it. The takeover reads those from the ledger.
+- The first version read the shard's time for an order's expiry, before a restarted follower knew it. 23 of 200 seeds halted a router.
+- Listing the open orders for a new standby took 3 to 5 ms, in the very turn in which a leader hands over. It now walks them by number, later.
+
+`StandbyTest` has a case for each of the first three. Every takeover in the simulator goes through a standby.
