@@ -9,12 +9,17 @@ public final class NextStep {
             "stop the routers, restore the newest backup of each data folder, and start them";
     public static final String FREE_THE_DISK = "make room on this router's disk, or repair it";
     public static final String MATCH_RELEASES = "stop the routers of the older release, upgrade them, and start them";
+    private static final String NEXT = ". Next: ";
     private static final String ACCEPT_LOSS = " --accept-loss";
 
     private NextStep() {}
 
+    static boolean isIn(String waitingFor) {
+        return waitingFor.contains(NEXT);
+    }
+
     public static String after(String waitingFor, String step) {
-        return waitingFor + ". Next: " + step;
+        return waitingFor + NEXT + step;
     }
 
     /** The command comes last, so that whoever shows the status can add options to it. */

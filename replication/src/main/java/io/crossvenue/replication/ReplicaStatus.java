@@ -9,6 +9,11 @@ package io.crossvenue.replication;
  * @param waitingFor what keeps it from being ready, for an operator; empty if nothing does
  */
 public record ReplicaStatus(String role, long term, int leader, long appliedIndex, boolean ready, String waitingFor) {
+    /** Whether it is reading or copying its log, and lacks nothing that an operator could supply. */
+    public boolean loading() {
+        return role.equals("recovering") && !NextStep.isIn(waitingFor);
+    }
+
     /** The same replica, not ready for this reason. */
     public ReplicaStatus unready(String reason) {
         return new ReplicaStatus(role, term, leader, appliedIndex, false, reason);

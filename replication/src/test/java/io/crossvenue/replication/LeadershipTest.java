@@ -78,6 +78,21 @@ class LeadershipTest {
     }
 
     @Test
+    void aReplicaIsLoadingOnlyUntilItNeedsOthersOrHasJoined() {
+        Cluster cluster = new Cluster(1, 3, 1, 3, Cluster.SMALL);
+        cluster.start(0);
+        cluster.world.runUntil(() -> cluster.ledger(0) != null, Duration.ofSeconds(1));
+        assertThat(cluster.status(0).loading()).isTrue();
+
+        cluster.world.runFor(Duration.ofMillis(100));
+        assertThat(cluster.status(0).loading()).as("%s", cluster.status(0)).isFalse();
+
+        cluster.start(1);
+        cluster.start(2);
+        assertThat(cluster.awaitReady().status(0).loading()).isFalse();
+    }
+
+    @Test
     void anIsolatedLeaderConfirmsNoReadAndStepsDown() {
         Cluster cluster = Cluster.running(3).warm();
         int leader = cluster.leader();

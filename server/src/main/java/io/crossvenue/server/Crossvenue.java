@@ -14,6 +14,8 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.ServiceLoader;
 import java.util.function.Supplier;
 import picocli.CommandLine;
@@ -28,39 +30,46 @@ import picocli.CommandLine.ScopeType;
         description = "A durable smart order router for event contracts.",
         mixinStandardHelpOptions = true,
         versionProvider = Crossvenue.Version.class,
-        scope = ScopeType.INHERIT,
-        subcommands = {
-            InitCommand.class,
-            RouterCommand.class,
-            MarketCommands.Search.class,
-            MarketCommands.Book.class,
-            MarketCommands.Preview.class,
-            OrderCommands.Buy.class,
-            OrderCommands.Sell.class,
-            OrderCommands.Amend.class,
-            OrderCommands.Cancel.class,
-            ListCommand.class,
-            WatchCommand.class,
-            ExplainCommand.class,
-            ExportCommand.class,
-            AdminCommand.class,
-            CommandLine.HelpCommand.class,
-        })
+        scope = ScopeType.INHERIT)
 public final class Crossvenue implements Supplier<CommandLine> {
     private static final int FAILED = 1;
     private static final int BAD_INPUT = 2;
 
+    private static final String ROUTER = "router";
+
     private Crossvenue() {}
 
     public static void main(String[] args) {
-        System.exit(commandLine().execute(args));
+        // Reading every command's options would add a fifth of a second to each restart.
+        boolean router = args.length > 0 && args[0].equals(ROUTER);
+        System.exit((router ? commandLine(List.of(RouterCommand.class)) : commandLine()).execute(args));
     }
 
     /** The whole command, for running in this process. */
     public static CommandLine commandLine() {
+        List<Object> commands = new ArrayList<>(List.of(
+                InitCommand.class,
+                RouterCommand.class,
+                MarketCommands.Search.class,
+                MarketCommands.Book.class,
+                MarketCommands.Preview.class,
+                OrderCommands.Buy.class,
+                OrderCommands.Sell.class,
+                OrderCommands.Amend.class,
+                OrderCommands.Cancel.class,
+                ListCommand.class,
+                WatchCommand.class,
+                ExplainCommand.class,
+                ExportCommand.class,
+                AdminCommand.class,
+                CommandLine.HelpCommand.class));
+        ServiceLoader.load(ExtraCommands.class).forEach(extra -> commands.addAll(extra.commands()));
+        return commandLine(commands);
+    }
+
+    private static CommandLine commandLine(List<?> commands) {
         CommandLine all = new CommandLine(new Crossvenue());
-        ServiceLoader.load(ExtraCommands.class)
-                .forEach(extra -> extra.commands().forEach(all::addSubcommand));
+        commands.forEach(all::addSubcommand);
         return all.setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
                 .setOut(new PrintWriter(System.out, true, StandardCharsets.UTF_8))

@@ -71,6 +71,7 @@ final class Elections {
 
     /** Replicas that start together leave the first choice time to win, which spreads the shards' leaders. */
     void start() {
+        awaitsTurn = true;
         standIn(group.rank() * group.timeoutNs());
     }
 

@@ -12,6 +12,7 @@ import io.crossvenue.platform.Loop;
 import io.crossvenue.platform.Tls;
 import io.crossvenue.platform.real.RealHost;
 import io.crossvenue.platform.real.TlsProvider;
+import io.crossvenue.replication.ReplicaStatus;
 import io.crossvenue.router.RouterSettings;
 import io.crossvenue.router.archive.OrderStore;
 import io.crossvenue.router.node.Router;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,14 +34,14 @@ public final class RouterProcess implements AutoCloseable {
     private static final int API_THREADS_MAX = 4;
     private static final int CORES_FOR_AN_API_THREAD = 6;
     private static final long SECOND_NS = TimeUnit.SECONDS.toNanos(1);
-    private static final long HANDOVER_POLL_NS = TimeUnit.MILLISECONDS.toNanos(10);
+    private static final long REPLAY_PATIENCE_NS = 5 * SECOND_NS;
+    private static final long POLL_NS = TimeUnit.MILLISECONDS.toNanos(10);
 
     private final RealHost host = new RealHost();
     private final List<OrderStore> stores = new CopyOnWriteArrayList<>();
-    private final Metrics metrics = new Metrics(host::counts);
     /** What {@link #close} does, last started first. */
     private final Deque<Runnable> stops =
-            new ArrayDeque<>(List.of(host::close, metrics::close, () -> stores.forEach(OrderStore::close)));
+            new ArrayDeque<>(List.of(host::close, () -> stores.forEach(OrderStore::close)));
 
     private RouterProcess() {}
 
@@ -66,12 +68,16 @@ public final class RouterProcess implements AutoCloseable {
         host.useTls(TlsProvider.fastest(settings.dataDir()));
         Router router = new Router(host, settings, Tactics.STANDARD, this::openStore);
         stops.addLast(router::close);
+        Metrics metrics = new Metrics(host::counts);
+        stops.addLast(metrics::close);
         router.onFinished(order -> {
             // An order that ended before this process started is only being replayed.
             if (router.clockMicros() - order.updatedAtMicros() <= (System.nanoTime() - startedNs) / 1_000) {
                 metrics.finished(order);
             }
         });
+
+        awaitReplay(router);
 
         Connections connections =
                 Connections.ofThisProcess(config.membership(id).shards());
@@ -88,7 +94,7 @@ public final class RouterProcess implements AutoCloseable {
                         Capacity.standard(connections.http()),
                         metrics));
         stops.push(http::close);
-        endSeconds(http.apiThreads().get(0).loop());
+        endSeconds(http.apiThreads().get(0).loop(), metrics);
 
         FixAcceptor fix = FixAcceptor.start(host, http.apiThreads(), entry.fix(), fixTls, connections.fix());
         stops.push(fix::close);
@@ -97,15 +103,25 @@ public final class RouterProcess implements AutoCloseable {
 
         if (config.membership(id).replicas() > 1) {
             stops.push(() -> handOver(router));
-            stops.push(new BackgroundRehearsal(() -> isReady(router))::close);
+            stops.push(new BackgroundRehearsal(() -> all(router, ReplicaStatus::ready))::close);
         }
         LOG.info("Router {} serves {}, and FIX on {}", id, config.httpUrl(id), fix.address());
     }
 
-    private static boolean isReady(Router router) {
+    /**
+     * Until the log is replayed the ports could only refuse, and every trader's repeats would take the processors from the
+     * replay. They open at once if a replica waits for others, so that an operator can see why.
+     */
+    private static void awaitReplay(Router router) {
+        long deadlineNs = System.nanoTime() + REPLAY_PATIENCE_NS;
+        while (System.nanoTime() - deadlineNs < 0 && !all(router, status -> !status.loading())) {
+            LockSupport.parkNanos(POLL_NS);
+        }
+    }
+
+    private static boolean all(Router router, Predicate<ReplicaStatus> condition) {
         return router.localReplicas()
-                .thenApply(replicas ->
-                        replicas.stream().allMatch(replica -> replica.status().ready()))
+                .thenApply(replicas -> replicas.stream().allMatch(replica -> condition.test(replica.status())))
                 .completeOnTimeout(false, SECOND_NS, TimeUnit.NANOSECONDS)
                 .join();
     }
@@ -130,9 +146,9 @@ public final class RouterProcess implements AutoCloseable {
         return store;
     }
 
-    private void endSeconds(Loop loop) {
+    private static void endSeconds(Loop loop, Metrics metrics) {
         metrics.latency().endSecond(loop.wallMicros());
-        loop.schedule(SECOND_NS, () -> endSeconds(loop));
+        loop.schedule(SECOND_NS, () -> endSeconds(loop, metrics));
     }
 
     /** If no other router takes over within a second, the rest elect a leader as after a crash. */
@@ -141,7 +157,7 @@ public final class RouterProcess implements AutoCloseable {
         long deadlineNs = System.nanoTime() + SECOND_NS;
         while (System.nanoTime() - deadlineNs < 0 && !othersLead(router)) {
             router.handOver(); // Again each time: a moment ago no follower may have been caught up.
-            LockSupport.parkNanos(HANDOVER_POLL_NS);
+            LockSupport.parkNanos(POLL_NS);
         }
     }
 
