@@ -66,7 +66,8 @@ final class HoldingRows {
         long through = recent.through();
         Holding base = base(key);
         byte[] counter = tables.get(Table.GENERAL, Rows.above(key));
-        if (!base.equals(base(key)) || indexedThrough() != recent.after) {
+        // A copied base takes the place of the counter in one write.
+        if ((counter == null && !base.equals(base(key))) || indexedThrough() != recent.after) {
             return null;
         }
         long stored = base.netYes() + (counter == null ? 0 : Tables.count(counter));

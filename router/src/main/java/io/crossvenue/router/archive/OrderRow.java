@@ -13,7 +13,7 @@ import java.util.List;
  */
 final class OrderRow {
     /** Reading one order reads its whole row. */
-    static final int BYTES_AIMED_AT = 8 << 10;
+    static final int BYTES_AIMED_AT = 4 << 10;
 
     private static final int MARK_AT = Long.BYTES;
     private static final int HIGHEST_AT = MARK_AT + 1;

@@ -41,6 +41,7 @@ final class RocksTables implements Tables {
             tuning.close();
             throw failure(e);
         }
+        tuning.opened();
         unsynced = new WriteOptions();
         try {
             chain = new WriteChain(this, what());

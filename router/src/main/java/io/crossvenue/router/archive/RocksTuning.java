@@ -34,6 +34,9 @@ final class RocksTuning implements AutoCloseable {
     private final List<RocksObject> owned = new ArrayList<>();
     private final Cache cache = own(new LRUCache(32 * MIB));
 
+    /** Opening writes out all that it has replayed, and the router waits for that, so it starts with no real limit. */
+    private final RateLimiter rateLimiter = own(new RateLimiter(4_096 * MIB, 10_000));
+
     DBOptions database() {
         // Safety: by default RocksDB replays a log whose predecessor is missing or has lost its tail. The first setting
         // notices that in a log that was closed and synced, and the second ends the replay there in any other. The Java
@@ -58,7 +61,7 @@ final class RocksTuning implements AutoCloseable {
                 // Dirty pages leave in small steps, so that a sync of the Raft log never queues behind a whole file.
                 .setBytesPerSync(MIB / 2)
                 .setWalBytesPerSync(MIB / 4)
-                .setRateLimiter(own(new RateLimiter(64 * MIB, 10_000)))
+                .setRateLimiter(rateLimiter)
                 .setMaxBackgroundJobs(2)
                 .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
                 .setMaxLogFileSize(MIB)
@@ -68,10 +71,12 @@ final class RocksTuning implements AutoCloseable {
 
     List<ColumnFamilyDescriptor> families() {
         BlockBasedTableConfig filtered = blocks(16).setFilterPolicy(own(new BloomFilter(FILTER_BITS_PER_KEY)));
+        BlockBasedTableConfig general =
+                cachedIndex(blocks(4)).setFilterPolicy(own(new BloomFilter())).setPartitionFilters(true);
         return List.of(
                 new ColumnFamilyDescriptor(
                         RocksDB.DEFAULT_COLUMN_FAMILY,
-                        family(cachedIndex(blocks(4)), 32).setMergeOperator(own(new UInt64AddOperator()))),
+                        family(general, 32).setMergeOperator(own(new UInt64AddOperator()))),
                 new ColumnFamilyDescriptor(
                         "filtered".getBytes(US_ASCII),
                         family(filtered, 32)
@@ -80,9 +85,14 @@ final class RocksTuning implements AutoCloseable {
                 // Its files never overlap, so they are moved down and never merged, unless they are rewritten for age.
                 new ColumnFamilyDescriptor(
                         "series".getBytes(US_ASCII),
-                        family(cachedIndex(blocks(16)), 128)
+                        family(cachedIndex(blocks(8)), 128)
                                 .setWriteBufferSize(64 * MIB)
+                                .setLevel0FileNumCompactionTrigger(1)
                                 .setTtl(0)));
+    }
+
+    void opened() {
+        rateLimiter.setBytesPerSecond(64 * MIB);
     }
 
     @Override
