@@ -15,6 +15,7 @@ public final class LabCommands implements ExtraCommands {
                 RunCommand.class,
                 SimCommand.class,
                 BenchCommand.class,
+                CallsCommand.class,
                 AuditCommand.class,
                 VenueCommand.class,
                 LoadCommand.class);

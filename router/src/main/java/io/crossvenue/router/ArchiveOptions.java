@@ -6,7 +6,7 @@ package io.crossvenue.router;
  * @param retentionMillis how long it keeps a finished order
  * @param backlogMax more orders than this wait for the disk only if no majority has them, and then the ledger holds the
  *     same objects
- * @param readsMax reads that may wait for the disk
+ * @param readsMax reads of each kind that may wait for the disk
  * @param unindexedMax it writes its indexes and holdings at least once for this many orders
  */
 public record ArchiveOptions(long retentionMillis, int backlogMax, int readsMax, int unindexedMax) {

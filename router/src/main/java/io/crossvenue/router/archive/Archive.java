@@ -45,6 +45,14 @@ public interface Archive {
     /** False only if no stored order has this key. It never touches the disk. */
     boolean mayHold(OrderKey key);
 
-    /** Runs the read on another thread. Returns false, and does nothing, if too many are waiting. */
-    <T> boolean read(Function<FinishedOrders, T> read, Consumer<T> then);
+    /** Runs the read on another thread, in turn with those of its kind. Returns false, and does nothing, if too many are waiting. */
+    <T> boolean read(Urgency urgency, Function<FinishedOrders, T> read, Consumer<T> then);
+
+    /** Each kind of read has its own thread and its own room. */
+    enum Urgency {
+        /** One order or holding, for which a submit, an amendment or a cancel waits. */
+        ORDER_PATH,
+        /** Everything else, such as a list, which can take milliseconds. */
+        BACKGROUND
+    }
 }

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 final class Copier {
     private static final long PATIENCE_NS = 5_000_000_000L;
 
+    /** Pages are a mebibyte, so a copy takes at most 40 MB a second of the disks and the network that the log uses. */
+    private static final long BETWEEN_ASKS_NS = 25_000_000;
+
     private final Host host;
     private final Loop loop;
     private final ArchivePeers archivePeers;
@@ -22,6 +25,7 @@ final class Copier {
     private @Nullable Link asked;
     private Loop.@Nullable Timer patience;
     private @Nullable Link slow;
+    private boolean pausing;
 
     /** The next holding to fetch, while they are being copied. */
     private byte @Nullable [] holdingsFrom;
@@ -37,11 +41,16 @@ final class Copier {
         this.retry = retry;
     }
 
-    /** Asks for the next page, unless one is on its way or no peer is further on. */
+    /** Asks for the next page, unless one is on its way, the last was asked for just now, or no peer is further on. */
     void askAfter(long position) {
-        Link source = asked == null ? archivePeers.sourceAfter(position, slow) : null;
+        Link source = asked == null && !pausing ? archivePeers.sourceAfter(position, slow) : null;
         if (source != null) {
             asked = source;
+            pausing = true;
+            loop.schedule(BETWEEN_ASKS_NS, () -> {
+                pausing = false;
+                retry.run();
+            });
             patience = loop.schedule(PATIENCE_NS, () -> reconsider(source, position));
             source.send(Codec.encode(
                     holdingsFrom == null

@@ -22,7 +22,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The archive of one replica. The shard's loop owns this state, one worker writes to the store and another reads it.
+ * The archive of one replica. The shard's loop owns this state, one worker writes to the store and two read it.
  * Orders reach the store strictly in order: while earlier ones are missing, later ones wait.
  */
 public final class ShardArchive implements Archive {
@@ -40,7 +40,8 @@ public final class ShardArchive implements Archive {
     private final ArchiveOptions options;
     private final OrderStore store;
     private final Executor writer;
-    private final Executor reader;
+    private final ReadQueue orderPath;
+    private final ReadQueue background;
     private final ArchivePeers archivePeers;
     private final Copier copier;
     private final Deque<PackedOrder> backlog = new ArrayDeque<>();
@@ -55,12 +56,20 @@ public final class ShardArchive implements Archive {
     private long acceptedLossThrough;
 
     private int writes;
-    private int reads;
     private long syncs;
     private boolean gathering;
     private boolean syncPlanned;
 
     private record Waiter(long through, Runnable task) {}
+
+    private static final class ReadQueue {
+        final Executor worker;
+        int waiting;
+
+        ReadQueue(Executor worker) {
+            this.worker = worker;
+        }
+    }
 
     /** Opens the store, which blocks for a moment. Call it on the loop, or before the loop has any use for it. */
     public ShardArchive(
@@ -79,7 +88,8 @@ public final class ShardArchive implements Archive {
         StoreFolder storeFolder = new StoreFolder(host, folder);
         store = storeFolder.open(stores, membership.replicas() > 1);
         writer = storeFolder.newWorker("archive-write-" + shard);
-        reader = storeFolder.newWorker("archive-read-" + shard);
+        orderPath = new ReadQueue(storeFolder.newWorker("archive-check-" + shard));
+        background = new ReadQueue(storeFolder.newWorker("archive-read-" + shard));
         stored = store.through();
         synced = stored;
         archivePeers = new ArchivePeers(standing(), new FromFellows());
@@ -181,16 +191,17 @@ public final class ShardArchive implements Archive {
     }
 
     @Override
-    public <T> boolean read(Function<FinishedOrders, T> read, Consumer<T> then) {
-        if (reads >= options.readsMax()) {
+    public <T> boolean read(Urgency urgency, Function<FinishedOrders, T> read, Consumer<T> then) {
+        ReadQueue queue = urgency == Urgency.ORDER_PATH ? orderPath : background;
+        if (queue.waiting >= options.readsMax()) {
             host.count(ArchiveEvent.READ_REFUSED);
             return false;
         }
-        reads++;
-        reader.execute(() -> {
+        queue.waiting++;
+        queue.worker.execute(() -> {
             T result = read.apply(store);
             loop.execute(() -> {
-                reads--;
+                queue.waiting--;
                 then.accept(result);
             });
         });
@@ -279,7 +290,7 @@ public final class ShardArchive implements Archive {
         /** A peer has one question open on a link, so these need no bound of their own. */
         @Override
         public void asked(Link link, ArchiveMessage question) {
-            reader.execute(() -> {
+            background.worker.execute(() -> {
                 byte[] answer = Codec.encode(
                         question instanceof ArchiveMessage.WantOrders want
                                 ? store.ordersPage(want.after())

@@ -116,7 +116,7 @@ final class Archives {
 
         <T> T read(Function<FinishedOrders, T> read) {
             CompletableFuture<T> result = new CompletableFuture<>();
-            run(from -> from.read(read, result::complete));
+            run(from -> from.read(Archive.Urgency.BACKGROUND, read, result::complete));
             assertThat(world.runUntil(result::isDone, Duration.ofSeconds(5))).isTrue();
             return result.join();
         }

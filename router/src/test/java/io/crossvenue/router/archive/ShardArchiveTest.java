@@ -110,7 +110,7 @@ class ShardArchiveTest {
     @Test
     void aCopyLeavesAPeerWhoseDiskIsStuck() {
         addToAAndB(range(1, 10));
-        a.run(archive -> archive.read(orders -> stall(a), stalled -> {}));
+        a.run(archive -> archive.read(Archive.Urgency.BACKGROUND, orders -> stall(a), stalled -> {}));
         cluster.runFor(1);
         c.restored(10);
         cluster.runFor(7);
@@ -182,7 +182,7 @@ class ShardArchiveTest {
     void readsPastTheBoundAreRefused() {
         List<Boolean> taken = new ArrayList<>();
         a.run(archive -> IntStream.rangeClosed(0, ArchiveOptions.DEFAULT.readsMax())
-                .forEach(read -> taken.add(archive.read(orders -> "", done -> {}))));
+                .forEach(read -> taken.add(archive.read(Archive.Urgency.BACKGROUND, orders -> "", done -> {}))));
         cluster.runFor(5);
 
         assertThat(taken.indexOf(false)).isEqualTo(ArchiveOptions.DEFAULT.readsMax());
@@ -191,11 +191,37 @@ class ShardArchiveTest {
     }
 
     @Test
+    void aSubmitsCheckWaitsBehindNoListAndIsNotRefusedForThem() {
+        List<String> heard = new ArrayList<>();
+        a.run(archive -> {
+            archive.read(Archive.Urgency.BACKGROUND, orders -> stall(a), done -> heard.add("list"));
+            IntStream.range(0, ArchiveOptions.DEFAULT.readsMax())
+                    .forEach(read -> archive.read(Archive.Urgency.BACKGROUND, orders -> "list", heard::add));
+            archive.read(Archive.Urgency.ORDER_PATH, orders -> "check", heard::add);
+        });
+        cluster.runFor(1);
+
+        assertThat(heard).containsExactly("check");
+    }
+
+    @Test
+    void aCopyTakesFortyPagesASecondAtMost() {
+        addToAAndB(range(1, 8 * MANY));
+        c.restored(8 * MANY);
+        cluster.world.runFor(Duration.ofMillis(100));
+        assertThat(cluster.count(ArchiveEvent.ORDERS_COPIED)).isBetween(1L, 5L);
+
+        cluster.runFor(2);
+        assertThat(cluster.count(ArchiveEvent.ORDERS_COPIED)).isGreaterThan(5);
+        assertThat(c.archive.storedThrough()).isEqualTo(version(8 * MANY));
+    }
+
+    @Test
     void damageFoundWhileRunningStopsTheRouterAndItsNextStartCopiesFromAPeer() {
         List<Halt> halts = new ArrayList<>();
         cluster.world.onHalt(halts::add);
         addToAAndB(range(1, 10));
-        b.run(archive -> archive.read(orders -> damaged(), never -> {}));
+        b.run(archive -> archive.read(Archive.Urgency.BACKGROUND, orders -> damaged(), never -> {}));
         cluster.runFor(1);
         assertThat(halts).hasSize(1);
 

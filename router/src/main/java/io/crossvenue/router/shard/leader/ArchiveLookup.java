@@ -24,13 +24,15 @@ public final class ArchiveLookup {
     private final Host host;
     private final LeaderTerm term;
     private final Archive archive;
-    private final ArchiveReader reader;
+    private final ArchiveReader forCallers;
+    private final ArchiveReader forLeader;
 
     public ArchiveLookup(Host host, LeaderTerm term, Archive archive) {
         this.host = host;
         this.term = term;
         this.archive = archive;
-        reader = new ArchiveReader(host, archive, this::evicted, term::after);
+        forCallers = new ArchiveReader(host, archive, Archive.Urgency.ORDER_PATH, this::evicted, term::after);
+        forLeader = new ArchiveReader(host, archive, Archive.Urgency.BACKGROUND, this::evicted, term::after);
     }
 
     /** What the archive would say of a key that it surely lacks. Null if it has to be read. */
@@ -41,7 +43,7 @@ public final class ArchiveLookup {
 
     /** What follows may throw a {@link Refusal}. It does not follow if the caller has gone. */
     public <T> void read(Caller caller, Function<FinishedOrders, T> read, ArchiveReader.Then<T> then) {
-        reader.read(
+        forCallers.read(
                 read,
                 () -> term.leading() && !caller.gone(),
                 (found, through) -> orRefuse(caller, () -> then.accept(found, through)),
@@ -50,7 +52,7 @@ public final class ArchiveLookup {
 
     /** For the leader's own use. */
     public <T> void read(Function<FinishedOrders, T> read, ArchiveReader.Then<T> then, Consumer<Refusal> failed) {
-        reader.read(read, term::leading, then, failed);
+        forLeader.read(read, term::leading, then, failed);
     }
 
     /** A refusal waits like any answer, since it may rest on something not yet committed. */

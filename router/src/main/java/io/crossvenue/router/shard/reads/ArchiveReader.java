@@ -22,6 +22,7 @@ public final class ArchiveReader {
 
     private final Host host;
     private final Archive archive;
+    private final Archive.Urgency urgency;
     private final LongSupplier evicted;
     private final BiConsumer<Long, Runnable> after;
 
@@ -31,9 +32,10 @@ public final class ArchiveReader {
     }
 
     /** @param after runs a task after so many nanoseconds */
-    public ArchiveReader(Host host, Archive archive, LongSupplier evicted, BiConsumer<Long, Runnable> after) {
+    public ArchiveReader(Host host, Archive archive, Archive.Urgency urgency, LongSupplier evicted, BiConsumer<Long, Runnable> after) {
         this.host = host;
         this.archive = archive;
+        this.urgency = urgency;
         this.evicted = evicted;
         this.after = after;
     }
@@ -68,7 +70,7 @@ public final class ArchiveReader {
                 again.run();
             }
         };
-        if (wanted.getAsBoolean() && (through < evicted.getAsLong() || !archive.read(read, done))) {
+        if (wanted.getAsBoolean() && (through < evicted.getAsLong() || !archive.read(urgency, read, done))) {
             again.run();
         }
     }
