@@ -40,7 +40,9 @@ public final class SharedDiskBenchmark {
                 log.write(ByteBuffer.allocate(ENTRY_BYTES), at % LOG_BYTES);
                 log.force(false);
                 // An entry is due each millisecond, so a stall holds up many.
-                for (long ns = System.nanoTime() - start; ns > 0; ns -= MILLI_NS) { (working(start) ? beside : alone).add(ns); }
+                for (long ns = System.nanoTime() - start; ns > 0; ns -= MILLI_NS) {
+                    (working(start) ? beside : alone).add(ns);
+                }
                 LockSupport.parkNanos(start + MILLI_NS - System.nanoTime());
             }
         }
@@ -65,7 +67,7 @@ public final class SharedDiskBenchmark {
     }
 
     private static void print(String what, LongStream.Builder waits) {
- long[] ns = waits.build().sorted().toArray();
+        long[] ns = waits.build().sorted().toArray();
         System.out.printf(
                 "%-6s p50 %.2f, p90 %.2f, p99 %.2f, p99.9 %.2f, max %.2f ms%n",
                 what,

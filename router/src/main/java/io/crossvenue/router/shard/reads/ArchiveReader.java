@@ -32,7 +32,12 @@ public final class ArchiveReader {
     }
 
     /** @param after runs a task after so many nanoseconds */
-    public ArchiveReader(Host host, Archive archive, Archive.Urgency urgency, LongSupplier evicted, BiConsumer<Long, Runnable> after) {
+    public ArchiveReader(
+            Host host,
+            Archive archive,
+            Archive.Urgency urgency,
+            LongSupplier evicted,
+            BiConsumer<Long, Runnable> after) {
         this.host = host;
         this.archive = archive;
         this.urgency = urgency;

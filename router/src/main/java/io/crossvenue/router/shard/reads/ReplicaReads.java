@@ -55,7 +55,8 @@ public final class ReplicaReads {
         this.committed = committed;
         this.market = market;
         this.clockMicros = clockMicros;
-        this.archive = new ArchiveReader(host, archive, Archive.Urgency.BACKGROUND, committed::evictedThrough, loop::schedule);
+        this.archive =
+                new ArchiveReader(host, archive, Archive.Urgency.BACKGROUND, committed::evictedThrough, loop::schedule);
         lists = new OrderLists(host, committed, followers, this::readArchive);
     }
 
