@@ -15,7 +15,8 @@ its ledger refused its own proposal, even if every replica refused it alike.
 | A sum of one hash for each order, updated for those that changed, and exchanged between all replicas | Chosen. |
 
 The places follow from the log's own times and indexes, so no entry is written for them, and an idle cluster writes nothing. Orders
-are immutable, so a worker encodes them, and the shard's thread pays one map insertion for each change. The hash is of the stored
+are immutable, so a worker encodes them. At first the shard's thread paid a map insertion for each change. Now it hands over an image of the
+[order table](order-table.md), and the worker compares that with the last one, page by page. Finished orders are bytes already. The hash is of the stored
 encoding, so a component that is added later is covered without anybody's remembering it.
 
 ## What it does not catch
