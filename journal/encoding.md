@@ -45,7 +45,7 @@ second: without, the routers spent 17% more CPU. The guess above, that the cost 
 The sizes and times are from `LedgerBenchmark`, against release 0.2.0, on a crowded machine.
 
 - A child's id, and a fill's child and venue, are written as the child's place. Times and versions are offsets from the order's.
-- The prototype wrote enums' ordinals, which a reordering would silently change. `Codes` lists the stored order, and refuses to load if
+- The prototype wrote enums' ordinals, which a reordering would silently change. `StoredCodes` lists the stored order, and refuses to load if
   a constant is missing.
 - The prices seen on arrival are written once and hardly ever read, so they stay as bytes inside a decoded order.
 - Equal orders give equal bytes. The state's hash depends on that, so the writer never goes by an object's identity.

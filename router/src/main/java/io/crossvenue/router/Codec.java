@@ -2,7 +2,7 @@ package io.crossvenue.router;
 
 import io.crossvenue.core.format.ByteReader;
 import io.crossvenue.core.format.ByteWriter;
-import io.crossvenue.core.format.FormatException;
+import io.crossvenue.core.format.EncodingException;
 import io.crossvenue.core.format.OrderFormat;
 import io.crossvenue.core.ledger.CommandBatch;
 import io.crossvenue.core.ledger.LedgerState;
@@ -39,7 +39,7 @@ public final class Codec {
                 return Cbor.encode(value);
             }
             return out.toBytes();
-        } catch (FormatException e) {
+        } catch (EncodingException e) {
             throw unchecked(e);
         }
     }
@@ -59,13 +59,13 @@ public final class Codec {
             } else if (type == LedgerState.class) {
                 return type.cast(in.whole(SnapshotFormat.read(in)));
             }
-            throw new FormatException(type.getSimpleName() + " is not in format version " + Cbor.VERSION);
-        } catch (FormatException e) {
+            throw new EncodingException(type.getSimpleName() + " is not in format version " + Cbor.VERSION);
+        } catch (EncodingException e) {
             throw unchecked(e);
         }
     }
 
-    public static UncheckedIOException unchecked(FormatException e) {
+    public static UncheckedIOException unchecked(EncodingException e) {
         return new UncheckedIOException(new IOException(e.getMessage(), e));
     }
 

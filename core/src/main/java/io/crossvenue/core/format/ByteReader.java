@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Reads what a {@link ByteWriter} wrote, or throws a {@link FormatException}. */
+/** Reads what a {@link ByteWriter} wrote, or throws a {@link EncodingException}. */
 public final class ByteReader {
     private final byte[] bytes;
     private final @Nullable Map<Object, Object> shared;
@@ -47,7 +47,7 @@ public final class ByteReader {
                 return value;
             }
         }
-        throw new FormatException("a number is too long");
+        throw new EncodingException("a number is too long");
     }
 
     public int intNumber() {
@@ -133,7 +133,7 @@ public final class ByteReader {
 
     static void require(boolean holds, String otherwise) {
         if (!holds) {
-            throw new FormatException(otherwise);
+            throw new EncodingException(otherwise);
         }
     }
 

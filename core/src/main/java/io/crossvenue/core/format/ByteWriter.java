@@ -115,7 +115,7 @@ public final class ByteWriter {
 
     private ByteWriter wideText(String text) {
         if (text.codePoints().anyMatch(c -> Character.getType(c) == Character.SURROGATE)) {
-            throw new FormatException("text is not valid Unicode");
+            throw new EncodingException("text is not valid Unicode");
         }
         number((long) text.length() << 1 | 1);
         text.chars().forEach(this::number);

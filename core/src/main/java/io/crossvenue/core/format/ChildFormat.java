@@ -17,13 +17,13 @@ public final class ChildFormat {
 
     public static void intent(ByteWriter out, Intent intent, long baseMicros) {
         Listing listing = intent.listing();
-        out.text(listing.venue()).text(listing.symbol()).code(Codes.OUTCOME.of(listing.outcome()));
+        out.text(listing.venue()).text(listing.symbol()).code(StoredCodes.OUTCOME.of(listing.outcome()));
         out.number(intent.price()).number(intent.size()).flag(intent.resting());
         out.time(intent.lastEntryMicros(), baseMicros).number(intent.tick()).text(intent.fence());
     }
 
     public static Intent intent(ByteReader in, long baseMicros) {
-        Listing listing = in.shared(new Listing(in.name(), in.name(), Codes.OUTCOME.read(in)));
+        Listing listing = in.shared(new Listing(in.name(), in.name(), StoredCodes.OUTCOME.read(in)));
         return new Intent(
                 listing, in.intNumber(), in.number(), in.flag(), in.time(baseMicros), in.intNumber(), in.name());
     }
@@ -33,7 +33,7 @@ public final class ChildFormat {
                 .number(execution.price())
                 .number(execution.size())
                 .signed(execution.feeMicros());
-        out.time(execution.venueAtMicros(), baseMicros).code(Codes.LIQUIDITY.of(execution.liquidity()));
+        out.time(execution.venueAtMicros(), baseMicros).code(StoredCodes.LIQUIDITY.of(execution.liquidity()));
         out.optional(
                 execution.restatement(),
                 (to, word) -> to.text(word.id()).flag(word.bust()).number(word.venueAtMicros()));
@@ -46,7 +46,7 @@ public final class ChildFormat {
                 in.number(),
                 in.signed(),
                 in.time(baseMicros),
-                Codes.LIQUIDITY.read(in),
+                StoredCodes.LIQUIDITY.read(in),
                 in.optional(from -> new Restatement(from.text(), from.flag(), from.number())));
     }
 
@@ -62,7 +62,9 @@ public final class ChildFormat {
         }
         long base = parent.createdAtMicros();
         intent(out, child.intent(), base);
-        out.code(Codes.CHILD_STATE.of(child.state())).number(child.filled()).number(child.itemised());
+        out.code(StoredCodes.CHILD_STATE.of(child.state()))
+                .number(child.filled())
+                .number(child.itemised());
         out.time(child.createdAtMicros(), base)
                 .time(child.acknowledgedAtMicros(), base)
                 .time(child.endedAtMicros(), base);
@@ -74,7 +76,7 @@ public final class ChildFormat {
         return new Child(
                 place == 0 ? in.text() : OrderIds.child(parentId, place),
                 intent(in, base),
-                Codes.CHILD_STATE.read(in),
+                StoredCodes.CHILD_STATE.read(in),
                 in.number(),
                 in.number(),
                 in.time(base),
@@ -97,7 +99,7 @@ public final class ChildFormat {
         }
         out.text(fill.execId()).number(fill.price()).number(fill.size()).signed(fill.feeMicros());
         out.time(fill.atMicros(), parent.createdAtMicros()).number(parent.version() - fill.version());
-        out.time(fill.venueAtMicros(), parent.createdAtMicros()).code(Codes.LIQUIDITY.of(fill.liquidity()));
+        out.time(fill.venueAtMicros(), parent.createdAtMicros()).code(StoredCodes.LIQUIDITY.of(fill.liquidity()));
     }
 
     static Fill fill(ByteReader in, List<Child> children, long base, long parentVersion) {
@@ -116,7 +118,7 @@ public final class ChildFormat {
                 in.time(base),
                 parentVersion - in.number(),
                 in.time(base),
-                Codes.LIQUIDITY.read(in));
+                StoredCodes.LIQUIDITY.read(in));
     }
 
     static void word(ByteWriter out, VenueWord word) {

@@ -39,8 +39,8 @@ public final class OrderFormat {
         out.optional(order.terms().equals(order.submitted()) ? null : order.terms(), RequestFormat::terms);
         out.list(order.children(), (to, child) -> ChildFormat.child(to, child, order));
         out.list(order.amendments(), RequestFormat::amendment).optional(order.amending(), RequestFormat::terms);
-        out.code(Codes.STOP.of(order.stop())).flag(order.unanswered()).number(order.childrenMax());
-        out.code(Codes.STATUS.of(order.status()));
+        out.code(StoredCodes.STOP.of(order.stop())).flag(order.unanswered()).number(order.childrenMax());
+        out.code(StoredCodes.STATUS.of(order.status()));
         out.list(order.fills(), (to, fill) -> ChildFormat.fill(to, fill, order));
         RequestFormat.arrival(out, order.arrival());
         out.list(
@@ -50,8 +50,8 @@ public final class OrderFormat {
         out.list(
                 order.corrections(),
                 (to, each) -> ChildFormat.fill(
-                        to.code(Codes.CORRECTION.of(each.kind())).text(each.id()), each.trade(), order));
-        out.code(Codes.HOLD.of(order.hold()));
+                        to.code(StoredCodes.CORRECTION.of(each.kind())).text(each.id()), each.trade(), order));
+        out.code(StoredCodes.HOLD.of(order.hold()));
         out.optional(order.end(), (to, end) -> to.number(end.atMicros()).number(end.version()));
         Timeline timeline = order.timeline();
         out.number(order.version() - timeline.firstVersion());
@@ -76,10 +76,10 @@ public final class OrderFormat {
                 terms,
                 in.list(RequestFormat::amendment),
                 in.optional(RequestFormat::terms),
-                Codes.STOP.readOptional(in),
+                StoredCodes.STOP.readOptional(in),
                 in.flag(),
                 in.intNumber(),
-                Codes.STATUS.read(in),
+                StoredCodes.STATUS.read(in),
                 children,
                 in.list(from -> ChildFormat.fill(from, children, base, version)),
                 RequestFormat.arrival(in),
@@ -88,8 +88,10 @@ public final class OrderFormat {
                 in.time(base),
                 version,
                 in.list(from -> new Correction(
-                        Codes.CORRECTION.read(from), from.text(), ChildFormat.fill(from, children, base, version))),
-                Codes.HOLD.readOptional(in),
+                        StoredCodes.CORRECTION.read(from),
+                        from.text(),
+                        ChildFormat.fill(from, children, base, version))),
+                StoredCodes.HOLD.readOptional(in),
                 in.optional(from -> new End(from.number(), from.number())),
                 new Timeline(version - in.number(), in.list(from -> step(from, base, version)), in.text()),
                 in.list(ChildFormat::word));
@@ -99,7 +101,7 @@ public final class OrderFormat {
         out.number(order.version() - step.version()).time(step.atMicros(), order.createdAtMicros());
         out.number(step.requested()).number(step.replaced()).number(step.size()).number(step.limit());
         out.flag(step.cancelling()).flag(step.cancelNamed());
-        out.optional(step.pause(), (to, pause) -> to.flag(pause.unanswered()).code(Codes.HOLD.of(pause.hold())));
+        out.optional(step.pause(), (to, pause) -> to.flag(pause.unanswered()).code(StoredCodes.HOLD.of(pause.hold())));
     }
 
     private static OrderStep step(ByteReader in, long base, long version) {
@@ -112,6 +114,6 @@ public final class OrderFormat {
                 in.intNumber(),
                 in.flag(),
                 in.flag(),
-                in.optional(from -> new OrderStep.Pause(from.flag(), Codes.HOLD.readOptional(from))));
+                in.optional(from -> new OrderStep.Pause(from.flag(), StoredCodes.HOLD.readOptional(from))));
     }
 }

@@ -22,19 +22,19 @@ public final class RequestFormat {
     }
 
     public static void terms(ByteWriter out, Terms terms) {
-        out.code(Codes.SIDE.of(terms.side())).code(Codes.OUTCOME.of(terms.outcome()));
+        out.code(StoredCodes.SIDE.of(terms.side())).code(StoredCodes.OUTCOME.of(terms.outcome()));
         out.number(terms.size()).number(terms.limit());
-        out.code(Codes.TIME_IN_FORCE.of(terms.timeInForce())).number(terms.expireAtMicros());
+        out.code(StoredCodes.TIME_IN_FORCE.of(terms.timeInForce())).number(terms.expireAtMicros());
         out.optional(terms.options().equals(OrderOptions.NONE) ? null : terms.options(), RequestFormat::options);
     }
 
     public static Terms terms(ByteReader in) {
         return new Terms(
-                Codes.SIDE.read(in),
-                Codes.OUTCOME.read(in),
+                StoredCodes.SIDE.read(in),
+                StoredCodes.OUTCOME.read(in),
                 in.number(),
                 in.intNumber(),
-                Codes.TIME_IN_FORCE.read(in),
+                StoredCodes.TIME_IN_FORCE.read(in),
                 in.number(),
                 in.flag() ? options(in) : OrderOptions.NONE);
     }
@@ -116,10 +116,13 @@ public final class RequestFormat {
     }
 
     private static void passedOver(ByteWriter out, PassedOver level) {
-        out.text(level.venue()).number(level.price()).number(level.size()).code(Codes.PASSED_OVER.of(level.why()));
+        out.text(level.venue())
+                .number(level.price())
+                .number(level.size())
+                .code(StoredCodes.PASSED_OVER.of(level.why()));
     }
 
     private static PassedOver passedOver(ByteReader in) {
-        return new PassedOver(in.text(), in.intNumber(), in.number(), Codes.PASSED_OVER.read(in));
+        return new PassedOver(in.text(), in.intNumber(), in.number(), StoredCodes.PASSED_OVER.read(in));
     }
 }

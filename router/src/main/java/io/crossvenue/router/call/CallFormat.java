@@ -3,7 +3,7 @@ package io.crossvenue.router.call;
 import io.crossvenue.core.desk.DeskVersion;
 import io.crossvenue.core.format.ByteReader;
 import io.crossvenue.core.format.ByteWriter;
-import io.crossvenue.core.format.FormatException;
+import io.crossvenue.core.format.EncodingException;
 import io.crossvenue.core.format.RequestFormat;
 import io.crossvenue.core.order.OrderRef;
 
@@ -63,7 +63,7 @@ final class CallFormat {
             case READ_INDEX -> new Call.ReadIndex();
             case SHOW_DESK -> new Call.ShowDesk();
             case ABANDON -> new Call.Abandon();
-            default -> throw new FormatException("a call is unknown");
+            default -> throw new EncodingException("a call is unknown");
         };
     }
 

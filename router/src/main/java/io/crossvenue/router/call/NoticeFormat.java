@@ -3,8 +3,8 @@ package io.crossvenue.router.call;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.format.ByteReader;
 import io.crossvenue.core.format.ByteWriter;
+import io.crossvenue.core.format.EncodingException;
 import io.crossvenue.core.format.EnumCodes;
-import io.crossvenue.core.format.FormatException;
 import io.crossvenue.core.format.OrderFormat;
 
 /** The binary form of the notices that are frequent or carry orders. */
@@ -64,7 +64,7 @@ final class NoticeFormat {
             case DESK_AT -> new Notice.DeskAt(id, CallFormat.desk(in));
             case SHED -> new Notice.Shed(id);
             case REFUSED -> new Notice.Refused(id, KIND.read(in), in.text());
-            default -> throw new FormatException("a notice is unknown");
+            default -> throw new EncodingException("a notice is unknown");
         };
     }
 }

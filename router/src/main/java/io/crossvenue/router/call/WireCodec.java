@@ -2,7 +2,7 @@ package io.crossvenue.router.call;
 
 import io.crossvenue.core.format.ByteReader;
 import io.crossvenue.core.format.ByteWriter;
-import io.crossvenue.core.format.FormatException;
+import io.crossvenue.core.format.EncodingException;
 import io.crossvenue.router.Codec;
 import io.crossvenue.router.format.Cbor;
 import java.io.UncheckedIOException;
@@ -27,7 +27,7 @@ public final class WireCodec {
                     ? CallFormat.write(out.code(CALL), call)
                     : message instanceof Notice notice && NoticeFormat.write(out.code(NOTICE), notice);
             return binary ? out.toBytes() : Cbor.encode(message);
-        } catch (FormatException e) {
+        } catch (EncodingException e) {
             throw Codec.unchecked(e);
         }
     }
@@ -43,7 +43,7 @@ public final class WireCodec {
                 return type.cast(in.whole(NoticeFormat.read(in)));
             }
             return Cbor.decode(frame, type);
-        } catch (FormatException e) {
+        } catch (EncodingException e) {
             throw Codec.unchecked(e);
         }
     }

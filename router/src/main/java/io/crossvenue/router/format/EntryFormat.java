@@ -3,9 +3,9 @@ package io.crossvenue.router.format;
 import io.crossvenue.core.format.ByteReader;
 import io.crossvenue.core.format.ByteWriter;
 import io.crossvenue.core.format.ChildFormat;
-import io.crossvenue.core.format.Codes;
-import io.crossvenue.core.format.FormatException;
+import io.crossvenue.core.format.EncodingException;
 import io.crossvenue.core.format.RequestFormat;
+import io.crossvenue.core.format.StoredCodes;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.ledger.CommandBatch;
 import io.crossvenue.core.order.Holding;
@@ -40,7 +40,7 @@ public final class EntryFormat {
     private static void command(ByteWriter out, Command command, long atMicros) {
         if (command instanceof Command.Report report) {
             out.code(REPORT).number(report.order()).text(report.childId());
-            out.code(Codes.CHILD_STATE.of(report.state())).number(report.filled());
+            out.code(StoredCodes.CHILD_STATE.of(report.state())).number(report.filled());
             out.list(report.executions(), (to, execution) -> ChildFormat.execution(to, execution, atMicros));
             out.number(report.queries()).text(report.reason());
         } else if (command instanceof Command.Route route) {
@@ -52,7 +52,7 @@ public final class EntryFormat {
             RequestFormat.arrival(out, submit.arrival());
             out.flag(submit.keepsTimeline());
         } else if (command instanceof Command.StopOrder stop) {
-            out.code(STOP_ORDER).number(stop.order()).code(Codes.STOP.of(stop.why()));
+            out.code(STOP_ORDER).number(stop.order()).code(StoredCodes.STOP.of(stop.why()));
             out.text(stop.by()).optionalText(stop.cancelId());
         } else if (command instanceof Command.Amend amend) {
             RequestFormat.amendment(out.code(AMEND).number(amend.order()), amend.amendment());
@@ -65,7 +65,7 @@ public final class EntryFormat {
         } else if (command instanceof Command.Spare spare) {
             out.code(SPARE).number(spare.order()).text(spare.note());
         } else if (command instanceof Command.MarkHeld mark) {
-            out.code(MARK_HELD).number(mark.order()).code(Codes.HOLD.of(mark.why()));
+            out.code(MARK_HELD).number(mark.order()).code(StoredCodes.HOLD.of(mark.why()));
         } else if (command instanceof Command.Evict evict) {
             out.code(EVICT).number(evict.through());
         } else if (command instanceof Command.Annotate annotate) {
@@ -83,7 +83,7 @@ public final class EntryFormat {
                 new Command.Report(
                         in.number(),
                         in.text(),
-                        Codes.CHILD_STATE.read(in),
+                        StoredCodes.CHILD_STATE.read(in),
                         in.number(),
                         in.list(from -> ChildFormat.execution(from, atMicros)),
                         in.intNumber(),
@@ -96,17 +96,18 @@ public final class EntryFormat {
                         checked(in),
                         RequestFormat.arrival(in),
                         in.flag());
-            case STOP_ORDER -> new Command.StopOrder(in.number(), Codes.STOP.read(in), in.text(), in.optionalText());
+            case STOP_ORDER ->
+                new Command.StopOrder(in.number(), StoredCodes.STOP.read(in), in.text(), in.optionalText());
             case AMEND -> new Command.Amend(in.number(), RequestFormat.amendment(in), checked(in), in.text());
             case ENACT_AMENDMENT -> new Command.EnactAmendment(in.number());
             case CANCEL_CHILD -> new Command.CancelChild(in.number(), in.text());
             case SPARE -> new Command.Spare(in.number(), in.text());
-            case MARK_HELD -> new Command.MarkHeld(in.number(), Codes.HOLD.readOptional(in));
+            case MARK_HELD -> new Command.MarkHeld(in.number(), StoredCodes.HOLD.readOptional(in));
             case EVICT -> new Command.Evict(in.number());
             case ANNOTATE -> new Command.Annotate(in.number(), in.text());
             case MARK_UNANSWERED -> new Command.MarkUnanswered(in.number(), in.flag());
             case OTHER -> Cbor.decode(in.block(), Command.class);
-            default -> throw new FormatException("a command is unknown");
+            default -> throw new EncodingException("a command is unknown");
         };
     }
 

@@ -1,10 +1,10 @@
 package io.crossvenue.core.format;
 
 /** Bytes that are not what they should be, or text that cannot be written. */
-public final class FormatException extends RuntimeException {
+public final class EncodingException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
-    public FormatException(String why) {
+    public EncodingException(String why) {
         super(why);
     }
 }

@@ -12,7 +12,7 @@ import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.TimeInForce;
 
 /** Every stored enum's codes. A new constant goes at the end of its list here, wherever it stands in its enum. */
-public final class Codes {
+public final class StoredCodes {
     public static final EnumCodes<Side> SIDE = new EnumCodes<>(Side.class, "BUY SELL");
     public static final EnumCodes<Outcome> OUTCOME = new EnumCodes<>(Outcome.class, "YES NO");
     public static final EnumCodes<TimeInForce> TIME_IN_FORCE = new EnumCodes<>(TimeInForce.class, "IOC GTD GTC");
@@ -37,5 +37,5 @@ public final class Codes {
             PassedOver.Why.class,
             "NOT_CHOSEN POST_ONLY SWITCHED_OFF HALTED NO_CONTACT OWN_ORDER_AHEAD CLAIMED TERMS OWN_ORDER");
 
-    private Codes() {}
+    private StoredCodes() {}
 }
