@@ -11,11 +11,15 @@ import io.crossvenue.server.client.ApiClient;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 /** Commands against stand-ins for routers that lose an answer, or freeze in the middle of one. */
 class FlakyRouterTest {
@@ -54,6 +58,24 @@ class FlakyRouterTest {
 
         assertThat(run("export", freezes, exchange -> answer(exchange, 200, "whole")))
                 .isEqualTo(new Terminal.Run(0, "whole", ""));
+    }
+
+    @Test
+    @Timeout(60)
+    void aRouterThatIsTooBusyToShakeHandsIsTriedAgain() throws Exception {
+        CompletableFuture<Terminal.Run> pull;
+        try (ServerSocket busy = new ServerSocket(0, 10, InetAddress.getLoopbackAddress())) {
+            busy.setSoTimeout(30_000);
+            pull = CompletableFuture.supplyAsync(
+                    () -> Terminal.execute("admin pull 0 --key k --url https://localhost:" + busy.getLocalPort()));
+
+            try (Socket ignored = busy.accept();
+                    Socket second = busy.accept()) {
+                assertThat(second.getPort()).isNotEqualTo(ignored.getPort());
+                assertThat(pull).isNotDone();
+            }
+        }
+        assertThat(pull.get().exit()).isNotZero();
     }
 
     private HttpHandler savingAKey(int status) {

@@ -8,13 +8,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.core.Refusal;
 import io.crossvenue.router.front.Front;
+import io.crossvenue.router.front.PendingAnswer;
+import java.net.Socket;
 import java.net.http.HttpResponse;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -58,6 +62,28 @@ class OverloadTest {
             assertThat(held).extracting(answer -> answer.join().statusCode()).containsOnly(201);
             assertThat(server.call("POST", "/v1/orders", ALICE, ORDER).statusCode())
                     .isEqualTo(201);
+        }
+    }
+
+    @Test
+    @Timeout(60)
+    void aSubmitWhoseCallerHangsUpIsAbandoned() throws Exception {
+        try (TestServer server = server(100)) {
+            CountDownLatch arrived = new CountDownLatch(1);
+            CountDownLatch abandoned = new CountDownLatch(1);
+            server.front.onSubmit = () -> {
+                arrived.countDown();
+                return new PendingAnswer<>(abandoned::countDown);
+            };
+            Socket caller = server.raw("POST /v1/orders HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer " + ALICE
+                    + "\r\nContent-Length: " + ORDER.length() + "\r\n\r\n" + ORDER);
+            arrived.await();
+            server.onLoop(() -> {});
+            assertThat(abandoned.getCount()).isOne();
+
+            caller.close();
+
+            abandoned.await();
         }
     }
 

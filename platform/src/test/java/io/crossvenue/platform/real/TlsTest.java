@@ -51,6 +51,7 @@ class TlsTest {
     static Path folder;
 
     private static Tls ours;
+    private static Tls rsa;
     private static Tls misnamed;
 
     private final RealHost host = new RealHost();
@@ -63,18 +64,19 @@ class TlsTest {
 
     @BeforeAll
     static void makeCertificates() throws Exception {
-        ours = selfSigned("ours", "ip:127.0.0.1");
-        misnamed = selfSigned("misnamed", "dns:other.invalid");
+        ours = selfSigned("ours", "EC", "ip:127.0.0.1");
+        rsa = selfSigned("rsa", "RSA", "ip:127.0.0.1");
+        misnamed = selfSigned("misnamed", "EC", "dns:other.invalid");
     }
 
-    private static Tls selfSigned(String name, String subject) throws Exception {
+    private static Tls selfSigned(String name, String algorithm, String subject) throws Exception {
         Path store = folder.resolve(name + ".p12");
         List<String> command = new ArrayList<>(List.of(
                 Path.of(System.getProperty("java.home"), "bin", "keytool").toString(), "-keystore", store.toString()));
         command.addAll(List.of(
                 "-genkeypair",
                 "-keyalg",
-                "EC",
+                algorithm,
                 "-alias",
                 name,
                 "-dname",
@@ -127,6 +129,18 @@ class TlsTest {
             Thread.sleep(5);
         }
         assertThat(moved.bytes.toByteArray()).isEqualTo(payload);
+    }
+
+    @Test
+    void aClientOnTheJdkReachesAServerWithAnRsaKey() throws Exception {
+        Address address = host.network(rsa)
+                .listen(host.newLoop("server"), new Address("127.0.0.1", 0), () -> server)
+                .address();
+        host.useTls(TlsProvider.JDK);
+
+        host.network(rsa).connect(host.newLoop("client"), address, client);
+
+        assertThat(server.opened.get()).isNotNull();
     }
 
     @Test

@@ -6,7 +6,7 @@ import java.util.concurrent.CompletableFuture;
 public final class PendingAnswer<T> extends CompletableFuture<T> {
     private final Runnable abandon;
 
-    PendingAnswer(Runnable abandon) {
+    public PendingAnswer(Runnable abandon) {
         this.abandon = abandon;
     }
 
