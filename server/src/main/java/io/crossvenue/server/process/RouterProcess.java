@@ -37,6 +37,9 @@ public final class RouterProcess implements AutoCloseable {
     private static final long REPLAY_PATIENCE_NS = 5 * SECOND_NS;
     private static final long POLL_NS = TimeUnit.MILLISECONDS.toNanos(10);
 
+    /** This router's traders move to the others only once its successor has logged on and served the calls that waited. */
+    private static final long SUCCESSOR_SETTLES_NS = TimeUnit.MILLISECONDS.toNanos(250);
+
     private final RealHost host = new RealHost();
     private final List<OrderStore> stores = new CopyOnWriteArrayList<>();
     /** What {@link #close} does, last started first. */
@@ -154,10 +157,15 @@ public final class RouterProcess implements AutoCloseable {
     /** If no other router takes over within a second, the rest elect a leader as after a crash. */
     private static void handOver(Router router) {
         LOG.info("Stopping, after handing over any shard that this router leads");
+        boolean led = !othersLead(router);
         long deadlineNs = System.nanoTime() + SECOND_NS;
-        while (System.nanoTime() - deadlineNs < 0 && !othersLead(router)) {
-            router.handOver(); // Again each time: a moment ago no follower may have been caught up.
+        do {
+            // Again each time, as no follower may have caught up yet. It also keeps this router from asking to lead.
+            router.handOver();
             LockSupport.parkNanos(POLL_NS);
+        } while (System.nanoTime() - deadlineNs < 0 && !othersLead(router));
+        if (led) {
+            LockSupport.parkNanos(Math.min(SUCCESSOR_SETTLES_NS, deadlineNs - System.nanoTime()));
         }
     }
 
