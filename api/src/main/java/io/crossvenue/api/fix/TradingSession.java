@@ -34,6 +34,7 @@ final class TradingSession implements Front.StreamListener {
     private static final String LISTING = "listing";
 
     private final SessionTasks tasks;
+    private final StreamTurns turns;
     private final RequestSequencer sequencer;
     private final SessionContext sessionContext;
     /** The cursor in the Logon, if it had one. */
@@ -56,6 +57,7 @@ final class TradingSession implements Front.StreamListener {
         Answers answers = new Answers(tasks.session(), Long.toUnsignedString(connection, Character.MAX_RADIX));
         ReportedOrders reportedOrders = new ReportedOrders();
         Reporter reporter = new Reporter(tasks.session(), answers, reportedOrders, from, front::shardOf);
+        turns = new StreamTurns(tasks, reporter);
         sessionContext = new SessionContext(
                 new Trader(trader.name(), false, List.of(), trader.limits()),
                 tasks.host(),
@@ -71,7 +73,7 @@ final class TradingSession implements Front.StreamListener {
 
     @Override
     public void changed(Order order, Cursor after) {
-        tasks.run(() -> {
+        turns.take(() -> {
             if (!live
                     && order.isFinal()
                     && ++openingOrders > OPENING_ORDERS_MAX
@@ -80,6 +82,8 @@ final class TradingSession implements Front.StreamListener {
             } else {
                 sessionContext.reporter().streamed(order, after);
             }
+        });
+        turns.take(() -> {
             if (live) {
                 sessionContext.checkpoints().reached(after);
             }
@@ -88,7 +92,7 @@ final class TradingSession implements Front.StreamListener {
 
     @Override
     public void whenReady(Runnable nextPage) {
-        if (sessionContext.sink().crowded()) {
+        if (turns.full()) {
             tasks.later(WAIT_NS, () -> whenReady(nextPage));
         } else {
             nextPage.run();
@@ -97,11 +101,11 @@ final class TradingSession implements Front.StreamListener {
 
     @Override
     public void live(Cursor at) {
-        live = true;
         // A cursor from the future has made us hold back reports that the trader never had.
         if (IntStream.range(0, claimed.positions().size())
                 .allMatch(shard -> at.covers(shard, claimed.positions().get(shard)))) {
-            tasks.run(() -> {
+            turns.take(() -> {
+                live = true;
                 sessionContext.reporter().live(at);
                 sessionContext.checkpoints().reached(at);
             });

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.ledger.Command;
+import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Stop;
@@ -53,6 +54,38 @@ class FixRecoveryTest {
                         "97=Y 17=K001-2:e2",
                         "97=Y 17=K002:new",
                         "97=Y 17=K002-1:e3");
+    }
+
+    @Test
+    void aLongHistoryIsToldAtItsReadersPaceAndOnlyAnswersAboutOtherOrdersOvertakeIt() {
+        int fills = 8_000;
+        cluster.enter("long", new Terms(Side.BUY, Outcome.YES, fills + 1, 5_000, TimeInForce.GTC, 0));
+        cluster.route("long", "alder", 5_000, fills + 1);
+        for (int i = 0; i < fills; i++) {
+            cluster.report("long", ChildState.WORKING, 1, 0);
+        }
+        RawTrader alice = bench.connect("alice");
+        alice.stopReading(true);
+        alice.send("A", "98=0|108=30|95=" + cursor.length() + "|96=" + cursor + "|141=Y|554=alice-key");
+
+        alice.send("D", "11=fresh|" + BUY_100);
+        cluster.fill("open", "alder", 5_000, 5, 0);
+        alice.send("H", "11=long|55=RAIN|54=1");
+        alice.stopReading(false);
+        bench.pass(1);
+
+        List<String> heard = alice.heard(11, 150, 14);
+        assertThat(heard)
+                .containsSubsequence(
+                        "11=long 150=F 14=1",
+                        "11=fresh 150=0 14=0",
+                        "11=long 150=F 14=" + fills,
+                        "11=long 150=I 14=" + fills,
+                        "11=open 150=F 14=35")
+                .doesNotHaveDuplicates()
+                .filteredOn(report -> report.startsWith("11=long 150=F"))
+                .hasSize(fills);
+        assertThat(bench.logOn("alice", alice.cursor).take()).isEmpty();
     }
 
     @Test

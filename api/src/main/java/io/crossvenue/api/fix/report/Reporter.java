@@ -9,6 +9,8 @@ import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.core.order.Status;
 import io.crossvenue.fix.Tag;
 import io.crossvenue.router.front.Cursor;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -26,6 +28,8 @@ public final class Reporter {
 
     private static final int CURSOR_LENGTH_MAX = AcceptorSession.SETTINGS.fieldBytesMax();
 
+    private static final int AT_ONCE_MAX = 500;
+
     private final MessageSink sink;
     private final Answers answers;
     private final ReportedOrders reportedOrders;
@@ -41,6 +45,11 @@ public final class Reporter {
 
     private boolean live;
 
+    /** The reports of one streamed state that were too many to send at once. */
+    private final Deque<Runnable> unsent = new ArrayDeque<>();
+
+    private String unsentOrderId = "";
+
     public Reporter(
             MessageSink sink,
             Answers answers,
@@ -55,6 +64,7 @@ public final class Reporter {
         this.resumed = from.positions().stream().anyMatch(position -> position >= 0);
     }
 
+    /** It may leave reports {@linkplain #hasUnsent unsent}, which must all go before the stream does. */
     public void streamed(Order order, Cursor after) {
         tell(order, mayBeKnown(order), after.text());
         if (live) {
@@ -70,6 +80,14 @@ public final class Reporter {
         if (!known) {
             reportedOrders.forgetNewest();
         }
+    }
+
+    public boolean hasUnsent() {
+        return !unsent.isEmpty();
+    }
+
+    public void sendNext() {
+        unsent.remove().run();
     }
 
     /** Marks the end of the opening reports with a TestRequest, which every engine takes without being taught. */
@@ -121,6 +139,7 @@ public final class Reporter {
             cancels.put(ref, cancel);
             return true;
         }
+        sendUnsentOf(reported.order());
         if (answerCancel(cancel, reported, false)) {
             cancels.put(ref, cancel);
         }
@@ -147,6 +166,7 @@ public final class Reporter {
     }
 
     private ReportedOrder tell(Order order, boolean mayBeKnown, String cursor, Cursor known) {
+        sendUnsentOf(order);
         ReportedOrder reported = reportedOrders.get(new OrderRef.ById(order.id()));
         boolean first = reported == null;
         if (reported != null && order.version() <= reported.order().version()) {
@@ -162,9 +182,18 @@ public final class Reporter {
             reports = reported.advance(order);
         }
         reportedOrders.put(reported, before);
+        boolean possResend = mayBeKnown && (first || !live);
+        boolean inSlices = !cursor.isEmpty() && reports.size() > AT_ONCE_MAX;
+        unsentOrderId = inSlices ? order.id() : unsentOrderId;
         for (int i = 0; i < reports.size(); i++) {
+            ExecutionReport report = reports.get(i);
             // The cursor stands for the whole state, so it may reach the trader only with the last of its reports.
-            send(reports.get(i), mayBeKnown && (first || !live), i == reports.size() - 1 ? cursor : "");
+            String itsCursor = i == reports.size() - 1 ? cursor : "";
+            if (inSlices) {
+                unsent.add(() -> send(report, possResend, itsCursor));
+            } else {
+                send(report, possResend, itsCursor);
+            }
         }
         if (order.isFinal() && !cancels.isEmpty()) {
             for (OrderRef ref : ReportedOrders.refsOf(order)) {
@@ -176,8 +205,18 @@ public final class Reporter {
 
     private void answerExpected(OrderRef ref, ReportedOrder reported) {
         ApplicationRequest.Cancel cancel = cancels.get(ref);
-        if (cancel != null && !answerCancel(cancel, reported, reported.cancelAnswered())) {
-            cancels.remove(ref);
+        if (cancel != null) {
+            sendUnsentOf(reported.order());
+            if (!answerCancel(cancel, reported, reported.cancelAnswered())) {
+                cancels.remove(ref);
+            }
+        }
+    }
+
+    /** No answer may say more of an order than its reports have. */
+    private void sendUnsentOf(Order order) {
+        while (hasUnsent() && unsentOrderId.equals(order.id())) {
+            sendNext();
         }
     }
 

@@ -1,0 +1,61 @@
+package io.crossvenue.api.fix;
+
+import io.crossvenue.api.fix.report.Reporter;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/**
+ * Keeps a session's stream in order while an order with a long history is told in slices, at its reader's pace. Told at once, such
+ * an order would hold up the whole thread, and overrun the socket's limit at every logon.
+ */
+final class StreamTurns {
+    private static final int WAITING_MAX = 40_000;
+    private static final int SLICE = 200;
+
+    private final SessionTasks tasks;
+    private final Reporter reporter;
+    private final Deque<Runnable> waiting = new ArrayDeque<>();
+    private boolean behind;
+
+    StreamTurns(SessionTasks tasks, Reporter reporter) {
+        this.tasks = tasks;
+        this.reporter = reporter;
+    }
+
+    /** Whether the stream should fetch no more for now. */
+    boolean full() {
+        return behind || tasks.session().crowded();
+    }
+
+    /** Runs the task once the reports of all earlier ones have been sent. */
+    void take(Runnable task) {
+        if (!behind) {
+            tasks.run(task);
+            goOnIfBehind(0);
+        } else if (waiting.size() < WAITING_MAX) {
+            waiting.add(task);
+        } else {
+            tasks.session().end("reports are not being read fast enough; log on again");
+        }
+    }
+
+    private void slice() {
+        for (int step = 0;
+                step < SLICE && tasks.session().active() && !tasks.session().crowded();
+                step++) {
+            if (reporter.hasUnsent()) {
+                reporter.sendNext();
+            } else if (!waiting.isEmpty()) {
+                waiting.remove().run();
+            }
+        }
+        goOnIfBehind(tasks.session().crowded() ? TradingSession.WAIT_NS : 0);
+    }
+
+    private void goOnIfBehind(long afterNs) {
+        behind = reporter.hasUnsent() || !waiting.isEmpty();
+        if (behind) {
+            tasks.later(afterNs, this::slice);
+        }
+    }
+}
