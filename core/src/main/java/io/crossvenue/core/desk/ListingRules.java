@@ -1,5 +1,6 @@
 package io.crossvenue.core.desk;
 
+import io.crossvenue.core.money.FeeRates;
 import io.crossvenue.core.money.FeeSchedule;
 import java.util.List;
 import java.util.stream.Stream;
@@ -58,6 +59,17 @@ public record ListingRules(
             }
         }
         return dearest;
+    }
+
+    /** Whether a taker may get a rebate, so that a price past its limit may be within it after fees. */
+    public boolean paysTakers() {
+        for (int i = 0; i < possibleFees.size(); i++) {
+            FeeRates rates = possibleFees.get(i).taker();
+            if (rates.quadratic() < 0 || rates.notional() < 0 || rates.flat() < 0) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private static List<FeeSchedule> plus(List<FeeSchedule> fees, FeeSchedule fee) {

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -106,6 +107,13 @@ public record VenueTerms(
         fees.add(feeAt(earliest));
         announcedAfter(earliest).forEach(announced -> fees.add(announced.fee()));
         return fees;
+    }
+
+    /** The times at which {@link #feeAt} or {@link #possibleFees} changes its answer. */
+    public long[] feeChangesMicros() {
+        return announcedAfter(Long.MIN_VALUE).stream()
+                .flatMapToLong(each -> LongStream.of(each.fromMicros(), each.fromMicros() + CHANGEOVER_MICROS))
+                .toArray();
     }
 
     /** These terms with the same fees. */

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.IntSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** The checks on a new order that need the leader's own view. The ledger makes the rest. Each throws a {@link Refusal}. */
@@ -66,13 +67,13 @@ final class Admission {
                     "contract " + key.contract() + " is closed"
                             + (terms.options().venues().isEmpty() ? "" : " on the chosen venues"));
         }
-        if (books.stream().allMatch(book -> book.state() == Book.State.UNLISTED)) {
+        if (!any(books, book -> book.state() != Book.State.UNLISTED)) {
             throw new Refusal(
                     Kind.NOT_ALLOWED,
                     (terms.options().venues().isEmpty() ? "no venue" : "none of the chosen venues") + " lists contract "
                             + key.contract());
         }
-        if (books.stream().noneMatch(this::inContact)) {
+        if (!any(books, this::inContact)) {
             throw new Refusal(Kind.UNAVAILABLE, "no venue that lists " + key.contract() + " is in contact");
         }
         if (waiting.getAsInt() >= WAITING_ORDERS_MAX && outOfMessages(books)) {
@@ -157,6 +158,15 @@ final class Admission {
     private boolean outOfMessages(List<Book> books) {
         return books.stream().noneMatch(book -> liquidity.availability(book) == Availability.READY)
                 && books.stream().anyMatch(book -> liquidity.gateway(book).outOfMessages());
+    }
+
+    private static boolean any(List<Book> books, Predicate<Book> test) {
+        for (Book book : books) {
+            if (test.test(book)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private boolean inContact(Book book) {

@@ -51,7 +51,7 @@ final class Backoff {
 
     /** An order that does not wait for size never goes back to a venue that has failed this often. */
     boolean givenUp(String venue) {
-        return failures.getOrDefault(venue, 0) >= FAILURES_ON_A_VENUE;
+        return !failures.isEmpty() && failures.getOrDefault(venue, 0) >= FAILURES_ON_A_VENUE;
     }
 
     boolean allows(String venue, long nowNs) {

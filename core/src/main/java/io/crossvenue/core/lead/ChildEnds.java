@@ -44,6 +44,9 @@ final class ChildEnds {
     void ended(long number, Child child, long venueMicros) {
         Order order = proposals.order(number);
         liquidity.ended(order, child, venueMicros);
+        if (!child.intent().resting()) {
+            reserved.takerPassed(order.key().contract(), child.venue());
+        }
         boolean asked = aside.left(child.id()) || liquidity.gateway(child).cancelling(child.id());
         if (child.reason().equals(SELF_TRADE) && !child.intent().resting()) {
             aside.cancelledTheNewOrder(child.venue());

@@ -63,7 +63,7 @@ final class ChildPlanner {
                                 .toList());
             }
         }
-        long spare = free - legs.stream().mapToLong(Offer::size).sum();
+        long spare = free - Offer.size(legs);
         List<Shot> shots = new ArrayList<>(legs.size());
         for (Offer leg : legs) {
             Shot shot = new Shot(leg, leg.worstPrice(), leg.size());
@@ -119,7 +119,7 @@ final class ChildPlanner {
                 Math.max(0, costMicros - side.cost(levels.get(levels.size() - 1).netMicros()));
         long wanted = side.cost(shot.price) + room / Dollars.MICROS_PER_PRICE_UNIT;
         Book book = shot.leg.book();
-        int clear = liquidity.own(book.contract()).takingReach(book.venue(), terms.yesSide());
+        int clear = liquidity.own(book).takingReach(terms.yesSide());
         long reach = Math.min(wanted, side.cost(Outcome.YES.price(clear, terms.outcome())));
         int price = liquidity.boldestPrice(
                 terms, book, terms.outcome().price((int) side.cost(reach), Outcome.YES), false, size);
@@ -130,10 +130,10 @@ final class ChildPlanner {
     private static long nextBestCost(Terms terms, Offer leg, List<Offer> offers, List<Offer> legs) {
         long best = terms.side().cost(terms.limit() * Dollars.MICROS_PER_PRICE_UNIT);
         for (Offer other : offers) {
-            long taken = legs.stream()
-                    .filter(each -> each.book().equals(other.book()))
-                    .mapToLong(Offer::size)
-                    .sum();
+            long taken = 0;
+            for (Offer each : legs) {
+                taken += each.book().equals(other.book()) ? each.size() : 0;
+            }
             for (Level level : other.levels()) {
                 taken -= level.size();
                 if (taken < 0 && !other.book().equals(leg.book())) {

@@ -1,12 +1,11 @@
 package io.crossvenue.core.lead;
 
 import io.crossvenue.core.RoutingEvent;
-import io.crossvenue.core.Time;
 import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.market.Book;
-import io.crossvenue.core.market.Claims;
 import io.crossvenue.core.market.Ladder;
+import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Order;
@@ -28,7 +27,6 @@ final class ChildRecalls {
     /** A resting child gives up its place in the queue only for this share of its size or more. */
     private static final int MOVE_SHARE_DIVISOR = 20;
 
-    private static final long LOOK_NS = 250 * Time.MILLIS;
     /** A child rests this long before it is moved to a better price, and as long again for each so many before it. */
     private static final long DWELL_MICROS = 500_000;
 
@@ -36,13 +34,30 @@ final class ChildRecalls {
     /** How long free size waits for a child that an amendment has recalled. */
     static final long REGROUP_MICROS = 100_000;
 
+    private static final int NEAR = Dollars.ONE / 100;
+
     private final Proposals proposals;
     private final Liquidity liquidity;
     private final OrderScheduler scheduler;
     private final RestingPlacement resting;
     private final ReservedPrices reserved;
+    private final HeldBackOrders heldBack;
     private final SteppingAside aside;
     private final Consumer<RoutingEvent> events;
+
+    /** What came of offering the books' size to an order. */
+    enum Review {
+        /** Nor is there anything for a more timid order. */
+        NOTHING_OFFERED,
+        /** The order could not take now, whatever the size. */
+        NOT_ASKED,
+        /** The size is not worth a child's place. */
+        PASSED_OVER,
+        /** A child is on its way back to take it. */
+        MOVED,
+        /** The order should be decided for. */
+        HAS_FREE_SIZE
+    }
 
     ChildRecalls(
             Proposals proposals,
@@ -50,6 +65,7 @@ final class ChildRecalls {
             OrderScheduler scheduler,
             RestingPlacement resting,
             ReservedPrices reserved,
+            HeldBackOrders heldBack,
             SteppingAside aside,
             Consumer<RoutingEvent> events) {
         this.proposals = proposals;
@@ -57,14 +73,14 @@ final class ChildRecalls {
         this.scheduler = scheduler;
         this.resting = resting;
         this.reserved = reserved;
+        this.heldBack = heldBack;
         this.aside = aside;
         this.events = events;
     }
 
     /** Puts the order's amendment in force, or else fetches back the children that would break it, and no others. */
     void amend(Order order, Terms wanted) {
-        List<Child> unsettled =
-                order.children().stream().filter(child -> !child.settled()).toList();
+        List<Child> unsettled = order.unsettledChildren();
         boolean timid = wanted.side().cost(wanted.limit() - order.terms().limit()) < 0;
         List<Child> breaking = unsettled.stream()
                 .filter(child -> timid && !resting.keepsLimit(order, wanted, child))
@@ -97,7 +113,7 @@ final class ChildRecalls {
     /** Checks a standing order's children against its own state and the desk's. */
     void tend(Order order, OrderWork work) {
         boolean leaving = false;
-        for (Child child : order.children()) {
+        for (Child child : order.unsettledChildren()) {
             if (rests(child) && !comingBack(child)) {
                 if (order.stop() != null) {
                     liquidity.gateway(child).cancel(child.id());
@@ -121,7 +137,12 @@ final class ChildRecalls {
     }
 
     boolean noneComingBack(Order order) {
-        return order.children().stream().noneMatch(this::comingBack);
+        for (Child child : order.unsettledChildren()) {
+            if (comingBack(child)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /**
@@ -134,51 +155,94 @@ final class ChildRecalls {
                 <= liquidity.shortOfMarket(order.key().contract(), side, book -> true)) {
             return false;
         }
-        if (order.children().stream()
+        if (order.unsettledChildren().stream()
                 .anyMatch(child -> rests(child) && !comingBack(child) && resting.throughMarket(order, child))) {
-            scheduler.now(order);
+            scheduler.now(order.number());
         }
         return true;
     }
 
-    /**
-     * Acts on size that has appeared for an order that waits for it. Returns false if there is none, in which case there
-     * is none for a more timid order either.
-     */
-    boolean review(Order order) {
+    /** Acts on size that has appeared for an order that waits for it. */
+    Review review(Order order) {
         Terms terms = order.terms();
+        if (!showsWithinLimit(order)) {
+            return Review.NOTHING_OFFERED;
+        }
         if (order.stop() != null
                 || order.amending() != null
                 || order.atChildCap()
                 || held(order)
                 || terms.options().postOnly()) {
-            return true;
+            return Review.NOT_ASKED;
         }
-        if (liquidity.books(order).stream()
-                .noneMatch(
-                        book -> liquidity.ready(book) && liquidity.offerBehindOwn(book, terms, terms.size()) != null)) {
-            return !terms.options().venues().isEmpty();
+        if (!hasOffer(order)) {
+            return terms.options().venues().isEmpty() ? Review.NOTHING_OFFERED : Review.NOT_ASKED;
+        } else if (order.free() > 0) {
+            return Review.HAS_FREE_SIZE;
+        } else if (!noneComingBack(order)) {
+            return Review.NOT_ASKED;
         }
-        if (order.free() > 0) {
-            scheduler.now(order);
-        } else if (noneComingBack(order)) {
-            move(order, scheduler.workOf(order));
+        return move(order, scheduler.workOf(order)) ? Review.MOVED : Review.PASSED_OVER;
+    }
+
+    /** Whether one of the open order's children rests within a cent of its venue's best price, or it has size to place. */
+    boolean nearMarket(long number) {
+        Order order = proposals.order(number);
+        Side side = order.terms().yesSide();
+        for (Child child : order.unsettledChildren()) {
+            Book book = rests(child) ? liquidity.bookOf(order, child) : null;
+            Ladder queue = book == null ? null : book.side(side);
+            if (queue != null
+                    && (queue.depth() == 0
+                            || side.cost(queue.price(0)
+                                            - Liquidity.ownChild(order, child).price())
+                                    <= NEAR)) {
+                return true;
+            }
         }
-        return true;
+        return order.free() > 0;
+    }
+
+    void finished(Order order, OrderWork work) {
+        endMove(order, work);
+        heldBack.remove(order);
     }
 
     /** Gives up the size that the order had claimed for a move. */
     void endMove(Order order, OrderWork work) {
         if (work.moving) {
             work.moving = false;
-            Claims claims = liquidity.claims(order.key().contract());
-            proposals.ledger().desk().venues().forEach(venue -> claims.release(venue.name(), order.id()));
+            liquidity.own(order.key().contract()).release(order.id());
         }
     }
 
-    private void move(Order order, OrderWork work) {
-        for (Child child : order.children()) {
-            if (child.state() != ChildState.WORKING || !child.intent().resting() || !reachable(order, child)) {
+    private boolean showsWithinLimit(Order order) {
+        for (Book book : liquidity.books(order.key().contract())) {
+            if (liquidity.showsWithinLimit(book, order.terms())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean hasOffer(Order order) {
+        Terms terms = order.terms();
+        for (Book book : liquidity.books(order)) {
+            if (liquidity.showsWithinLimit(book, terms)
+                    && liquidity.ready(book)
+                    && liquidity.offerBehindOwn(book, terms, terms.size()) != null) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean move(Order order, OrderWork work) {
+        for (Child child : order.unsettledChildren()) {
+            if (child.state() != ChildState.WORKING
+                    || !child.intent().resting()
+                    || !liquidity.showsAtLeast(order, child.atRisk() / MOVE_SHARE_DIVISOR)
+                    || !reachable(order, child)) {
                 continue;
             }
             SteppingAside.Choice choice = aside.choose(
@@ -193,14 +257,15 @@ final class ChildRecalls {
                 work.moving = true;
                 legs.forEach(leg -> liquidity.claim(order.id(), order, leg));
                 liquidity.gateway(child).cancel(child.id());
-                return;
+                return true;
             }
         }
+        return false;
     }
 
     /** Whether the legs are worth the child's place, and what they leave of it can rest again or is the smaller part. */
     private boolean worthMoving(Order order, OrderWork work, Child child, List<Offer> legs) {
-        long taken = legs.stream().mapToLong(Offer::size).sum();
+        long taken = Offer.size(legs);
         long left = child.atRisk() - taken;
         return taken > 0
                 && taken * MOVE_SHARE_DIVISOR >= child.atRisk()
@@ -219,15 +284,17 @@ final class ChildRecalls {
             return;
         }
         long ageMicros = Math.abs(proposals.atMicros() - child.createdAtMicros());
-        if (price == RestingPlacement.Price.HELD_BACK) {
-            scheduler.later(order, work, LOOK_NS);
+        long dwellMicros = DWELL_MICROS * (1 + ownDoing / CHILDREN_PER_DWELL);
+        if (price == RestingPlacement.Price.BEHIND_DESK) {
+            heldBack.add(order);
+        } else if (price == RestingPlacement.Price.HELD_BACK) {
+            scheduler.later(order, work, HeldBackOrders.LOOK_NS);
         } else if (amended) {
             liquidity.gateway(child).cancel(child.id());
-        } else if (ageMicros >= DWELL_MICROS * (1 + ownDoing / CHILDREN_PER_DWELL)
-                || reserved.shortOfReserved(order, work, child)) {
+        } else if (ageMicros >= dwellMicros || reserved.shortOfReserved(order, work, child)) {
             recall(order, child, "comes back to rest nearer the limit");
         } else {
-            scheduler.later(order, work, LOOK_NS);
+            scheduler.later(order, work, (dwellMicros - ageMicros) * 1_000);
         }
     }
 

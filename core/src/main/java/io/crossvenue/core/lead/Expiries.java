@@ -1,20 +1,27 @@
 package io.crossvenue.core.lead;
 
 import io.crossvenue.core.Time;
+import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
-import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
 
-/** Has orders looked at when they expire, with one timer for all, and in slices if many expire together. */
+/** Has orders looked at when they expire, with one timer for all, and at a pace if many expire together. Those that
+ * are likeliest to fill meanwhile then go first. */
 final class Expiries {
     /** The wall clock can jump, so a long wait is made of short ones, and an expired order is looked at until it ends. */
     private static final long STEP_MICROS = 5_000_000;
 
     private final Time time;
-    private final LongConsumer attend;
+    private final PacedJobs jobs;
+    private final LongPredicate nearMarket;
+    /** Expired orders that are far from the market, while others are still to be found. */
+    private final Deque<Long> distant = new ArrayDeque<>();
+
     private final NavigableSet<Due> queue =
             new TreeSet<>(Comparator.comparingLong(Due::atMicros).thenComparingLong(Due::order));
     private final Map<Long, Due> byOrder = new HashMap<>();
@@ -25,9 +32,10 @@ final class Expiries {
 
     private record Due(long atMicros, long order) {}
 
-    Expiries(Time time, LongConsumer attend) {
+    Expiries(Time time, PacedJobs jobs, LongPredicate nearMarket) {
         this.time = time;
-        this.attend = attend;
+        this.jobs = jobs;
+        this.nearMarket = nearMarket;
     }
 
     /** Until now no timer is set, and the clock is not read: a standby may not know the time. */
@@ -69,8 +77,15 @@ final class Expiries {
             alarm = time.after(delayNs, () -> {
                 alarmNs = OrderWork.NEVER;
                 expiring = true;
-                time.inSlices(this::expireNext);
+                jobs.run(this::expireNext);
             });
+        }
+    }
+
+    private void expire(long order, long wallMicros) {
+        if (byOrder.containsKey(order)) {
+            enqueue(new Due(wallMicros + STEP_MICROS, order));
+            jobs.attend(order);
         }
     }
 
@@ -79,8 +94,15 @@ final class Expiries {
         Due first = queue.isEmpty() ? null : queue.first();
         if (first != null && first.atMicros <= now) {
             queue.remove(first);
-            enqueue(new Due(now + STEP_MICROS, first.order));
-            attend.accept(first.order);
+            if (nearMarket.test(first.order)) {
+                expire(first.order, now);
+            } else {
+                distant.add(first.order);
+            }
+            return true;
+        }
+        if (!distant.isEmpty()) {
+            expire(distant.remove(), now);
             return true;
         }
         expiring = false;

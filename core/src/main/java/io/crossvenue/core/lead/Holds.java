@@ -62,7 +62,7 @@ final class Holds {
     }
 
     private @Nullable Hold halt(Order order) {
-        for (Child child : order.children()) {
+        for (Child child : order.unsettledChildren()) {
             Book book = child.intent().resting() && !child.state().ended() ? liquidity.bookOf(order, child) : null;
             if (book != null && order.stop() != null && liquidity.halted(book)) {
                 return Hold.CANCEL_AWAITS_HALTED_VENUE;

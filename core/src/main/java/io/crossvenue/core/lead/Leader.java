@@ -11,6 +11,7 @@ import io.crossvenue.core.ledger.RiskCheck;
 import io.crossvenue.core.ledger.Stray;
 import io.crossvenue.core.market.Market;
 import io.crossvenue.core.order.Amendment;
+import io.crossvenue.core.order.Arrival;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.Holding;
@@ -29,11 +30,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -45,8 +44,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Leader {
 
-    /** A kill switch or a new term touches every open order, and Raft's heartbeats must get a turn meanwhile. */
-    private static final int DECISIONS_MAX = 1_000;
+    /** A new leader with more orders than this looks first at those that are under way. */
+    private static final int INHERITED_MANY = 1_000;
 
     private static final int INHERITED_PER_TURN = 5_000;
 
@@ -54,7 +53,7 @@ public final class Leader {
     private static final long RECONSIDER_MANY_AFTER_NS = 500 * Time.MILLIS;
 
     private final int shards;
-    private final Time time;
+    private final HeldTime time;
     private final Tactics tactics;
     private final Listener listener;
     private final Proposals proposals;
@@ -67,21 +66,20 @@ public final class Leader {
     private final StrayPrices strayPrices;
     private final QueryPace pace = new QueryPace();
     private final Map<String, Gateway> gateways = new LinkedHashMap<>();
-    private final Set<Long> undecided = new LinkedHashSet<>();
-    /** Immediate orders that would otherwise wait behind more than a turn's decisions. */
-    private final Set<Long> overtaking = new LinkedHashSet<>();
+    private final Decisions decisions;
+    private final OrderWalk<Long> reconsidering;
+    private final KillSwitches killSwitches;
 
     private final List<Long> inheritedUrgent = new ArrayList<>();
     /** Null once the term has begun. */
     private @Nullable Standby standby;
 
     private long term;
-    private @Nullable OrderWalk<Long> reconsidering;
+
     private Iterator<Order> toInherit = Collections.emptyIterator();
     private Iterator<Order> toWatch = toInherit;
     private boolean inheritedMany;
     private boolean pressing;
-    private boolean resuming;
 
     /** Hears from a leader. */
     public interface Listener {
@@ -111,9 +109,9 @@ public final class Leader {
     }
 
     /** Stands by on a follower. Until {@link #begin}, it takes only {@link #prepareNext} and {@link #follow}. */
-    public Leader(Ledger committed, Market market, int shards, Time time, Tactics tactics, Listener listener) {
+    public Leader(Ledger committed, Market market, int shards, Time clocks, Tactics tactics, Listener listener) {
         this.shards = shards;
-        this.time = time;
+        time = new HeldTime(clocks);
         this.tactics = tactics;
         this.listener = listener;
         proposals = new Proposals(committed, time, listener::entryWanted);
@@ -122,7 +120,10 @@ public final class Leader {
             listener.whenCommitted(send);
         });
         liquidity = new Liquidity(market, proposals, this::gateway, tactics, time);
-        routing = new Routing(proposals, liquidity, tactics, time, listener::count, this::attend);
+        decisions = new Decisions(proposals, time, listener::entryWanted);
+        killSwitches = new KillSwitches(proposals, decisions.endings);
+        reconsidering = new OrderWalk<>(decisions.sweeps::run, List.of(this::openAfter), this::lookAgain);
+        routing = new Routing(proposals, liquidity, tactics, time, listener::count, decisions);
         corrections = new CorrectionHandler(
                 proposals,
                 routing.ends,
@@ -131,7 +132,7 @@ public final class Leader {
                 listener,
                 (venue, report) -> new Reports().report(venue, report, 0));
         admission = new Admission(proposals, liquidity, routing::waiting, time);
-        restingOrders = new RestingOrders(proposals, liquidity, routing, time, this::attend);
+        restingOrders = new RestingOrders(proposals, liquidity, routing.recalls, decisions, time);
         strayPrices = new StrayPrices(liquidity::own);
         standby = new Standby(committed, liquidity, restingOrders, time);
     }
@@ -152,7 +153,7 @@ public final class Leader {
         standby = null;
         term = number;
         List<Order> open = prepared.rest();
-        inheritedMany = prepared.inherited() > DECISIONS_MAX;
+        inheritedMany = prepared.inherited() > INHERITED_MANY;
         proposals.begin(new Changes());
         prepared.quietByVenue().forEach((venue, quiet) -> gateway(venue).inherit(quiet));
         List<Stray> strays = List.copyOf(ahead().followUps().strays().values());
@@ -179,13 +180,14 @@ public final class Leader {
             toInherit = Collections.emptyIterator();
             toWatch = toInherit;
             restingOrders.start();
+            proposals.propose(new Command.SliceKills());
             if (inheritedMany) {
-                time.after(RECONSIDER_MANY_AFTER_NS, this::attendAll);
+                time.after(RECONSIDER_MANY_AFTER_NS, reconsidering::start);
             } else {
-                attendAll();
+                reconsidering.start();
             }
             // An order that is under way must not wait for its turn behind a large standing book.
-            inheritedUrgent.forEach(this::attend);
+            inheritedUrgent.forEach(decisions::attend);
             inheritedUrgent.clear();
             listener.entryWanted();
         }
@@ -220,17 +222,25 @@ public final class Leader {
 
     /** Plans a new order's first children at once, so that they share its entry. */
     public Order submit(OrderKey key, Terms terms, Command.Checked checked) {
-        admission.submit(key, terms);
-        proposals.propose(new Command.Submit(key, terms, checked, routing.survey.arrival(key.contract(), terms)));
-        long number = Objects.requireNonNull(ahead().orders().byKey(key)).number();
-        routing.arrive(number);
-        overtaking.remove(number);
-        undecided.remove(number);
-        return proposals.order(number);
+        time.hold();
+        try {
+            admission.submit(key, terms);
+            SteppingAside.Choice choice = routing.survey.choose(key.contract(), terms);
+            Arrival arrival = routing.survey.arrival(key.contract(), terms, choice);
+            proposals.propose(new Command.Submit(key, terms, checked, arrival));
+            long number = Objects.requireNonNull(ahead().orders().byKey(key)).number();
+            routing.arrive(number, choice);
+            decisions.made(number);
+            return proposals.order(number);
+        } finally {
+            time.release();
+        }
     }
 
     public boolean amend(Order order, Amendment amendment, Command.Checked checked, String by) {
-        if (!order.amendments().contains(amendment)) {
+        // The key is looked up first, since an order may have had a thousand amendments.
+        if (ahead().orders().byKey(order.keyOf(amendment)) == null
+                || !order.amendments().contains(amendment)) {
             admission.amend(order, amendment);
         }
         boolean amended = propose(new Command.Amend(order.number(), amendment, checked, by));
@@ -260,20 +270,10 @@ public final class Leader {
      * an order. The others are not urgent, so they may share the next log entry.
      */
     public boolean decide() {
-        for (int made = 0; made < DECISIONS_MAX && !undecided.isEmpty(); made++) {
-            long number =
-                    (overtaking.isEmpty() ? undecided : overtaking).iterator().next();
-            routing.decide(number);
-            overtaking.remove(number);
-            undecided.remove(number);
+        if (!inheriting()) {
+            killSwitches.follow();
         }
-        if (!undecided.isEmpty() && !resuming) {
-            resuming = true;
-            time.after(0, () -> {
-                resuming = false;
-                listener.entryWanted();
-            });
-        }
+        decisions.make(routing);
         return pressing;
     }
 
@@ -297,7 +297,8 @@ public final class Leader {
     /** The desk, a halt or the books in use have changed. */
     public void reconsider() {
         ahead().desk().venues().forEach(venue -> gateway(venue.name()).revise(venue));
-        attendAll();
+        restingOrders.deskChanged();
+        reconsidering.start();
     }
 
     /** Throws the refusal that a kill switch or one of the trader's limits would give this order. Nothing is used up. */
@@ -324,37 +325,37 @@ public final class Leader {
         restingOrders.close();
     }
 
-    private void attendAll() {
-        if (reconsidering == null) {
-            reconsidering = new OrderWalk<>(
-                    time, List.of(ahead().orders().openByNumber().navigableKeySet()), number -> {
-                        attend(number);
-                        return true;
-                    });
+    private @Nullable Long openAfter(@Nullable Long number) {
+        Order next = ahead().orders().openAfter(number == null ? 0 : number);
+        return next == null ? null : next.number();
+    }
+
+    private boolean lookAgain(long number) {
+        // A kill switch has its own pace.
+        if (ahead().kills().by(proposals.order(number)) == null) {
+            decisions.sweeps.attend(number);
         }
-        reconsidering.start();
+        return true;
     }
 
     private void watchChildren(Order order) {
         routing.inherit(order);
-        for (Child child : order.children()) {
-            if (!child.settled()) {
-                gateway(child.venue()).inherit(order, child);
-                if (order.stop() == null && ahead().history().cancelLogged(order, child.id())) {
-                    gateway(child.venue()).cancel(child.id());
-                }
+        for (Child child : order.unsettledChildren()) {
+            gateway(child.venue()).inherit(order, child);
+            if (order.stop() == null && ahead().history().cancelLogged(order, child.id())) {
+                gateway(child.venue()).cancel(child.id());
             }
         }
     }
 
     private void inherit(Order order) {
-        for (Child child : order.children()) {
+        for (Child child : order.unsettledChildren()) {
             if (!child.state().ended()) {
                 liquidity.opened(order, child);
             }
         }
         restingOrders.follow(order);
-        if (order.terms().immediate() || (inheritedMany && inheritedUrgent.size() < DECISIONS_MAX)) {
+        if (order.terms().immediate() || (inheritedMany && inheritedUrgent.size() < INHERITED_MANY)) {
             inheritedUrgent.add(order.number());
         }
     }
@@ -362,21 +363,14 @@ public final class Leader {
     /** The report in the prices of the order's own outcome. */
     static Command.Report command(Order order, Child child, VenueReport.Found report, int queries) {
         Outcome listed = child.intent().listing().outcome();
-        List<Execution> executions = report.executions().stream()
-                .map(each ->
-                        each.withPrice(listed.price(each.price(), order.terms().outcome())))
-                .toList();
+        List<Execution> executions = listed == order.terms().outcome()
+                ? report.executions()
+                : report.executions().stream()
+                        .map(each -> each.withPrice(
+                                listed.price(each.price(), order.terms().outcome())))
+                        .toList();
         return new Command.Report(
                 order.number(), child.id(), report.state(), report.filled(), executions, queries, report.reason());
-    }
-
-    private void attend(long order) {
-        undecided.add(order);
-        Order late = undecided.size() > DECISIONS_MAX ? ahead().orders().byNumber(order) : null;
-        if (late != null && late.terms().immediate()) {
-            overtaking.add(order);
-        }
-        listener.entryWanted();
     }
 
     private final class Changes implements Ledger.Listener {
@@ -384,7 +378,8 @@ public final class Leader {
         public void changed(Order order) {
             pressing |= order.isFinal();
             restingOrders.follow(order);
-            attend(order.number());
+            killSwitches.changed(order.number());
+            decisions.attend(order.number());
         }
 
         @Override
@@ -446,7 +441,7 @@ public final class Leader {
 
         @Override
         public void waitChanged(long order) {
-            attend(order);
+            decisions.attend(order);
         }
 
         @Override

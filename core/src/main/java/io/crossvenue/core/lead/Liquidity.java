@@ -1,17 +1,14 @@
 package io.crossvenue.core.lead;
 
 import io.crossvenue.core.Time;
-import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.ListingRules;
-import io.crossvenue.core.desk.ListingTerms;
 import io.crossvenue.core.desk.WorstFill;
 import io.crossvenue.core.market.Book;
-import io.crossvenue.core.market.Claims;
 import io.crossvenue.core.market.Ladder;
 import io.crossvenue.core.market.Market;
+import io.crossvenue.core.market.OwnBook;
 import io.crossvenue.core.market.OwnOrders;
 import io.crossvenue.core.market.OwnOrders.Own;
-import io.crossvenue.core.market.OwnSizes;
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildState;
@@ -25,6 +22,7 @@ import io.crossvenue.core.plan.Offer;
 import io.crossvenue.core.settle.Availability;
 import io.crossvenue.core.settle.Gateway;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,9 +43,9 @@ final class Liquidity {
     private final Proposals proposals;
     private final Function<String, Gateway> gateways;
     private final Tactics tactics;
-    private final Map<String, Claims> claims = new HashMap<>();
+    private final RulesCache statedRules = new RulesCache();
     private final Map<String, OwnOrders> own = new HashMap<>();
-    private final Map<String, OwnSizes> ownSizes = new HashMap<>();
+    private @Nullable OwnBook[] ownByBook = new OwnBook[0];
 
     Liquidity(Market market, Proposals proposals, Function<String, Gateway> gateways, Tactics tactics, Time time) {
         this.market = market;
@@ -111,16 +109,20 @@ final class Liquidity {
         return reach;
     }
 
-    Claims claims(String contract) {
-        return claims.computeIfAbsent(contract, name -> new Claims());
-    }
-
     OwnOrders own(String contract) {
         return own.computeIfAbsent(contract, name -> new OwnOrders());
     }
 
-    OwnSizes ownSizes(String contract) {
-        return ownSizes.computeIfAbsent(contract, name -> new OwnSizes());
+    OwnBook own(Book book) {
+        if (book.number() >= ownByBook.length) {
+            ownByBook = Arrays.copyOf(ownByBook, 2 * market.booksMade());
+        }
+        OwnBook known = ownByBook[book.number()];
+        if (known == null) {
+            known = own(book.contract()).on(book.venue());
+            ownByBook[book.number()] = known;
+        }
+        return known;
     }
 
     Gateway gateway(Book book) {
@@ -159,10 +161,10 @@ final class Liquidity {
     /** The offers of the books that pass the test, each up to the size wanted, and short of the desk's own orders. */
     List<Offer> offers(String contract, Terms terms, long wanted, Predicate<Book> usable) {
         List<Offer> offers = new ArrayList<>();
-        OwnOrders ours = own(contract);
+
         for (Book book : books(contract, terms)) {
-            Offer offer = usable.test(book)
-                    ? offer(book, terms, wanted, ours.takingReach(book.venue(), terms.yesSide()))
+            Offer offer = showsWithinLimit(book, terms) && usable.test(book)
+                    ? offer(book, terms, wanted, own(book).takingReach(terms.yesSide()))
                     : null;
             if (offer != null) {
                 offers.add(offer);
@@ -179,24 +181,40 @@ final class Liquidity {
 
     private @Nullable Offer offer(Book book, Terms terms, long wanted, int reach) {
         Side taker = terms.yesSide();
-        Claims inPlay = claims(book.contract());
-        inPlay.expire(book);
-        if (terms.options().postOnly() || book.side(taker.opposite()).depth() == 0) {
+        OwnBook ours = own(book);
+        ours.expireClaims(book.feed());
+        if (terms.options().postOnly()) {
             return null;
         }
-        return Offer.of(
-                book,
-                rules(book),
-                terms,
-                wanted,
-                reach,
-                (price, shown) ->
-                        inPlay.unclaimed(book.venue(), taker, price, othersSize(book, taker.opposite(), price, shown)));
+        return Offer.of(book, rules(book), terms, wanted, reach, (price, shown) -> ours.freeSize(taker, price, shown));
     }
 
-    /** What a displayed level holds besides the desk's own children. */
-    long othersSize(Book book, Side maker, int price, long shown) {
-        return Math.max(0, shown - ownSizes(book.contract()).total(book.venue(), maker, price));
+    /** Whether the best price, even if it is the desk's own, may be within the limit. If not, the book has no offer. */
+    boolean showsWithinLimit(Book book, Terms terms) {
+        Ladder ladder = book.side(terms.yesSide().opposite());
+        return ladder.depth() > 0 && mayBeWithinLimit(book, terms, ladder.price(0));
+    }
+
+    private boolean mayBeWithinLimit(Book book, Terms terms, int yesPrice) {
+        return terms.yesSide().cost(yesPrice - terms.yesLimit()) <= 0
+                || rules(book).paysTakers();
+    }
+
+    /** Whether the trader's venues show this much free size within the limit, before fees. No offers come to more. */
+    boolean showsAtLeast(Order order, long size) {
+        Side taker = order.terms().yesSide();
+
+        long shown = 0;
+        for (Book book : books(order)) {
+            Ladder ladder = book.side(taker.opposite());
+            for (int rank = 0;
+                    shown < size && rank < ladder.depth() && mayBeWithinLimit(book, order.terms(), ladder.price(rank));
+                    rank++) {
+                own(book).expireClaims(book.feed());
+                shown += own(book).freeSize(taker, ladder.price(rank), ladder.size(rank));
+            }
+        }
+        return shown >= size;
     }
 
     /** Other firms' best level for a taker of this outcome, among the prices of YES that pass the test. */
@@ -206,7 +224,7 @@ final class Liquidity {
         Ladder ladder = book.side(maker);
         for (int rank = 0; rank < ladder.depth(); rank++) {
             int yesPrice = ladder.price(rank);
-            long size = wanted.test(yesPrice) ? othersSize(book, maker, yesPrice, ladder.size(rank)) : 0;
+            long size = wanted.test(yesPrice) ? own(book).othersSize(maker, yesPrice, ladder.size(rank)) : 0;
             if (size > 0) {
                 return Offer.level(book, rules(book), outcome, taker, yesPrice, size);
             }
@@ -221,9 +239,13 @@ final class Liquidity {
 
     /** Whether some feed has yet to show what the desk's children on this side did to its book. */
     boolean awaitsFeeds(Order order) {
-        Claims inPlay = claims(order.key().contract());
-        return books(order).stream()
-                .anyMatch(book -> inPlay.pending(book, order.terms().yesSide()));
+        for (Book book : books(order)) {
+            own(book).expireClaims(book.feed());
+            if (own(book).hasClaims(order.terms().yesSide())) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** The boldest price, up to that price of YES, at which a child of this size is safe for the limit; else 0. */
@@ -238,63 +260,63 @@ final class Liquidity {
     void claim(String owner, Order order, Offer taken) {
         Terms terms = order.terms();
         if (tactics.respectsClaims()) {
+            OwnBook ours = own(taken.book());
+            boolean shifting = shifting();
             for (Level level : taken.levels()) {
                 int price = terms.outcome().price(level.price(), Outcome.YES);
-                Claims inPlay = claims(order.key().contract());
                 long shown = taken.book().side(terms.yesSide().opposite()).sizeAt(price);
-                boolean whole =
-                        shifting() && inPlay.unclaimed(level.venue(), terms.yesSide(), price, shown) <= level.size();
-                inPlay.claim(
-                        level.venue(),
-                        owner,
-                        terms.yesSide(),
-                        price,
-                        level.size() + (whole ? shown / WHOLE_LEVEL_MARGIN_DIVISOR : 0));
+                boolean whole = shifting && ours.unclaimed(terms.yesSide(), price, shown) <= level.size();
+                ours.claim(
+                        owner, terms.yesSide(), price, level.size() + (whole ? shown / WHOLE_LEVEL_MARGIN_DIVISOR : 0));
             }
         }
     }
 
     void opened(Order order, Child child) {
-        own(order.key().contract()).add(ownChild(order, child));
-        if (child.intent().resting()) {
-            ownSizes(order.key().contract()).add(ownChild(order, child), child.atRisk());
+        Own ours = ownChild(order, child);
+        own(order.key().contract()).add(ours, ours.resting() ? child.atRisk() : 0);
+        if (ours.resting()) {
+            for (Book book : books(order.key().contract())) {
+                if (book.venue().equals(ours.venue())) {
+                    book.watchLevel(ours.side(), ours.price());
+                }
+            }
         }
     }
 
     /** Undoes {@link #opened}. */
     void closed(Order order, Child child) {
         own(order.key().contract()).remove(ownChild(order, child));
-        ownSizes(order.key().contract()).remove(child.id());
     }
 
     /** Call it after each change to an order that may have resting children. */
     void resized(Order order) {
-        OwnSizes sizes = ownSizes(order.key().contract());
-        for (Child child : order.children()) {
-            if (child.intent().resting()) {
-                sizes.resize(child.id(), child.atRisk());
+        for (Child child : order.unsettledChildren()) {
+            if (child.intent().resting() && child.filled() > 0) {
+                own(order.key().contract()).on(child.venue()).resize(ownChild(order, child), child.atRisk());
             }
         }
     }
 
     /** What a child's end says of the book, as of that time on its venue's clock. */
     void ended(Order order, Child child, long venueMicros) {
-        Claims inPlay = claims(order.key().contract());
         Own ours = ownChild(order, child);
-        own(order.key().contract()).remove(ours);
+        OwnOrders onContract = own(order.key().contract());
+        onContract.remove(ours);
+        OwnBook onVenue = onContract.on(child.venue());
+        // Claims are otherwise dropped only when an order could take from the book, which may be never.
+        onVenue.expireClaims(market.feed(child.venue()));
         if (ours.resting()) {
-            ownSizes(order.key().contract()).remove(child.id());
-            inPlay.markWithdrawn(
-                    child.venue(), ours.side(), ours.price(), child.intent().size(), venueMicros);
+            onVenue.markWithdrawn(ours.side(), ours.price(), child.intent().size(), venueMicros);
         }
         if (child.state() == ChildState.FILLED) {
-            inPlay.resolve(child.venue(), child.id(), venueMicros);
+            onVenue.resolve(child.id(), venueMicros);
             return;
         }
-        inPlay.release(child.venue(), child.id());
+        onVenue.release(child.id());
         if (child.state() == ChildState.CANCELLED && !ours.resting()) {
             shortfalls.add();
-            inPlay.markGone(child.venue(), ours.side(), ours.price(), venueMicros);
+            onVenue.markGone(ours.side(), ours.price(), venueMicros);
         }
     }
 
@@ -312,8 +334,6 @@ final class Liquidity {
     }
 
     private ListingRules statedRules(Book book) {
-        Contract contract = proposals.ledger().desk().contract(book.contract());
-        ListingTerms set = contract == null ? ListingTerms.NONE : contract.termsOn(book.venue());
-        return book.rulesUnder(ListingRules.of(gateway(book).terms(), set, proposals.atMicros()));
+        return statedRules.of(book, proposals.ledger().desk(), proposals.atMicros());
     }
 }

@@ -47,10 +47,6 @@ final class MarketSurvey {
         return new Quote(legs, arrival(contract, terms, choice));
     }
 
-    Arrival arrival(String contract, Terms terms) {
-        return arrival(contract, terms, choose(contract, terms));
-    }
-
     /** Why an immediate order gets no more, when its choice among the usable books has no offer. */
     Stop shortfall(Order order, SteppingAside.Choice choice, Predicate<Book> usable) {
         List<Book> chosen = liquidity.books(order);
@@ -71,12 +67,13 @@ final class MarketSurvey {
         return ListingState.of(book, liquidity.books(book.contract()), contract, liquidity.rules(book));
     }
 
-    private SteppingAside.Choice choose(String contract, Terms terms) {
+    /** What a new order with these terms could take, among the books that are {@link #inReach}. */
+    SteppingAside.Choice choose(String contract, Terms terms) {
         return aside.choose(
                 contract, terms, terms.size(), this::inReach, book -> aside.hasTime(book, OrderWork.workForNs(terms)));
     }
 
-    private Arrival arrival(String contract, Terms terms, SteppingAside.Choice choice) {
+    Arrival arrival(String contract, Terms terms, SteppingAside.Choice choice) {
         List<Level> seen = new ArrayList<>();
         List<PassedOver> passedOver = new ArrayList<>(0);
         for (Book book : liquidity.books(contract)) {
@@ -102,7 +99,7 @@ final class MarketSurvey {
                         choice.savingMicros());
     }
 
-    private boolean inReach(Book book) {
+    boolean inReach(Book book) {
         return liquidity.availability(book) != Availability.AWAY;
     }
 
@@ -114,7 +111,7 @@ final class MarketSurvey {
     private @Nullable PassedOver passedOver(
             Book book, @Nullable Level top, Terms terms, SteppingAside.Choice choice, Predicate<Book> usable) {
         boolean hidden = choice.hidden().contains(book);
-        if (!hidden && choice.offers().stream().anyMatch(offer -> offer.book().equals(book))) {
+        if (!liquidity.showsWithinLimit(book, terms) || (!hidden && choice.takesFrom(book))) {
             return null;
         }
         Level passed = hidden
@@ -134,8 +131,13 @@ final class MarketSurvey {
                 : null;
     }
 
+    private boolean claimed(Book book, Terms terms, int yesPrice, long size) {
+        liquidity.own(book).expireClaims(book.feed());
+        return liquidity.own(book).unclaimed(terms.yesSide(), yesPrice, size) == 0;
+    }
+
     private boolean behindOwn(Book book, Side taker, int yesPrice) {
-        return taker.cost(yesPrice) > taker.cost(liquidity.own(book.contract()).takingReach(book.venue(), taker));
+        return taker.cost(yesPrice) > taker.cost(liquidity.own(book).takingReach(taker));
     }
 
     private static boolean withinLimit(Level level, Terms terms) {
@@ -154,8 +156,7 @@ final class MarketSurvey {
             return Why.HALTED;
         } else if (!inReach(book)) {
             return Why.NO_CONTACT;
-        } else if (liquidity.claims(book.contract()).unclaimed(book.venue(), terms.yesSide(), yesPrice, level.size())
-                == 0) {
+        } else if (claimed(book, terms, yesPrice, level.size())) {
             return Why.CLAIMED;
         } else if (!usable.test(book)) {
             return Why.NO_CONTACT;

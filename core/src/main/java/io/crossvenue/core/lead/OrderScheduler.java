@@ -42,11 +42,11 @@ final class OrderScheduler {
                 && (OrderWork.patient(order.terms())
                         ? work.backoff.allows(venue, time.nowNs())
                         : !work.backoff.givenUp(venue))
-                && work.waits.stream().noneMatch(wait -> wait.way().venue().equals(venue));
+                && !work.waitsAt(venue);
     }
 
-    void now(Order order) {
-        attend.accept(order.number());
+    void now(long order) {
+        attend.accept(order);
     }
 
     /** Only the earliest time is kept, so each decision must ask again for all that it still needs. */

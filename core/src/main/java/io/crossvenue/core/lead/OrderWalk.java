@@ -1,24 +1,36 @@
 package io.crossvenue.core.lead;
 
-import io.crossvenue.core.Time;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Visits the members of some sorted sets as a sliced job, one set after another. The sets may change between steps. */
 final class OrderWalk<T> {
-    private final Time time;
-    private final List<? extends NavigableSet<T>> sets;
+    private final Consumer<BooleanSupplier> jobs;
+    private final List<Members<T>> sets;
     private final Predicate<T> visit;
     private int set;
     private @Nullable T last;
     private boolean walking;
     private boolean again;
 
+    /** A sorted set. */
+    interface Members<T> {
+        /** The first member for null, and null after the last. */
+        @Nullable
+        T after(@Nullable T member);
+
+        static <T> Members<T> of(NavigableSet<T> set) {
+            return member -> member != null ? set.higher(member) : set.isEmpty() ? null : set.first();
+        }
+    }
+
     /** A visit returns false to skip the rest of its set. */
-    OrderWalk(Time time, List<? extends NavigableSet<T>> sets, Predicate<T> visit) {
-        this.time = time;
+    OrderWalk(Consumer<BooleanSupplier> jobs, List<Members<T>> sets, Predicate<T> visit) {
+        this.jobs = jobs;
         this.sets = sets;
         this.visit = visit;
     }
@@ -39,7 +51,7 @@ final class OrderWalk<T> {
         again = false;
         if (!walking) {
             walking = true;
-            time.inSlices(this::step);
+            jobs.accept(this::step);
         }
     }
 
@@ -49,8 +61,7 @@ final class OrderWalk<T> {
 
     private boolean step() {
         for (; set < sets.size(); set++, last = null) {
-            NavigableSet<T> members = sets.get(set);
-            T next = last != null ? members.higher(last) : members.isEmpty() ? null : members.first();
+            T next = sets.get(set).after(last);
             last = next;
             if (next != null && visit.test(next)) {
                 return true;

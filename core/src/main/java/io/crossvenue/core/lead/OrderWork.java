@@ -2,7 +2,6 @@ package io.crossvenue.core.lead;
 
 import io.crossvenue.core.Time;
 import io.crossvenue.core.market.OwnOrders.Own;
-import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderOptions;
 import io.crossvenue.core.order.Terms;
@@ -27,8 +26,10 @@ final class OrderWork {
     /** The children for which it shows as paused. Each stays here until its venue has answered. */
     final List<String> unanswered = new ArrayList<>(0);
 
-    /** Whether this is the round that shares the submit's entry. */
-    boolean arriving;
+    /** In the round that shares the submit's entry: what the order could take when it was surveyed. */
+    SteppingAside.@Nullable Choice arrival;
+    /** Whether it has sent children to take, or waited to. */
+    boolean hadARound;
     /** Whether it has claimed size that it will take once its resting child is back. */
     boolean moving;
     /** The price at which it last rested, which the desk's other side may not cross until it is back. */
@@ -55,11 +56,9 @@ final class OrderWork {
 
     OrderWork(Order order, long wallMicros, long nowNs) {
         if (order.unanswered()) {
-            order.children().stream()
-                    .filter(child -> !child.settled())
-                    .map(Child::id)
-                    .forEach(unanswered::add);
+            order.unsettledChildren().forEach(child -> unanswered.add(child.id()));
         }
+        hadARound = !order.children().isEmpty();
         stopsSendingNs = nowNs + workForNs(order.terms()) - Math.max(0, wallMicros - order.createdAtMicros()) * 1_000;
     }
 
@@ -72,6 +71,24 @@ final class OrderWork {
     /** Whether the order waits for size that no book shows yet. */
     static boolean patient(Terms terms) {
         return !terms.immediate() || terms.options().workForMillis() > 0;
+    }
+
+    boolean waitsAt(String venue) {
+        for (int i = 0; i < waits.size(); i++) {
+            if (waits.get(i).way().venue().equals(venue)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** The size of its legs that wait. */
+    long waitingSize() {
+        long size = 0;
+        for (int i = 0; i < waits.size(); i++) {
+            size += waits.get(i).size();
+        }
+        return size;
     }
 
     long timeLeftNs(Terms terms, long nowNs) {

@@ -28,7 +28,7 @@ final class RefusedTerms {
 
     /** The rules to obey, given those that the desk and the venue state. */
     ListingRules applyTo(Book book, ListingRules stated) {
-        Lesson lesson = lessons.get(book);
+        Lesson lesson = lessons.isEmpty() ? null : lessons.get(book);
         if (lesson == null) {
             return stated;
         }

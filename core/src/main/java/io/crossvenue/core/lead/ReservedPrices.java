@@ -7,6 +7,11 @@ import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Side;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps an order's price from the desk's other side, from when its child leaves until it is back. It may have to rest
@@ -21,6 +26,10 @@ final class ReservedPrices {
     private final Liquidity liquidity;
     private final OrderScheduler scheduler;
     private final Time time;
+    /** The orders that stand aside, by the takers that they wait for. */
+    private final Map<Takers, Set<Long>> waiting = new HashMap<>();
+
+    private record Takers(String contract, String venue) {}
 
     ReservedPrices(Liquidity liquidity, OrderScheduler scheduler, Time time) {
         this.liquidity = liquidity;
@@ -46,15 +55,21 @@ final class ReservedPrices {
 
     /** A new leader finds the price in the order's last withdrawn child. It must know all the desk's children first. */
     void inherit(Order order) {
-        for (int i = order.children().size() - 1; i >= 0 && order.stop() == null; i--) {
+        Child child = order.stop() == null ? lastWithdrawn(order) : null;
+        if (child != null
+                && (order.free() > 0 || takerInTheWay(order, child.venue(), Liquidity.ownChild(order, child)))) {
+            reserve(order, scheduler.workOf(order), child);
+        }
+    }
+
+    static @Nullable Child lastWithdrawn(Order order) {
+        for (int i = order.children().size() - 1; i >= 0; i--) {
             Child child = order.children().get(i);
             if (child.intent().resting() && child.state() == ChildState.CANCELLED) {
-                if (order.free() > 0 || takerInTheWay(order, child.venue(), Liquidity.ownChild(order, child))) {
-                    reserve(order, scheduler.workOf(order), child);
-                }
-                return;
+                return child;
             }
         }
+        return null;
     }
 
     /** The order has a new resting child. It is back unless a taker has kept that child short of the price. */
@@ -102,6 +117,21 @@ final class ReservedPrices {
                 && takerInTheWay(order, work.reservedVenue, reserved);
     }
 
+    /** Has an order that {@link #standsAside} looked at again when a taker has passed, or when it has waited enough. */
+    void awaitTakers(Order order, OrderWork work) {
+        waiting.computeIfAbsent(new Takers(order.key().contract(), work.reservedVenue), first -> new LinkedHashSet<>())
+                .add(order.number());
+        scheduler.later(order, work, work.leftNs + ASIDE_NS + 1 - time.nowNs());
+    }
+
+    /** A child that takes has ended, or a leg has stopped keeping its way clear. */
+    void takerPassed(String contract, String venue) {
+        Set<Long> orders = waiting.isEmpty() ? null : waiting.remove(new Takers(contract, venue));
+        if (orders != null) {
+            orders.forEach(scheduler::now);
+        }
+    }
+
     boolean shortOfReserved(Order order, OrderWork work, Child child) {
         Own reserved = work.reserved;
         return reserved != null
@@ -112,6 +142,6 @@ final class ReservedPrices {
     private boolean takerInTheWay(Order order, String venue, Own place) {
         Side side = place.side();
         return side.cost(place.price())
-                > side.cost(liquidity.own(order.key().contract()).reachClearOfTakers(venue, side));
+                > side.cost(liquidity.own(order.key().contract()).on(venue).reachClearOfTakers(side));
     }
 }

@@ -4,7 +4,7 @@ import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.desk.WorstFill;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.market.Ladder;
-import io.crossvenue.core.market.OwnOrders;
+import io.crossvenue.core.market.OwnBook;
 import io.crossvenue.core.market.OwnOrders.Own;
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.order.Child;
@@ -38,7 +38,9 @@ final class RestingPlacement {
     /** How a resting child's price compares with the boldest that its limit allows. */
     enum Price {
         AT_LIMIT,
-        /** The desk's other side is in the way, or the market if the order may not take. */
+        /** Nothing can change until the desk's other side moves away. */
+        BEHIND_DESK,
+        /** One of the desk's takers is in the way, or the market if the order may not take, or its venue is in trouble. */
         HELD_BACK,
         CAN_IMPROVE
     }
@@ -129,10 +131,11 @@ final class RestingPlacement {
         if (atLimit == 0 || terms.side().cost(atLimit) <= now) {
             return Price.AT_LIMIT;
         }
-        int best = boldestPrice(order, book, size);
-        // A child gives up its place in the queue for a cent, or for the last step to its limit.
-        boolean better = best != 0 && (best == atLimit || terms.side().cost(best) - now >= CENT);
-        return better
+        int uncrossed = liquidity.own(book.contract()).uncrossedReach(terms.yesSide());
+        if (!worthAMove(terms.side(), now, liquidity.boldestPrice(terms, book, uncrossed, true, size), atLimit)) {
+            return Price.BEHIND_DESK;
+        }
+        return worthAMove(terms.side(), now, boldestPrice(order, book, size), atLimit)
                         && usable.test(book)
                         && child.atRisk() + order.free()
                                 >= liquidity.rules(book).minRestingSize()
@@ -145,14 +148,18 @@ final class RestingPlacement {
         Terms terms = order.terms();
         Own ours = Liquidity.ownChild(order, child);
         long size = child.atRisk() + order.free();
-        return order.amending() == null
-                && hasChildToSpare(order)
-                && liquidity.books(order).stream()
-                        .anyMatch(book -> size >= liquidity.rules(book).minRestingSize()
-                                && (book.venue().equals(child.venue())
-                                        || (liquidity.ready(book)
-                                                && liquidity.boldestPrice(terms, book, ours.price(), true, size)
-                                                        == child.intent().price())));
+        if (order.amending() != null || !hasChildToSpare(order)) {
+            return false;
+        }
+        Book own = liquidity.bookOf(order, child);
+        if (own != null && size >= liquidity.rules(own).minRestingSize()) {
+            return true;
+        }
+        return liquidity.books(order).stream()
+                .anyMatch(book -> size >= liquidity.rules(book).minRestingSize()
+                        && liquidity.ready(book)
+                        && liquidity.boldestPrice(terms, book, ours.price(), true, size)
+                                == child.intent().price());
     }
 
     /** Whether one more child, were it granted, would go to a withdrawn child's size and not to size that waits. */
@@ -160,12 +167,16 @@ final class RestingPlacement {
         return order.children().size() < Limits.CHILDREN_MAX && !(order.atChildCap() && order.free() > 0);
     }
 
+    /** A child gives up its place in the queue for a cent, or for the last step to its limit. */
+    private static boolean worthAMove(Side side, long nowCost, int price, int atLimit) {
+        return price != 0 && (price == atLimit || side.cost(price) - nowCost >= CENT);
+    }
+
     private int boldestPrice(Order order, Book book, long size) {
         Terms terms = order.terms();
         Side side = terms.yesSide();
-        OwnOrders own = liquidity.own(book.contract());
-        long reach =
-                Math.min(side.cost(own.uncrossedReach(side)), side.cost(own.reachClearOfTakers(book.venue(), side)));
+        OwnBook own = liquidity.own(book);
+        long reach = Math.min(side.cost(own.contract().uncrossedReach(side)), side.cost(own.reachClearOfTakers(side)));
         if (terms.options().postOnly()) {
             // Short of every venue's other side, since a price through another venue's is a gift to whoever sees both.
             reach = Math.min(reach, liquidity.shortOfMarket(book.contract(), side, other -> true));
@@ -179,10 +190,8 @@ final class RestingPlacement {
         int yesPrice = terms.outcome().price(price, Outcome.YES);
         Ladder queue = book.side(side);
         long front = side.cost(queue.depth() > 0 ? queue.price(0) : side == Side.BUY ? 0 : Dollars.ONE);
-        boolean blocked = !liquidity
-                .own(book.contract())
-                .inTheWay(book.venue(), side.opposite(), (int) side.cost(Math.min(front, side.cost(yesPrice))))
-                .isEmpty();
+        boolean blocked =
+                liquidity.own(book).meets(side.opposite(), (int) side.cost(Math.min(front, side.cost(yesPrice))));
         return side.cost(Offer.level(book, liquidity.rules(book), Outcome.YES, side, yesPrice, 0)
                         .netMicros())
                 - front * Dollars.MICROS_PER_PRICE_UNIT

@@ -17,6 +17,7 @@ import io.crossvenue.core.settle.Availability;
 import io.crossvenue.core.settle.Gateway;
 import io.crossvenue.core.settle.Quantiles;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
@@ -59,7 +60,8 @@ final class Routing {
             Tactics tactics,
             Time time,
             Consumer<RoutingEvent> events,
-            LongConsumer again) {
+            Decisions decisions) {
+        LongConsumer again = decisions::attend;
         this.proposals = proposals;
         this.liquidity = liquidity;
         this.tactics = tactics;
@@ -71,9 +73,17 @@ final class Routing {
         holds = new Holds(proposals, liquidity, time);
         childPlanner = new ChildPlanner(liquidity, tactics);
         sickVenues = new SickVenues(proposals, liquidity, childPlanner);
-        aside = new SteppingAside(proposals, liquidity, resting, childPlanner, time, events, again);
+        aside = new SteppingAside(proposals, liquidity, resting, reserved, childPlanner, time, events, again);
         survey = new MarketSurvey(proposals, liquidity, aside, tactics);
-        recalls = new ChildRecalls(proposals, liquidity, scheduler, resting, reserved, aside, events);
+        recalls = new ChildRecalls(
+                proposals,
+                liquidity,
+                scheduler,
+                resting,
+                reserved,
+                new HeldBackOrders(liquidity, time, decisions.reviews),
+                aside,
+                events);
         ends = new ChildEnds(proposals, liquidity, scheduler, holds, reserved, aside, time);
     }
 
@@ -87,11 +97,11 @@ final class Routing {
     }
 
     /** Decides for an order that has just been submitted, which always gets one round. */
-    void arrive(long number) {
+    void arrive(long number, SteppingAside.Choice surveyed) {
         OrderWork work = scheduler.workOf(proposals.order(number));
-        work.arriving = true;
+        work.arrival = surveyed;
         decide(number);
-        work.arriving = false;
+        work.arrival = null;
     }
 
     /** A trader's amendment spends none of the order's cap: it may take once on each venue, and rest again. */
@@ -106,6 +116,12 @@ final class Routing {
         }
     }
 
+    /** Whether the order is open, and waits for a venue to answer a child or a cancel. */
+    boolean underWay(long number) {
+        Order order = proposals.ledger().orders().byNumber(number);
+        return order != null && !order.isFinal() && (hasPendingChild(order) || !recalls.noneComingBack(order));
+    }
+
     /** Takes over an open order, once every open child of the desk is known. */
     void inherit(Order order) {
         reserved.inherit(order);
@@ -116,7 +132,10 @@ final class Routing {
         if (order == null) {
             return;
         }
-        if (order.terms().expiredAt(time.wallMicros())) {
+        String killedBy = proposals.ledger().kills().by(order);
+        if (killedBy != null) {
+            proposals.propose(new Command.StopOrder(number, Stop.KILL_SWITCH, killedBy));
+        } else if (order.terms().expiredAt(time.wallMicros())) {
             stop(order, Stop.EXPIRY);
         } else if (Market.closed(liquidity.books(order))) {
             stop(order, Stop.CONTRACT_CLOSED);
@@ -134,7 +153,7 @@ final class Routing {
         if (finished != null) {
             waiting -= finished.waitingForVenueSinceNs == OrderWork.NEVER ? 0 : 1;
             aside.endWaits(order, finished, true);
-            recalls.endMove(order, finished);
+            recalls.finished(order, finished);
             reserved.release(order, finished);
         }
     }
@@ -142,7 +161,7 @@ final class Routing {
     private void tend(Order order, OrderWork work) {
         markUnanswered(order, work);
         boolean routes = order.stop() == null && order.amending() == null && order.free() > 0;
-        boolean inTime = work.arriving || work.timeLeftNs(order.terms(), time.nowNs()) > 0;
+        boolean inTime = work.arrival != null || work.timeLeftNs(order.terms(), time.nowNs()) > 0;
         aside.endWaits(order, work, !routes || !inTime);
         if (!order.terms().immediate()) {
             recalls.tend(order, work);
@@ -162,8 +181,7 @@ final class Routing {
     private void route(Order order, OrderWork work) {
         recalls.endMove(order, work);
         Terms terms = order.terms();
-        long wanted = order.free()
-                - work.waits.stream().mapToLong(SteppingAside.Wait::size).sum();
+        long wanted = order.free() - work.waitingSize();
         if (wanted <= 0 || (!tactics.tradesPastUnknown() && hasPendingChild(order))) {
             return;
         }
@@ -177,26 +195,39 @@ final class Routing {
         }
         Predicate<Book> usable = book -> scheduler.usable(order, work, book);
         List<Book> avoided = sickVenues.avoided(order, work, wanted, usable);
-        Predicate<Book> well = usable.and(book -> !avoided.contains(book));
-        SteppingAside.Choice choice = aside.choose(order, work, wanted, well);
+        Predicate<Book> well = avoided.isEmpty() ? usable : usable.and(book -> !avoided.contains(book));
+        SteppingAside.Choice surveyed = work.arrival;
+        SteppingAside.Choice choice =
+                surveyed != null && asSurveyed(order, well) ? surveyed : aside.choose(order, work, wanted, well);
         if (!choice.offers().isEmpty()) {
             take(order, work, wanted, choice);
         } else if (!work.waits.isEmpty()) {
             return;
         } else if (terms.immediate()) {
             giveUpOrWait(order, work, avoided, () -> survey.shortfall(order, choice, well));
-        } else if (order.children().stream().anyMatch(this::youngTaker)) {
+        } else if (hasChild(order, this::youngTaker)) {
             scheduler.later(order, work, TAKER_AGE_MICROS * 1_000);
         } else if (recalls.regrouping(order, work)) {
             scheduler.later(order, work, ChildRecalls.REGROUP_MICROS * 1_000);
         } else if (reserved.standsAside(order, work)) {
-            scheduler.later(order, work, RETRY_NS);
+            reserved.awaitTakers(order, work);
         } else {
             rest(order, work);
         }
     }
 
+    /** Whether a new order may use just those books that its survey counted. */
+    private boolean asSurveyed(Order order, Predicate<Book> usable) {
+        for (Book book : liquidity.books(order)) {
+            if (liquidity.showsWithinLimit(book, order.terms()) && usable.test(book) != survey.inReach(book)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     private void take(Order order, OrderWork work, long wanted, SteppingAside.Choice choice) {
+        work.hadARound = true;
         for (ChildPlanner.Shot shot : childPlanner.round(order, wanted, choice.offers())) {
             Book book = shot.leg().book();
             // A child that tries a failing venue makes the others that fail wait their turn.
@@ -277,11 +308,13 @@ final class Routing {
 
     /** A new leader keeps showing the pause until the venue has answered it too. */
     private void markUnanswered(Order order, OrderWork work) {
-        for (Child child : order.children()) {
-            long waitedNs = child.settled() ? -1 : liquidity.gateway(child).waitedNs(child.id());
-            if (waitedNs < 0) {
-                work.unanswered.remove(child.id());
-            } else if (waitedNs >= Gateway.STUCK_NS && !work.unanswered.contains(child.id())) {
+        work.unanswered.removeIf(id -> {
+            Child child = Objects.requireNonNull(order.child(id));
+            return child.settled() || liquidity.gateway(child).waitedNs(id) < 0;
+        });
+        for (Child child : order.unsettledChildren()) {
+            if (liquidity.gateway(child).waitedNs(child.id()) >= Gateway.STUCK_NS
+                    && !work.unanswered.contains(child.id())) {
                 work.unanswered.add(child.id());
             }
         }
@@ -336,10 +369,19 @@ final class Routing {
     }
 
     private static boolean hasOpenChild(Order order) {
-        return order.children().stream().anyMatch(child -> !child.state().ended());
+        return hasChild(order, child -> !child.state().ended());
     }
 
     private static boolean hasPendingChild(Order order) {
-        return order.children().stream().anyMatch(child -> child.state() == ChildState.PENDING);
+        return hasChild(order, child -> child.state() == ChildState.PENDING);
+    }
+
+    private static boolean hasChild(Order order, Predicate<Child> test) {
+        for (Child child : order.unsettledChildren()) {
+            if (test.test(child)) {
+                return true;
+            }
+        }
+        return false;
     }
 }

@@ -12,6 +12,8 @@ final class Shortfalls {
     private final Time time;
     private double count;
     private long countedNs;
+    /** How long after that the count is still frequent; negative if it is not. */
+    private long frequentForNs = -1;
 
     Shortfalls(Time time) {
         this.time = time;
@@ -21,10 +23,11 @@ final class Shortfalls {
     void add() {
         count = faded() + 1;
         countedNs = time.nowNs();
+        frequentForNs = count < FREQUENT ? -1 : (long) (MEMORY_NS * StrictMath.log(count / FREQUENT));
     }
 
     boolean frequent() {
-        return faded() >= FREQUENT;
+        return time.nowNs() - countedNs <= frequentForNs;
     }
 
     private double faded() {

@@ -29,11 +29,12 @@ final class SickVenues {
     /** The sick venues' books whose size is worth less to the order than the wait for it would cost. */
     List<Book> avoided(Order order, OrderWork work, long wanted, Predicate<Book> usable) {
         List<Book> books = liquidity.books(order);
+        if (OrderWork.patient(order.terms()) || !anySick(books)) {
+            return List.of();
+        }
         Predicate<Book> sick = book -> liquidity.gateway(book).sick();
         Predicate<Book> well = usable.and(sick.negate());
-        if (OrderWork.patient(order.terms())
-                || books.stream().noneMatch(sick)
-                || books.stream().noneMatch(well)) {
+        if (books.stream().noneMatch(well)) {
             return List.of();
         }
         long withoutMicros = worthMicros(order, wanted, well);
@@ -50,6 +51,15 @@ final class SickVenues {
             }
         }
         return avoided;
+    }
+
+    private boolean anySick(List<Book> books) {
+        for (Book book : books) {
+            if (liquidity.gateway(book).sick()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private long worthMicros(Order order, long wanted, Predicate<Book> usable) {

@@ -6,6 +6,7 @@ import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderIds;
+import io.crossvenue.core.order.Side;
 import io.crossvenue.core.settle.QuietChildren;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -104,23 +105,19 @@ final class Standby {
 
     private void index(Order order) {
         indexed.put(order.number(), order);
-        for (Child child : order.children()) {
-            if (!child.settled()) {
-                liquidity.opened(order, child);
-                quietByVenue
-                        .computeIfAbsent(child.venue(), venue -> new QuietChildren())
-                        .add(order, child, time.nowNs());
-            }
+        for (Child child : order.unsettledChildren()) {
+            liquidity.opened(order, child);
+            quietByVenue
+                    .computeIfAbsent(child.venue(), venue -> new QuietChildren())
+                    .add(order, child, time.nowNs());
         }
     }
 
     private void unindex(Long number) {
         Order order = indexed.remove(number);
-        for (Child child : order == null ? List.<Child>of() : order.children()) {
-            if (!child.settled()) {
-                liquidity.closed(Objects.requireNonNull(order), child);
-                Objects.requireNonNull(quietByVenue.get(child.venue())).remove(child.id());
-            }
+        for (Child child : order == null ? List.<Child>of() : order.unsettledChildren()) {
+            liquidity.closed(Objects.requireNonNull(order), child);
+            Objects.requireNonNull(quietByVenue.get(child.venue())).remove(child.id());
         }
     }
 
@@ -134,21 +131,15 @@ final class Standby {
                 || order.free() > 0) {
             return false;
         }
-        long withdrawnCost = Long.MIN_VALUE;
+        Side side = order.terms().side();
         long restingCost = Long.MIN_VALUE;
-        for (Child child : order.children()) {
-            long cost = order.terms().side().cost(child.intent().price());
-            if (child.settled()) {
-                boolean withdrawn = child.intent().resting() && child.state() == ChildState.CANCELLED;
-                withdrawnCost = withdrawn ? cost : withdrawnCost;
-            } else if (child.state() == ChildState.WORKING
-                    && child.intent().resting()
-                    && child.itemised() >= child.filled()) {
-                restingCost = Math.max(restingCost, cost);
-            } else {
+        for (Child child : order.unsettledChildren()) {
+            if (child.state() != ChildState.WORKING || !child.intent().resting() || child.itemised() < child.filled()) {
                 return false;
             }
+            restingCost = Math.max(restingCost, side.cost(child.intent().price()));
         }
-        return restingCost >= withdrawnCost;
+        Child withdrawn = ReservedPrices.lastWithdrawn(order);
+        return withdrawn == null || restingCost >= side.cost(withdrawn.intent().price());
     }
 }

@@ -5,6 +5,7 @@ import io.crossvenue.core.Time;
 import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.market.Book;
+import io.crossvenue.core.market.OwnLevel;
 import io.crossvenue.core.market.OwnOrders.Own;
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.order.Child;
@@ -24,6 +25,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a colleague's resting order from hiding the size behind it. When that size is worth more than the order's place
@@ -41,6 +43,8 @@ final class SteppingAside {
     private static final long CHILD_MICROS = 20_000;
 
     private static final int CHILDREN_PER_RISE = 20;
+    /** What each child after the first few costs besides. The taker waits for the slowest cancel, and all rest again. */
+    private static final long CROWD_EACH_MICROS = 2_000_000;
     /** What a resting contract loses by going behind another firm's contract at its price. */
     private static final long QUEUE_EACH_MICROS = 1_000;
 
@@ -53,6 +57,7 @@ final class SteppingAside {
     private final Proposals proposals;
     private final Liquidity liquidity;
     private final RestingPlacement placement;
+    private final ReservedPrices reserved;
     private final ChildPlanner childPlanner;
     private final Time time;
     private final Consumer<RoutingEvent> events;
@@ -70,8 +75,21 @@ final class SteppingAside {
      * @param hidden the books whose size would have helped, and was left behind them
      */
     record Choice(List<Offer> offers, Map<Book, Long> savingsMicros, List<Book> needed, List<Book> hidden) {
+        boolean takesFrom(Book book) {
+            for (Offer offer : offers) {
+                if (offer.book().equals(book)) {
+                    return true;
+                }
+            }
+            return false;
+        }
+
         long savingMicros() {
-            return savingsMicros.values().stream().mapToLong(Long::longValue).sum();
+            long micros = 0;
+            for (long each : savingsMicros.values()) {
+                micros += each;
+            }
+            return micros;
         }
     }
 
@@ -82,6 +100,7 @@ final class SteppingAside {
             Proposals proposals,
             Liquidity liquidity,
             RestingPlacement placement,
+            ReservedPrices reserved,
             ChildPlanner childPlanner,
             Time time,
             Consumer<RoutingEvent> events,
@@ -89,6 +108,7 @@ final class SteppingAside {
         this.proposals = proposals;
         this.liquidity = liquidity;
         this.placement = placement;
+        this.reserved = reserved;
         this.childPlanner = childPlanner;
         this.time = time;
         this.events = events;
@@ -97,12 +117,14 @@ final class SteppingAside {
 
     Choice choose(Order order, OrderWork work, long wanted, Predicate<Book> usable) {
         long leftNs = work.timeLeftNs(order.terms(), time.nowNs());
+        // Waits in later rounds would add up, and they are the slowest orders' rounds.
+        boolean mayWait = !work.hadARound || OrderWork.patient(order.terms());
         return choose(
                 order.key().contract(),
                 order.terms(),
                 wanted,
                 usable,
-                book -> hasTime(book, leftNs) && !work.waitedInVain.contains(book.venue()));
+                book -> mayWait && hasTime(book, leftNs) && !work.waitedInVain.contains(book.venue()));
     }
 
     /** The usable books' offers, each reaching behind as many of the desk's own orders as is worth it. */
@@ -112,24 +134,27 @@ final class SteppingAside {
         List<Book> hidden = new ArrayList<>(0);
         Map<Book, Long> savings = new HashMap<>(0);
         for (Book book : liquidity.books(contract, terms)) {
-            Offer all = !inTheWay(book, terms.yesSide(), terms.yesLimit())
-                                    .iterator()
-                                    .hasNext()
-                            || !usable.test(book)
-                    ? null
-                    : liquidity.offerBehindOwn(book, terms, wanted);
-            if (all == null || !inTheWay(all, terms).iterator().hasNext()) {
+            Offer all = liquidity.showsWithinLimit(book, terms)
+                            && meetsOwn(book, terms.yesSide(), terms.yesLimit())
+                            && usable.test(book)
+                    ? liquidity.offerBehindOwn(book, terms, wanted)
+                    : null;
+            if (all == null || !meetsOwn(book, terms.yesSide(), yesPrice(all, terms))) {
                 continue;
             }
-            List<Offer> best = passesOwn(book) || mayWait.test(book) ? worthIt(offers, all, terms, wanted) : offers;
             List<Offer> plain = split(offers, terms, wanted);
-            if (!best.equals(offers)) {
-                savings.put(book, surplusMicros(split(best, terms, wanted), terms) - surplusMicros(plain, terms));
-                if (size(split(best, terms, wanted)) > size(plain)) {
+            long gainMicros = worthMicros(split(with(offers, all), terms, wanted), terms) - worthMicros(plain, terms);
+            List<Offer> best = passesOwn(book) || mayWait.test(book)
+                    ? worthIt(offers, plain, all, gainMicros, terms, wanted)
+                    : null;
+            if (best != null) {
+                List<Offer> legs = split(best, terms, wanted);
+                savings.put(book, surplusMicros(legs, terms) - surplusMicros(plain, terms));
+                if (Offer.size(legs) > Offer.size(plain)) {
                     needed.add(book);
                 }
                 offers = best;
-            } else if (worthMicros(split(with(offers, all), terms, wanted), terms) > worthMicros(plain, terms)) {
+            } else if (gainMicros > 0) {
                 hidden.add(book);
             }
         }
@@ -144,23 +169,20 @@ final class SteppingAside {
     /** Gets the desk's own orders out of a leg's way. Returns whether its child can go now; if not, the order waits. */
     boolean clearWay(Order order, OrderWork work, Offer leg, Choice choice) {
         Book book = leg.book();
+        if (!meetsOwn(book, order.terms().yesSide(), yesPrice(leg, order.terms()))) {
+            return true;
+        }
         Set<String> children = new HashSet<>();
-        for (Set<Own> level : inTheWay(leg, order.terms())) {
-            for (Own child : level) {
+        for (OwnLevel level : inTheWay(leg, order.terms())) {
+            for (Own child : level.children()) {
                 children.add(child.id());
                 ask(book, child);
             }
         }
-        if (children.isEmpty()) {
-            return true;
-        }
         proposals.propose(new Command.Annotate(
                 order.number(),
-                "asked %d of the desk's resting orders on %s to step aside, to save %s"
-                        .formatted(
-                                children.size(),
-                                book.venue(),
-                                Dollars.moneyText(choice.savingsMicros.getOrDefault(book, 0L)))));
+                "asked " + children.size() + " of the desk's resting orders on " + book.venue()
+                        + " to step aside, to save " + Dollars.moneyText(choice.savingsMicros.getOrDefault(book, 0L))));
         if (passesOwn(book)) {
             return true;
         }
@@ -170,7 +192,7 @@ final class SteppingAside {
                 order.id() + "/" + book.venue(),
                 book.venue(),
                 terms.yesSide(),
-                terms.outcome().price(leg.worstPrice(), Outcome.YES),
+                yesPrice(leg, terms),
                 false);
         long worthNs = choice.needed.contains(book)
                 ? WAIT_MOST_NS
@@ -188,6 +210,9 @@ final class SteppingAside {
 
     /** Ends the order's waits that are over, or all of them, so that it plans their size again. */
     void endWaits(Order order, OrderWork work, boolean all) {
+        if (work.waits.isEmpty()) {
+            return;
+        }
         work.waits.removeIf(wait -> {
             boolean late = !wait.children.isEmpty() && time.nowNs() - wait.untilNs >= 0;
             if (late && order.terms().immediate()) {
@@ -197,14 +222,15 @@ final class SteppingAside {
                 return false;
             }
             liquidity.own(order.key().contract()).remove(wait.way);
-            liquidity.claims(order.key().contract()).release(wait.way.venue(), wait.way.id());
+            reserved.takerPassed(order.key().contract(), wait.way.venue());
+            liquidity.own(order.key().contract()).release(wait.way.id());
             return true;
         });
     }
 
     /** A child has ended. Returns whether it had been asked to step aside. */
     boolean left(String childId) {
-        List<Wait> waits = leaving.remove(childId);
+        List<Wait> waits = leaving.isEmpty() ? null : leaving.remove(childId);
         if (waits == null) {
             return false;
         }
@@ -231,20 +257,25 @@ final class SteppingAside {
         }
     }
 
-    /** The offers, with the best part of {@code all} in place of its venue's if any part is worth its cost. */
-    private List<Offer> worthIt(List<Offer> offers, Offer all, Terms terms, long wanted) {
+    /**
+     * The offers, with the best part of {@code all} in place of its venue's; null if no part is worth its cost.
+     *
+     * @param plain the split of the offers as they are
+     * @param gainMicros how much more the split is worth with the whole of {@code all}
+     */
+    private @Nullable List<Offer> worthIt(
+            List<Offer> offers, List<Offer> plain, Offer all, long gainMicros, Terms terms, long wanted) {
         Book book = all.book();
-        List<Offer> plain = split(offers, terms, wanted);
         long delayMicros = passesOwn(book) || !terms.immediate() ? 0 : childPlanner.roundTripMicros(book, wanted);
-        List<Offer> best = offers;
+        List<Offer> best = null;
         long bestWorth = worthMicros(plain, terms);
-        long mostGainMicros = worthMicros(split(with(offers, all), terms, wanted), terms) - bestWorth - delayMicros;
+        long mostGainMicros = gainMicros - delayMicros;
         for (int depth = 1; depth <= all.levels().size(); depth++) {
             Offer part = new Offer(book, all.rules(), all.levels().subList(0, depth));
             List<Offer> with = with(offers, part);
             List<Offer> legs = split(with, terms, wanted);
             // An order does not go unfilled only to save two messages.
-            long costMicros = costMicros(part, terms, size(legs) > size(plain), mostGainMicros);
+            long costMicros = costMicros(part, terms, Offer.size(legs) > Offer.size(plain), mostGainMicros);
             if (costMicros < 0) {
                 break;
             }
@@ -265,14 +296,23 @@ final class SteppingAside {
         int childrenMax = Math.max(
                 FEW_CHILDREN,
                 Math.min(CHILDREN_MAX, liquidity.gateway(book).terms().messagesPerSec() / MESSAGES_PER_SEC_PER_CHILD));
-        for (Set<Own> level : inTheWay(offer, terms)) {
-            if ((children += level.size()) > childrenMax || micros >= mostMicros) {
+        List<OwnLevel> levels = inTheWay(offer, terms);
+        for (OwnLevel level : levels) {
+            children += level.count();
+        }
+        micros += CROWD_EACH_MICROS * Math.max(0, children - FEW_CHILDREN);
+        if (children > childrenMax) {
+            return -1;
+        }
+        Side maker = terms.yesSide().opposite();
+        children = 0;
+        for (OwnLevel level : levels) {
+            if (micros >= mostMicros) {
                 return -1;
             }
-            Own first = level.iterator().next();
-            long others = liquidity.othersSize(
-                    book, first.side(), first.price(), book.side(first.side()).sizeAt(first.price()));
-            for (Own child : level) {
+            children += level.count();
+            long others = Math.max(0, book.side(maker).sizeAt(level.price()) - level.total());
+            for (Own child : level.children()) {
                 Order resting = proposals.order(child.order());
                 if (resting.children().size() >= Limits.CHILDREN_MAX / 2
                         || proposals.ledger().history().holds(resting)
@@ -302,12 +342,16 @@ final class SteppingAside {
         return liquidity.gateway(book).cancelsResting() && !cancelNew.contains(book.venue());
     }
 
-    private Iterable<Set<Own>> inTheWay(Offer offer, Terms terms) {
-        return inTheWay(offer.book(), terms.yesSide(), terms.outcome().price(offer.worstPrice(), Outcome.YES));
+    private List<OwnLevel> inTheWay(Offer offer, Terms terms) {
+        return liquidity.own(offer.book()).inTheWay(terms.yesSide(), yesPrice(offer, terms));
     }
 
-    private Iterable<Set<Own>> inTheWay(Book book, Side taker, int yesPrice) {
-        return liquidity.own(book.contract()).inTheWay(book.venue(), taker, yesPrice);
+    private boolean meetsOwn(Book book, Side taker, int yesPrice) {
+        return liquidity.own(book).meets(taker, yesPrice);
+    }
+
+    private static int yesPrice(Offer offer, Terms terms) {
+        return terms.outcome().price(offer.worstPrice(), Outcome.YES);
     }
 
     private static List<Offer> with(List<Offer> offers, Offer replacement) {
@@ -322,16 +366,16 @@ final class SteppingAside {
         return Planner.split(offers, terms.side(), wanted);
     }
 
-    private static long size(List<Offer> legs) {
-        return legs.stream().mapToLong(Offer::size).sum();
-    }
-
     /** What the legs save against the limit, plus a little for each contract that they fill. */
     static long worthMicros(List<Offer> legs, Terms terms) {
-        return surplusMicros(legs, terms) + FILL_EACH_MICROS * size(legs);
+        return surplusMicros(legs, terms) + FILL_EACH_MICROS * Offer.size(legs);
     }
 
     private static long surplusMicros(List<Offer> legs, Terms terms) {
-        return legs.stream().mapToLong(leg -> leg.priced(terms).surplusMicros()).sum();
+        long micros = 0;
+        for (Offer leg : legs) {
+            micros += leg.priced(terms).surplusMicros();
+        }
+        return micros;
     }
 }

@@ -14,7 +14,6 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
@@ -44,7 +43,7 @@ public final class OrderTable {
     private final @Nullable Order[] unpacked = new Order[UNPACKED];
 
     private final ByteWriter scratch = new ByteWriter(0);
-    private final SortedOrders openByNumber = new SortedOrders(order -> !order.isFinal(), Order::number);
+
     private int open;
     private int paused;
 
@@ -109,10 +108,6 @@ public final class OrderTable {
     /** Highest first. */
     public Stream<Order> openBelow(long number) {
         return walk(number, from -> byNumber.keyBelow(from, OrderTable::markedOpen));
-    }
-
-    public NavigableMap<Long, Order> openByNumber() {
-        return openByNumber.read(open());
     }
 
     /** Oldest first. */
@@ -271,6 +266,5 @@ public final class OrderTable {
             byTrader.put(order.key().trader(), theirs);
         }
         theirs.put(old, order);
-        openByNumber.replace(old, order);
     }
 }

@@ -1,14 +1,18 @@
 package io.crossvenue.core.market;
 
+import io.crossvenue.core.desk.Contract;
+import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.ListingRules;
 import io.crossvenue.core.desk.ListingTerms;
 import io.crossvenue.core.order.Listing;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One contract on one venue, in prices of YES whichever outcome the venue lists. */
 public final class Book {
+    private final int number;
     private final String contract;
     private final VenueBooks feed;
     private final Listing listing;
@@ -21,11 +25,22 @@ public final class Book {
     /** The largest tick that every price shown so far is on. */
     private int shownTick;
 
+    /** Rises whenever {@link #rulesUnder} may give another answer. */
+    private int rulesVersion;
+
+    /** The watcher hears of size at these prices or better ones. */
+    private int watchedBid = Integer.MAX_VALUE;
+
+    private int watchedAsk;
+    /** And of every change at a price whose {@link #bitOf bit} is here. */
+    private long watchedBidBits;
+
+    private long watchedAskBits;
+
     /** Its place among its feed's books. */
     int key;
 
-    @Nullable
-    Watcher watcher;
+    private @Nullable Watcher watcher;
 
     /** What the feed has said of the contract. */
     public enum State {
@@ -38,16 +53,30 @@ public final class Book {
 
     /** Hears a book change. */
     public interface Watcher {
+        /** There is size at a price that was given to {@link Book#watchOffers}, or a better one. */
+        void offered();
+
+        /** It is called for the prices given to {@link Book#watchLevel}, and for some others. */
         void levelChanged(Book book, Side maker, int price, long size);
 
         void stateChanged();
     }
 
-    Book(String contract, VenueBooks feed, Listing listing) {
+    Book(int number, String contract, VenueBooks feed, Listing listing) {
+        this.number = number;
         this.contract = contract;
         this.feed = feed;
         this.listing = listing;
         listed = listing.outcome();
+    }
+
+    /** A market numbers its books from 0, so that arrays can hold what is known of each. */
+    public int number() {
+        return number;
+    }
+
+    public int rulesVersion() {
+        return rulesVersion;
     }
 
     public String contract() {
@@ -63,8 +92,13 @@ public final class Book {
     }
 
     /** The desk's rules, under what the venue has published. If it publishes no tick, its prices may show a finer one. */
-    public ListingRules rulesUnder(ListingRules desk) {
-        return (shownTick % desk.tick() == 0 ? desk : desk.withTick(gcd(desk.tick(), shownTick))).under(published);
+    public ListingRules rulesUnder(Desk desk, long wallMicros) {
+        Contract terms = desk.contract(contract);
+        ListingRules set = ListingRules.of(
+                Objects.requireNonNull(desk.venue(venue())),
+                terms == null ? ListingTerms.NONE : terms.termsOn(venue()),
+                wallMicros);
+        return (shownTick % set.tick() == 0 ? set : set.withTick(gcd(set.tick(), shownTick))).under(published);
     }
 
     public Listing listing() {
@@ -80,13 +114,43 @@ public final class Book {
         return maker == Side.BUY ? bids : asks;
     }
 
+    /** A new watcher hears of every level until it has said which ones it wants. */
     public void watch(@Nullable Watcher newWatcher) {
-        watcher = newWatcher;
+        if (!Objects.equals(watcher, newWatcher)) {
+            watcher = newWatcher;
+            watchedBidBits = -1;
+            watchedAskBits = -1;
+        }
+    }
+
+    /** The lowest bid and the highest ask that the watcher could take. */
+    public void watchOffers(int bid, int ask) {
+        watchedBid = bid;
+        watchedAsk = ask;
+    }
+
+    public void watchLevel(Side maker, int price) {
+        watchLevels(maker, bitOf(price) | (maker == Side.BUY ? watchedBidBits : watchedAskBits));
+    }
+
+    /** Replaces the levels that are watched on this side. */
+    public void watchLevels(Side maker, long priceBits) {
+        if (maker == Side.BUY) {
+            watchedBidBits = priceBits;
+        } else {
+            watchedAskBits = priceBits;
+        }
+    }
+
+    /** One of 64 bits. Prices that are a few ticks apart get different ones, whether a tick is a cent or a tenth. */
+    static long bitOf(int price) {
+        return 1L << (price % 61);
     }
 
     void reset(State newState) {
         state = newState;
         shownTick = 0;
+        rulesVersion++;
         bids.clear();
         asks.clear();
         stateChanged();
@@ -101,18 +165,28 @@ public final class Book {
     void publish(ListingTerms terms) {
         if (!terms.equals(published)) {
             published = terms;
+            rulesVersion++;
             stateChanged();
         }
     }
 
     void set(Side venueSide, int venuePrice, long size) {
-        if (published.tick() == 0) {
+        if (shownTick == 0 || venuePrice % shownTick != 0) {
             shownTick = gcd(venuePrice, shownTick);
+            rulesVersion++;
         }
         Side maker = listed.side(venueSide, Outcome.YES);
         int price = listed.price(venuePrice, Outcome.YES);
         side(maker).set(price, size);
-        if (watcher != null) {
+        if (watcher == null) {
+            return;
+        }
+        // Most changes matter to no order, and these fields say so without a look at anything else.
+        boolean bid = maker == Side.BUY;
+        if (size > 0 && (bid ? price >= watchedBid : price <= watchedAsk)) {
+            watcher.offered();
+        }
+        if (((bid ? watchedBidBits : watchedAskBits) & bitOf(price)) != 0) {
             watcher.levelChanged(this, maker, price, size);
         }
     }

@@ -1,58 +1,113 @@
 package io.crossvenue.core.market;
 
 import io.crossvenue.core.order.Side;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.PriorityQueue;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Size on one contract that the feeds still show, but that is not there to be had: children are aimed at it, or found it
+ * Size on one book that the feed still shows, but that is not there to be had: children are aimed at it, or found it
  * gone. All prices are of YES.
  */
-public final class Claims {
-    private final Map<String, VenueClaims> byVenue = new HashMap<>();
+final class Claims {
+    private static final Comparator<Claim> FIRST_TO_END = Comparator.comparingLong(claim -> claim.untilMicros);
 
-    /** Size that {@code owner} will take or has taken. */
-    public void claim(String venue, String owner, Side taker, int price, long size) {
-        on(venue).add(owner, taker, price, size, VenueClaims.UNTIL_RESOLVED);
+    /** Each owner's newest claim, until the owner is released or resolved. */
+    private final Map<String, Claim> byOwner = new HashMap<>(4);
+
+    private final PriorityQueue<Claim> ending = new PriorityQueue<>(4, FIRST_TO_END);
+    private final Totals buys = new Totals();
+    private final Totals sells = new Totals();
+
+    private static final class Claim {
+        /** As a size: all that there is, at this price and at every better one. */
+        static final long ALL = -1;
+
+        final Totals totals;
+        final long cost;
+        final long size;
+
+        /** The same owner's claim before this one. */
+        @Nullable
+        Claim earlier;
+
+        long untilMicros;
+
+        Claim(Totals totals, long cost, long size) {
+            this.totals = totals;
+            this.cost = cost;
+            this.size = size;
+            count(1);
+        }
+
+        void count(int sign) {
+            totals.claims += sign;
+            if (size == ALL) {
+                totals.gone.add(cost, sign);
+            } else {
+                totals.sizes.add(cost, sign * size);
+            }
+        }
     }
 
-    /** The owner took nothing, and learned nothing of the book. */
-    public void release(String venue, String owner) {
-        on(venue).release(owner);
+    /** One side's claims, by their price as a cost to the taker. */
+    private static final class Totals {
+        final PriceTotals sizes = new PriceTotals();
+        /** How many claims there are on all the size. */
+        final PriceTotals gone = new PriceTotals();
+
+        int claims;
     }
 
-    /** The owner has met the book. Its claims last until the feed has caught up with that moment. */
-    public void resolve(String venue, String owner, long venueMicros) {
-        on(venue).resolve(owner, venueMicros);
+    void claim(String owner, Side taker, int price, long size) {
+        Claim claim = new Claim(totals(taker), taker.cost(price), size);
+        claim.earlier = byOwner.put(owner, claim);
     }
 
-    /** At that moment there was nothing left for a taker at this price or better, whatever the feed still shows. */
-    public void markGone(String venue, Side taker, int price, long venueMicros) {
-        on(venue).add(VenueClaims.NOBODY, taker, price, VenueClaims.ALL, venueMicros);
+    void release(String owner) {
+        for (Claim claim = byOwner.remove(owner); claim != null; claim = claim.earlier) {
+            claim.count(-1);
+        }
     }
 
-    /** A resting child that has ended stays on the feed for a while, where it must not pass for another firm's. */
-    public void markWithdrawn(String venue, Side maker, int price, long size, long venueMicros) {
-        on(venue).add(VenueClaims.NOBODY, maker.opposite(), price, size, venueMicros);
+    void resolve(String owner, long venueMicros) {
+        for (Claim claim = byOwner.remove(owner); claim != null; claim = claim.earlier) {
+            endAt(claim, venueMicros);
+        }
     }
 
-    /** Drops the claims that the feed has caught up with. */
-    public void expire(Book book) {
-        on(book.venue()).expire(book.feed().caughtUpMicros());
+    void markGone(Side taker, int price, long venueMicros) {
+        endAt(new Claim(totals(taker), taker.cost(price), Claim.ALL), venueMicros);
     }
 
-    /** Whether any claim still hides size from a taker on this side. */
-    public boolean pending(Book book, Side taker) {
-        expire(book);
-        return on(book.venue()).any(taker);
+    void markTaken(Side taker, int price, long size, long venueMicros) {
+        endAt(new Claim(totals(taker), taker.cost(price), size), venueMicros);
     }
 
-    /** What is left of a displayed level. */
-    public long unclaimed(String venue, Side taker, int price, long displayed) {
-        return on(venue).unclaimed(taker, price, displayed);
+    void expire(long caughtUpMicros) {
+        while (!ending.isEmpty() && ending.element().untilMicros <= caughtUpMicros) {
+            ending.remove().count(-1);
+        }
     }
 
-    private VenueClaims on(String venue) {
-        return byVenue.computeIfAbsent(venue, name -> new VenueClaims());
+    boolean any(Side taker) {
+        return totals(taker).claims > 0;
+    }
+
+    long unclaimed(Side taker, int price, long displayed) {
+        Totals totals = totals(taker);
+        long cost = taker.cost(price);
+        return totals.gone.reaches(cost) ? 0 : Math.max(0, displayed - totals.sizes.at(cost));
+    }
+
+    private void endAt(Claim claim, long venueMicros) {
+        claim.untilMicros = venueMicros;
+        ending.add(claim);
+    }
+
+    private Totals totals(Side taker) {
+        return taker == Side.BUY ? buys : sells;
     }
 }

@@ -18,6 +18,7 @@ public final class Market {
     private final Map<String, VenueBooks> feeds = new LinkedHashMap<>();
     private final Map<String, List<Book>> byContract = new HashMap<>();
     private Desk followed = Desk.EMPTY;
+    private int booksMade;
 
     public Market(int shard, int shards) {
         this.shard = shard;
@@ -26,6 +27,11 @@ public final class Market {
 
     public VenueBooks feed(String venue) {
         return feeds.computeIfAbsent(venue, VenueBooks::new);
+    }
+
+    /** One more than the highest {@link Book#number}. */
+    public int booksMade() {
+        return booksMade;
     }
 
     /** One for each venue that the desk says lists it. */
@@ -71,7 +77,7 @@ public final class Market {
                 books.add(books(contract.name()).stream()
                         .filter(book -> book.listing().equals(listing))
                         .findFirst()
-                        .orElseGet(() -> feed(venue.name()).add(contract.name(), listing)));
+                        .orElseGet(() -> feed(venue.name()).add(booksMade++, contract.name(), listing)));
             }
         }
         return books;

@@ -129,8 +129,8 @@ public final class VenueBooks {
         return key >= 0 && key < books.size() ? books.get(key) : null;
     }
 
-    Book add(String contract, Listing listing) {
-        Book book = new Book(contract, this, listing);
+    Book add(int number, String contract, Listing listing) {
+        Book book = new Book(number, contract, this, listing);
         giveKey(book);
         return book;
     }

@@ -3,7 +3,6 @@ package io.crossvenue.core.plan;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.ListingRules;
-import io.crossvenue.core.desk.ListingTerms;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.market.Ladder;
 import io.crossvenue.core.order.Level;
@@ -12,7 +11,6 @@ import io.crossvenue.core.order.Side;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 
 /** A contract's books at one moment. Copying is quick, and any thread may then do the slower work of merging them. */
 public final class BookCopy {
@@ -26,10 +24,7 @@ public final class BookCopy {
     public BookCopy(List<Book> books, Desk desk, long wallMicros) {
         for (Book book : books) {
             Contract contract = desk.contract(book.contract());
-            ListingRules rules = book.rulesUnder(ListingRules.of(
-                    Objects.requireNonNull(desk.venue(book.venue())),
-                    contract == null ? ListingTerms.NONE : contract.termsOn(book.venue()),
-                    wallMicros));
+            ListingRules rules = book.rulesUnder(desk, wallMicros);
             venues.add(new OnVenue(
                     book,
                     rules,

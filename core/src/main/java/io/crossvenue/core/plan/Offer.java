@@ -74,6 +74,14 @@ public record Offer(Book book, ListingRules rules, List<Level> levels) {
         return size;
     }
 
+    public static long size(List<Offer> offers) {
+        long size = 0;
+        for (Offer offer : offers) {
+            size += offer.size();
+        }
+        return size;
+    }
+
     /** The price that a child needs in order to reach all of it. */
     public int worstPrice() {
         return levels.get(levels.size() - 1).price();

@@ -4,9 +4,8 @@ import io.crossvenue.core.order.Level;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Terms;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -24,9 +23,11 @@ public final class Planner {
 
     /** As if each contract of an offer cost that much more. */
     public static List<Offer> split(List<Offer> offers, Side side, long size, ToLongFunction<Offer> handicapMicros) {
-        long[] handicaps = offers.stream().mapToLong(handicapMicros).toArray();
-        Map<Integer, List<Level>> taken = new LinkedHashMap<>();
+        long[] handicaps = new long[offers.size()];
+        Arrays.setAll(handicaps, i -> handicapMicros.applyAsLong(offers.get(i)));
         int[] next = new int[offers.size()];
+        int[] legOf = new int[offers.size()];
+        List<Offer> legs = new ArrayList<>(2);
         for (long left = size; left > 0; ) {
             int best = -1;
             long bestCost = Long.MAX_VALUE;
@@ -43,15 +44,21 @@ public final class Planner {
             if (best < 0) {
                 break;
             }
-            Level level = offers.get(best).levels().get(next[best]++);
+            Offer offer = offers.get(best);
+            if (next[best] == 0) {
+                legOf[best] = legs.size();
+                legs.add(new Offer(offer.book(), offer.rules(), new ArrayList<>(2)));
+            }
+            Level level = offer.levels().get(next[best]++);
             long part = Math.min(left, level.size());
-            taken.computeIfAbsent(best, i -> new ArrayList<>())
-                    .add(new Level(level.venue(), level.price(), level.netMicros(), part));
+            legs.get(legOf[best])
+                    .levels()
+                    .add(
+                            part == level.size()
+                                    ? level
+                                    : new Level(level.venue(), level.price(), level.netMicros(), part));
             left -= part;
         }
-        List<Offer> legs = new ArrayList<>(taken.size());
-        taken.forEach((i, levels) ->
-                legs.add(new Offer(offers.get(i).book(), offers.get(i).rules(), levels)));
         return legs;
     }
 

@@ -33,6 +33,7 @@ import io.crossvenue.core.venue.VenueOrder;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** The desk's own orders neither hide a venue nor cross each other. */
@@ -95,6 +96,33 @@ class OwnOrdersTest {
         assertThat(List.<Object>of(shard.a.child().price(), shard.a.child().size()))
                 .containsExactly(5_500, 5_000L);
         assertThat(shard.order(buy).arrival().seen()).extracting(Level::price).containsExactly(5_500);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"20, 20", "40, 0"})
+    void aCrowdStaysForAGainThatMovesAFew(int colleagues, int steppingAside) {
+        shard.a.asks(5_500, 10_000);
+        shard.b.asks(5_600, 10_000);
+        for (int i = 0; i < colleagues; i++) {
+            shard.submit(on("A", terms(SELL, 1, 5_400, GTC)));
+            shard.a.reports(WORKING, 0);
+        }
+
+        shard.submit(terms(BUY, 1_000, 7_500, IOC));
+
+        assertThat(shard.a.cancels).hasSize(steppingAside);
+    }
+
+    @Test
+    void anImmediateOrderWaitsForColleaguesOnlyInItsFirstRound() {
+        shard.b.asks(5_000, 5_000);
+        colleagueInFront();
+        shard.submit(terms(BUY, 5_000, 7_500, IOC));
+
+        shard.b.reports(CANCELLED, 0);
+
+        assertThat(shard.a.cancels).isEmpty();
+        assertThat(shard.b.child().price()).isEqualTo(6_200);
     }
 
     @Test

@@ -50,8 +50,10 @@ class StandbyTest {
         assertThat(shard.leader.gateway("A").watched()).isEqualTo(6_000);
         assertThat(shard.leader
                         .liquidity
-                        .ownSizes("C")
-                        .total("A", Side.BUY, shard.a.child().price()))
+                        .own("C")
+                        .on("A")
+                        .restingAt(Side.BUY, shard.a.child().price())
+                        .total())
                 .isEqualTo(600_000);
     }
 
@@ -66,8 +68,9 @@ class StandbyTest {
         assertThat(shard.leader
                         .liquidity
                         .own("C")
-                        .restingAt("A", Side.BUY, shard.a.child().price()))
-                .isEmpty();
+                        .on("A")
+                        .restingAt(Side.BUY, shard.a.child().price()))
+                .isNull();
     }
 
     @Test

@@ -11,12 +11,14 @@ import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.ledger.PlainOrderTable;
 import io.crossvenue.core.market.Book;
+import io.crossvenue.core.market.OwnLevel;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.Holding;
 import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Restatement;
@@ -24,6 +26,7 @@ import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TimeInForce;
+import io.crossvenue.core.venue.VenueOrder;
 import io.crossvenue.core.venue.VenueReport;
 import java.util.ArrayList;
 import java.util.List;
@@ -63,13 +66,66 @@ class StandingStateTest {
     }
 
     @Test
-    void ordersThatExpireTogetherEndInSlices() {
+    void ordersThatExpireTogetherEndAsFastAsTheirVenueConfirms() {
         restMany(shard.time.wallMicros() + 2_200_000);
 
         shard.waitMillis(100);
-        assertThat(stopped(Stop.EXPIRY)).isEqualTo(SlicedJobs.STEPS_PER_SLICE);
+        assertThat(stopped(Stop.EXPIRY)).isEqualTo(Decisions.UNFINISHED_MAX);
         shard.waitMillis(3);
+        assertThat(stopped(Stop.EXPIRY)).isEqualTo(Decisions.UNFINISHED_MAX);
+        confirmCancels(5);
         assertThat(stopped(Stop.EXPIRY)).isEqualTo(MANY);
+    }
+
+    @Test
+    void anExpiredOrderNearTheMarketGoesBeforeOlderOnesThatAreFarFromIt() {
+        long expireAtMicros = shard.time.wallMicros() + 2_200_000;
+        restMany(expireAtMicros);
+        long near = shard.submit(new Terms(Side.BUY, Outcome.YES, 100, 4_900, TimeInForce.GTD, expireAtMicros));
+        report(shard.order(near), ChildState.WORKING, 0);
+        shard.a.shows(true, 5_000, 10);
+        shard.b.shows(true, 5_000, 10);
+
+        shard.waitMillis(110);
+
+        assertThat(shard.order(near).stop()).isEqualTo(Stop.EXPIRY);
+        assertThat(stopped(Stop.EXPIRY)).isEqualTo(Decisions.UNFINISHED_MAX);
+    }
+
+    @Test
+    void aPriceThatFallsThroughManyOrdersMovesAFewAtATime() {
+        restMany(0);
+        ScriptedVenue used = shard.a.orders.isEmpty() ? shard.b : shard.a;
+        ScriptedVenue other = used.equals(shard.a) ? shard.b : shard.a;
+
+        other.asks(3_900, 1_000_000);
+        shard.waitMillis(50);
+        assertThat(used.cancels.stream().distinct()).hasSize(Decisions.MOVING_MAX);
+
+        List.copyOf(used.cancels).forEach(child -> used.tells(child.childId(), ChildState.CANCELLED));
+        shard.waitMillis(5);
+        assertThat(used.cancels.stream().distinct()).hasSize(Decisions.MOVING_MAX);
+
+        for (VenueOrder taker : List.copyOf(other.orders)) {
+            Order order = shard.order(shard.ledger.ids().number(OrderIds.parentOf(taker.childId())));
+            report(order, ChildState.FILLED, 100, new Execution(taker.childId(), 3_900, 100, 0));
+        }
+        shard.waitMillis(5);
+        assertThat(used.cancels.stream().distinct()).hasSize(2 * Decisions.MOVING_MAX);
+    }
+
+    @Test
+    void aKillSwitchStopsOrdersAsFastAsTheyEndAndANewLeaderGoesOnWithIt() {
+        restMany(0);
+
+        shard.change(new DeskChange.SetKill(new Kill(Kill.Scope.TRADER, "T"), true));
+        shard.waitMillis(10);
+        assertThat(stopped(Stop.KILL_SWITCH)).isEqualTo(Decisions.UNFINISHED_MAX);
+
+        shard.change(new DeskChange.SetKill(new Kill(Kill.Scope.TRADER, "T"), false));
+        shard.newLeader();
+        confirmCancels(60);
+        assertThat(shard.ledger.orders().openCount()).isZero();
     }
 
     @Test
@@ -83,13 +139,13 @@ class StandingStateTest {
     }
 
     @Test
-    void aVenuesKillSwitchReachesEveryChildInSlices() {
+    void aVenuesKillSwitchReachesEveryChildThoughTheVenueConfirmsNone() {
         restMany(0);
         ScriptedVenue used = shard.a.orders.isEmpty() ? shard.b : shard.a;
         assertThat(used.orders).hasSize(MANY);
 
         shard.change(new DeskChange.SetKill(new Kill(Kill.Scope.VENUE, used.name), true));
-        assertThat(used.cancels).hasSize(SlicedJobs.STEPS_PER_SLICE);
+        assertThat(used.cancels).hasSize(Decisions.UNFINISHED_MAX);
         shard.waitMillis(400);
         assertThat(used.cancels.stream().distinct()).hasSize(MANY);
     }
@@ -128,7 +184,7 @@ class StandingStateTest {
 
         assertThat(next.inheriting()).isFalse();
         assertThat(next.gateway("A").watched()).isEqualTo(onA);
-        assertThat(next.liquidity.othersSize(book, Side.BUY, 4_000, 100L * onA + 7))
+        assertThat(next.liquidity.own(book).othersSize(Side.BUY, 4_000, 100L * onA + 7))
                 .isEqualTo(7);
     }
 
@@ -159,6 +215,19 @@ class StandingStateTest {
             shard.waitMillis(1);
         }
         shard.waitMillis(1_100);
+    }
+
+    /** For this long, both venues confirm each cancel at once. */
+    private void confirmCancels(int millis) {
+        for (int waited = 0; waited < millis; waited++) {
+            for (ScriptedVenue venue : List.of(shard.a, shard.b)) {
+                while (!venue.cancels.isEmpty()) {
+                    venue.tells(venue.cancels.remove(0).childId(), ChildState.CANCELLED);
+                    shard.waitMillis(0);
+                }
+            }
+            shard.waitMillis(1);
+        }
     }
 
     private Command.Checked fresh() {
@@ -249,9 +318,12 @@ class StandingStateTest {
                                         && Liquidity.ownChild(order, child).price() == price))
                         .toList();
                 List<String> large = new ArrayList<>();
-                shard.leader.liquidity.ownSizes("C").eachOver(book.venue(), side, price, 30, large::add);
+                OwnLevel level = shard.leader.liquidity.own(book).restingAt(side, price);
+                if (level != null) {
+                    level.eachOver(30, large::add);
+                }
 
-                assertThat(shard.leader.liquidity.othersSize(book, side, price, 100_000))
+                assertThat(shard.leader.liquidity.own(book).othersSize(side, price, 100_000))
                         .isEqualTo(
                                 100_000 - ours.stream().mapToLong(Child::atRisk).sum());
                 assertThat(large)

@@ -178,6 +178,7 @@ final class TestShard implements Leader.Listener, Ledger.Listener {
     }
 
     void waitMillis(long millis) {
+        commit(); // A book that has changed may have asked for an entry.
         time.advance(millis, this::commit);
     }
 

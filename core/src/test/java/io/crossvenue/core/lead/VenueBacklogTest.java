@@ -6,14 +6,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.crossvenue.core.Fees;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Finality;
-import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.desk.VenueTerms;
+import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Status;
+import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.TimeInForce;
 import io.crossvenue.core.venue.VenueOrder;
 import java.util.List;
@@ -37,10 +38,10 @@ class VenueBacklogTest {
     }
 
     @Test
-    void aKillSwitchsCancelsLeaveInTurnsAndNoFasterThanTheyAreAnswered() {
+    void manyCancelsLeaveInTurnsAndNoFasterThanTheyAreAnswered() {
         restMany();
 
-        kill();
+        cancelAll();
         assertThat(shard.a.cancels).hasSize(1_000);
 
         shard.waitMillis(90);
@@ -55,7 +56,7 @@ class VenueBacklogTest {
     @Test
     void aLogonRepeatsCancelsInTheSameWayAndAsksBeforeTheyHaveAllLeft() {
         restMany();
-        kill();
+        cancelAll();
         shard.waitMillis(90);
         shard.a.drop();
         shard.a.cancels.clear();
@@ -72,7 +73,7 @@ class VenueBacklogTest {
     @Test
     void anAnswerToAQueryStandsInForALostAnswerToACancel() {
         restMany();
-        kill();
+        cancelAll();
         shard.waitMillis(90);
 
         shard.a.doesNotFind(shard.a.cancels.get(0).childId(), shard.a.lastQuery(), 0);
@@ -117,7 +118,7 @@ class VenueBacklogTest {
     void aQueryThatHasSleptIsRepeatedAsSoonAsAnyOther() {
         restMany();
         shard.a.drop();
-        kill();
+        cancelAll();
         shard.waitMillis(1_100);
         shard.a.logOn();
 
@@ -139,7 +140,15 @@ class VenueBacklogTest {
         return order;
     }
 
-    private void kill() {
-        shard.change(new DeskChange.SetKill(new Kill(Kill.Scope.DESK, ""), true));
+    /** In one entry, which a kill switch with its own pace would not do. */
+    private void cancelAll() {
+        shard.ledger
+                .orders()
+                .open()
+                .forEach(order -> shard.leader.propose(new Command.StopOrder(order.number(), Stop.TRADER, "T")));
+        for (int turn = 0; turn < MANY / Decisions.PER_TURN; turn++) {
+            shard.leader.decide();
+        }
+        shard.commit();
     }
 }

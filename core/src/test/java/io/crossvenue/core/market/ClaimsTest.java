@@ -13,8 +13,8 @@ class ClaimsTest {
     void theIndexesAgreeWithPlainLists() {
         for (int seed = 0; seed < 100; seed++) {
             Random random = new Random(seed);
-            Book book = new Market(0, 1).feed("A").add("C", new Listing("A", "C", Outcome.YES));
-            Claims fast = new Claims();
+            Book book = new Market(0, 1).feed("A").add(0, "C", new Listing("A", "C", Outcome.YES));
+            OwnBook fast = new OwnOrders().on("A");
             PlainClaims plain = new PlainClaims();
             for (long now = 1; now < 300; now++) {
                 String owner = "o" + random.nextInt(6);
@@ -24,30 +24,31 @@ class ClaimsTest {
                 long until = now + random.nextInt(10);
                 switch (random.nextInt(8)) {
                     case 0 -> {
-                        fast.release("A", owner);
+                        fast.release(owner);
                         plain.release("A", owner);
                     }
                     case 1 -> {
-                        fast.resolve("A", owner, until);
+                        fast.resolve(owner, until);
                         plain.resolve("A", owner, until);
                     }
                     case 2 -> {
-                        fast.markGone("A", side, price, until);
+                        fast.markGone(side, price, until);
                         plain.markGone("A", side, price, until);
                     }
                     case 3 -> {
-                        fast.markWithdrawn("A", side, price, size, until);
+                        fast.markWithdrawn(side, price, size, until);
                         plain.markWithdrawn("A", side, price, size, until);
                     }
                     case 4, 5 -> book.feed().caughtUp(now);
                     default -> {
-                        fast.claim("A", owner, side, price, size);
+                        fast.claim(owner, side, price, size);
                         plain.claim("A", owner, side, price, size);
                     }
                 }
-                assertThat(fast.pending(book, side)).as("seed %d", seed).isEqualTo(plain.pending(book, side));
+                fast.expireClaims(book.feed());
+                assertThat(fast.hasClaims(side)).as("seed %d", seed).isEqualTo(plain.pending(book, side));
                 for (int level = 1; level <= 5; level++) {
-                    assertThat(fast.unclaimed("A", side, level, 60))
+                    assertThat(fast.unclaimed(side, level, 60))
                             .as("seed %d", seed)
                             .isEqualTo(plain.unclaimed("A", side, level, 60));
                 }

@@ -24,7 +24,7 @@ final class PlainClaims {
 
     /** The owner took nothing, and learned nothing of the book. */
     void release(String venue, String owner) {
-        on(venue).removeIf(claim -> claim.owner.equals(owner));
+        on(venue).removeIf(claim -> claim.untilMicros == UNTIL_RESOLVED && claim.owner.equals(owner));
     }
 
     /** The owner has met the book. Its claims last until the feed has caught up with that moment. */

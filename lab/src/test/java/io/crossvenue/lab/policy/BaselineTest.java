@@ -70,18 +70,26 @@ class BaselineTest {
         assertThat(mostVenuesOfAParent()).isOne();
     }
 
-    /** One run has a few hundred orders, and its market drifts with what the router does, so it takes several. */
+    /**
+     * One run has a few hundred orders, and its market drifts with what the router does, so a seed's ratio scatters by
+     * 0.08 around 1.075. With this many seeds the bound is three standard errors away.
+     */
     @Test
     void splittingSavesClearlyMoreThanTheBestSingleVenue() {
         assertThat(meanSurplus("standard")).isGreaterThan(1.05 * meanSurplus("one-venue"));
     }
 
     private double meanSurplus(String policy) {
-        List<Report> reports = IntStream.rangeClosed(1, 8)
-                .mapToObj(seed -> ScenarioFile.of(scenario.source(), List.of("seed=" + seed)))
-                .map(seeded -> Runs.run(Setup.plain(seeded, Baseline.named(policy)), folder)
+        List<Report> reports = IntStream.rangeClosed(1, 96)
+                .parallel()
+                .mapToObj(seed -> Runs.run(
+                                Setup.plain(
+                                        ScenarioFile.of(scenario.source(), List.of("seed=" + seed)),
+                                        Baseline.named(policy)),
+                                folder.resolve("seed" + seed))
                         .report())
                 .toList();
+
         assertThat(reports).flatMap(Report::violations).isEmpty();
         return reports.stream().mapToDouble(Report::surplusCents).average().orElseThrow();
     }

@@ -1,0 +1,89 @@
+package io.crossvenue.core.lead;
+
+import io.crossvenue.core.Time;
+import io.crossvenue.core.order.Order;
+import java.util.LinkedHashSet;
+import java.util.Set;
+
+/** The orders that something has happened to, in turn for a decision, and the pace at which large jobs add to them. */
+final class Decisions {
+    /** In one turn, so that Raft's heartbeats and new orders get theirs. */
+    static final int PER_TURN = 250;
+
+    static final int UNFINISHED_MAX = 128;
+    static final long PATIENCE_NS = 25 * Time.MILLIS;
+    static final int MOVING_MAX = 64;
+    private static final long MOVING_PATIENCE_NS = 100 * Time.MILLIS;
+
+    /** Kill switches and expiries. However slow the venues are, they stop over 5,000 orders a second. */
+    final PacedJobs endings;
+    /** Looks at orders that rest nowhere, and at all after a change of the desk, a halt or a broken feed. */
+    final PacedJobs sweeps;
+    /** Offers size to orders that wait for it. Each may bring a cancel, a child for each venue and a new resting one. */
+    final PacedJobs reviews;
+
+    private final Proposals proposals;
+    private final HeldTime time;
+    private final Runnable entryWanted;
+    private final Set<Long> undecided = new LinkedHashSet<>();
+    /** Immediate orders that would otherwise wait behind more than a turn's decisions. */
+    private final Set<Long> overtaking = new LinkedHashSet<>();
+
+    private boolean resuming;
+
+    Decisions(Proposals proposals, HeldTime time, Runnable entryWanted) {
+        this.proposals = proposals;
+        this.time = time;
+        this.entryWanted = entryWanted;
+        endings = new PacedJobs(time, this::attend, UNFINISHED_MAX, PATIENCE_NS);
+        sweeps = new PacedJobs(time, this::attend, UNFINISHED_MAX, PATIENCE_NS);
+        reviews = new PacedJobs(time, this::attend, MOVING_MAX, MOVING_PATIENCE_NS);
+    }
+
+    void attend(long order) {
+        undecided.add(order);
+        Order late = undecided.size() > PER_TURN ? proposals.ledger().orders().byNumber(order) : null;
+        if (late != null && late.terms().immediate()) {
+            overtaking.add(order);
+        }
+        entryWanted.run();
+    }
+
+    /** The order has just been decided for, so the changes that came of that need no further look. */
+    void made(long order) {
+        undecided.remove(order);
+        if (!overtaking.isEmpty()) {
+            overtaking.remove(order);
+        }
+    }
+
+    /** Leaves any beyond a turn's bound to a later turn. */
+    void make(Routing routing) {
+        for (int made = 0; made < PER_TURN && !undecided.isEmpty(); made++) {
+            long number =
+                    (overtaking.isEmpty() ? undecided : overtaking).iterator().next();
+            boolean paced = endings.counts(number) || sweeps.counts(number) || reviews.counts(number);
+            boolean atRest = paced && !routing.underWay(number);
+            time.hold();
+            try {
+                routing.decide(number);
+            } finally {
+                time.release();
+            }
+            made(number);
+            if (paced) {
+                boolean underWay = routing.underWay(number);
+                endings.decided(number, atRest, underWay);
+                sweeps.decided(number, atRest, underWay);
+                reviews.decided(number, atRest, underWay);
+            }
+        }
+        if (!undecided.isEmpty() && !resuming) {
+            resuming = true;
+            time.after(0, () -> {
+                resuming = false;
+                entryWanted.run();
+            });
+        }
+    }
+}

@@ -1,0 +1,46 @@
+package io.crossvenue.core.lead;
+
+import io.crossvenue.core.Time;
+import java.util.function.BooleanSupplier;
+
+/** Clocks that stand still while one order is planned, which would otherwise read them some hundred times. */
+final class HeldTime implements Time {
+    private final Time time;
+    private boolean held;
+    private long nowNs;
+    private long wallMicros;
+
+    HeldTime(Time time) {
+        this.time = time;
+    }
+
+    void hold() {
+        nowNs = time.nowNs();
+        wallMicros = time.wallMicros();
+        held = true;
+    }
+
+    void release() {
+        held = false;
+    }
+
+    @Override
+    public long nowNs() {
+        return held ? nowNs : time.nowNs();
+    }
+
+    @Override
+    public long wallMicros() {
+        return held ? wallMicros : time.wallMicros();
+    }
+
+    @Override
+    public Alarm after(long delayNs, Runnable task) {
+        return time.after(delayNs, task);
+    }
+
+    @Override
+    public void inSlices(BooleanSupplier step) {
+        time.inSlices(step);
+    }
+}

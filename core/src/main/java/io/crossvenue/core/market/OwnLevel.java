@@ -1,0 +1,92 @@
+package io.crossvenue.core.market;
+
+import io.crossvenue.core.market.OwnOrders.Own;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+
+/** The desk's children at one price of one side of a book, oldest first, with what may yet fill of each. */
+public final class OwnLevel {
+    private static final Comparator<Sized> LARGEST_FIRST =
+            Comparator.comparingLong(Sized::size).reversed().thenComparing(Sized::childId);
+
+    private final int price;
+    private final Map<Own, Long> sizes = new LinkedHashMap<>(2);
+    /** Those whose size is not 0. */
+    private final NavigableSet<Sized> bySize = new TreeSet<>(LARGEST_FIRST);
+
+    private long total;
+    private long largest;
+
+    private record Sized(String childId, long size) {}
+
+    OwnLevel(int price) {
+        this.price = price;
+    }
+
+    public int price() {
+        return price;
+    }
+
+    public Collection<Own> children() {
+        return Collections.unmodifiableSet(sizes.keySet());
+    }
+
+    public int count() {
+        return sizes.size();
+    }
+
+    public long total() {
+        return total;
+    }
+
+    /** Gives the id of each child that is larger than this size. */
+    public void eachOver(long size, Consumer<String> childIds) {
+        if (largest > size) {
+            for (Sized child : bySize) {
+                if (child.size <= size) {
+                    return;
+                }
+                childIds.accept(child.childId);
+            }
+        }
+    }
+
+    void put(Own child, long size) {
+        Long old = sizes.put(child, size);
+        resized(child, old == null ? 0 : old, size);
+    }
+
+    void resize(Own child, long size) {
+        Long old = sizes.replace(child, size);
+        if (old != null) {
+            resized(child, old, size);
+        }
+    }
+
+    void remove(Own child) {
+        Long old = sizes.remove(child);
+        if (old != null) {
+            resized(child, old, 0);
+        }
+    }
+
+    private void resized(Own child, long from, long to) {
+        if (from == to) {
+            return;
+        }
+        if (from > 0) {
+            bySize.remove(new Sized(child.id(), from));
+        }
+        if (to > 0) {
+            bySize.add(new Sized(child.id(), to));
+        }
+        total += to - from;
+        largest = bySize.isEmpty() ? 0 : bySize.first().size;
+    }
+}
