@@ -27,6 +27,12 @@ before the warm-up; and on JDK 17 ZGC is not generational. With 8 cores or more 
 
 The price of touching the heap is that a router holds 2.5 GB from the start.
 
+## Shorter pauses
+
+Once followers judge a leader by its pauses, their length sets the time to fail over. With 100,000 resting orders and its default goal, G1
+paused for 40 to 125 ms, and once for 434. A prototype with a goal of 20 ms, which tenured after one collection, paused for 13 to 34 ms at a third of
+the rate. ZGC stalled allocations at 2 GB. The goal is now 15 ms, with that tenuring and four threads.
+
 ## Allocation
 
 A leader allocates about 110 MB a second at the peak, widely spread. No collector moved p99, so it was left.

@@ -57,3 +57,16 @@ processes, 10,000 entries/s of 500 bytes and a snapshot about every 5 s, on the 
 | 30 MB | 120 s | 0.57 / 3.3 / 55 | 77 MB | 50 MB |
 
 The leader used 0.6 to 0.7 of a core and each follower 0.4 to 0.5. Idle, each process used under 2% of one.
+
+## Telling followers of commits
+Followers serve streams, so each commit is now sent on at once, in a message that gets no answer. `CommitProbe` on four cores, one run each, in µs of CPU an entry:
+
+| | Leader's loop | A follower's | Each log's worker |
+|---|--:|--:|--:|
+| 1,500 entries/s of 400 bytes, without the message | 122 | 73 | 92 |
+| With it | 154 | 90 | 86 |
+| 500 entries/s of 16 KB, with it, as at 20,000 parents a second | 271 | 164 | 170 |
+
+The last row is about 30 µs a parent over three routers. Entries forty times as large cost twice as much, so the cost is mostly in wake-ups and
+system calls, and batching is what lowers it. We left the copies alone. Holding the message for a millisecond, in the hope of an entry to carry it, was not built:
+it would save some 3% of a core, and add that millisecond to most traders' news.

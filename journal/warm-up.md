@@ -63,10 +63,45 @@ At a load near 80, 0.1.0 collapsed too: a gap of 2,270 ms in `failover.yaml`, an
 
 The first dry run filled two thirds of every child, so each order took eight children and the run took over 4 s.
 
-## Left
+## The rehearsal
 
-- A takeover is still slower than with the rehearsal: on a dedicated machine, gaps are 100 to 160 ms longer, and the p99 over a run is about four times as high.
-  The dry run does not reach Raft's leader side, the sessions or the handling of calls.
-- A new leader takes the fronts' repeated calls before its logons finish, so those orders are planned twice. Announcing itself after
-  the logons may be quicker, and was not tried.
-- A leader that is starved for long enough still sheds orders, and their repeats add to its load.
+The dry run reached neither Raft's leader side, nor the sessions, nor the handling of calls, and cold code stayed two thirds of the
+gap after a kill: the first child left after 331 ms, against 105 on a router that had led before. A prototype compared these, on ten crowded cores:
+
+| | Gaps without a child: kill, pause, kill |
+|---|---|
+| The dry run | 394, 387, 110; 207, 416, 102 |
+| Three throwaway routers in memory, 2,000 orders | 183, 309, 116 |
+| The dry run, with a standby and quick detection | 192, 165, 59 |
+| **The throwaway routers, with those** | 67, 64, 66; 70, 92, 56 |
+| The same with 500 orders | 110, 81, 60 |
+| With no traps for unseen branches, and less inlining | 71, 70, 57; 69, 65, 78. Compiled methods thrown away fell from about 22 to 4. |
+| C1 only | 69, 84, 85, and twice the median before any fault |
+| Compilers at idle priority | 99, 1,356, 277 |
+
+`Rehearsal` replaced the dry run. Unlike the rehearsal of 0.1.0 it has no socket, file or thread, and takes nothing from the configuration,
+so it cannot reach a venue or halt the router. After it, a real takeover loaded 11 classes, against about 260.
+
+Its cost is the difficulty. Alone in a new JVM it takes 4.2 s of its own thread and 10.6 s of the compilers'. Run at once, it added 2 s to the
+prototype's outage and 6 s to the time until normal. Waiting only after a restart of all needs to know that there was one, and does nothing
+for a cold cluster at the peak. So `SpareTime` charges it for all compiling in the process, whoever caused it. That alone let three rehearsals
+fill four cores, and a test's first child missed its deadline; it now pays for waiting for a core too. With the whole lab on four cores it
+took 35 s. A router that has just come back may not have finished, so it is the [last to stand](failure-detection.md#what-failed).
+
+## Starting
+
+A router with an empty log, on four cores of a busy machine, until its status says that it serves:
+
+| | Seconds | CPU seconds | |
+|---|--:|--:|---|
+| As it was | 2.1 to 2.3 | 5.4 | It loads 7,700 classes, spread over a dozen libraries. |
+| Without touching the heap | 2.2 | 4.9 | No gain. |
+| A class-data archive | 1.3 to 1.5 | 3.6 | Not adopted. |
+
+The archive fits one build's jars and one JVM, is 42 MB, and is written by a run that ends in good order, which takes 4 s longer. On JDK 17
+nothing makes or renews it by itself, so each upgrade would gain a step, and the installed folder a file that must be written there. It remains
+the largest gain to be had.
+
+What was adopted: only the `router` command's options are read; a snapshot comes when the log is twice its size, where the prototype's outage
+spent 4.8 s replaying; and the traders' ports open after the replay. With the whole lab on four cores, where a start is bound by the processors, that last
+took an outage's gap from 14.5 to 12.9 s, in one run each. The prototype reached 6.2 s on ten cores.

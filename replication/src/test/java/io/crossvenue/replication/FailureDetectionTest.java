@@ -39,6 +39,20 @@ class FailureDetectionTest {
     }
 
     @Test
+    void aFollowerThatHasJustRestartedAndStallsDoesNotHoldUpTheElection() {
+        Cluster cluster = Cluster.running(3).settled();
+        int follower = cluster.follower(1);
+        cluster.host(follower).kill();
+        cluster.start(follower);
+        cluster.awaitReady().host(follower).pauseFor(Duration.ofMillis(150));
+        cluster.world.runFor(Duration.ofMillis(500));
+
+        cluster.machine(cluster.leader()).powerOff();
+
+        assertThat(isElectedWithin(cluster, 50)).isTrue();
+    }
+
+    @Test
     void aLeaderWhoseShardIsStuckIsReplacedThoughItsProcessRuns() {
         Cluster cluster = Cluster.running(3).settled();
         cluster.stallShard(cluster.leader(), Duration.ofSeconds(10));

@@ -2,6 +2,8 @@ package io.crossvenue.replication.peer;
 
 import io.crossvenue.platform.Loop;
 import io.crossvenue.replication.Membership;
+import io.crossvenue.replication.format.BinaryFields;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -17,10 +19,10 @@ import org.jspecify.annotations.Nullable;
 public final class Heartbeats {
     private static final String SERVICE = "replication/heartbeat";
     private static final int BEATS_IN_TIMEOUT = 20;
-    private static final byte[] BEAT = {0};
 
     private final Loop loop;
     private final long timeoutNs;
+    private final long startNs;
     private final Map<Integer, End> ends = new TreeMap<>();
     private final Listener listener;
 
@@ -37,6 +39,7 @@ public final class Heartbeats {
         this.listener = listener;
         this.loop = loop;
         this.timeoutNs = electionTimeout.toNanos();
+        this.startNs = loop.nowNs();
     }
 
     /** Of each pair, the lower number dials. */
@@ -89,7 +92,7 @@ public final class Heartbeats {
 
         @Override
         public void received(byte[] frame) {
-            silence.heard(loop.nowNs());
+            silence.heard(loop.nowNs(), BinaryFields.parse(ByteBuffer.wrap(frame), BinaryFields::naturalLong));
         }
 
         @Override
@@ -99,7 +102,7 @@ public final class Heartbeats {
 
         void beat() {
             if (link != null) {
-                link.send(BEAT);
+                link.send(BinaryFields.write(Long.BYTES, to -> to.putLong(loop.nowNs() - startNs)));
                 link.flush();
             }
             long leftNs = judge();

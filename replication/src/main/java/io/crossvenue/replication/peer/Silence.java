@@ -18,37 +18,37 @@ final class Silence {
 
     private final long beatNs;
     private final long timeoutNs;
-    private final long linkedAtNs;
+    private boolean heard;
     private long heardAtNs;
     private long countedToNs;
     private long silentNs;
     private double recentLateNs;
     private double lastingLateNs;
 
-    /** Nothing is known of a new link, so it starts as if a beat had just been a whole timeout late. */
     Silence(long beatNs, long timeoutNs, long nowNs) {
         this.beatNs = beatNs;
         this.timeoutNs = timeoutNs;
-        linkedAtNs = nowNs;
         heardAtNs = nowNs;
         countedToNs = nowNs;
         recentLateNs = (double) timeoutNs;
     }
 
-    void heard(long nowNs) {
-        long gapNs = nowNs - heardAtNs;
-        recentLateNs *= remainingAfter(gapNs, RECENT_HALF_LIFE_NS);
-        lastingLateNs *= remainingAfter(gapNs, LASTING_HALF_LIFE_NS);
-        // A longer gap was a failure, and the next one should be noticed as quickly.
-        if (gapNs <= timeoutNs) {
-            double lateNs = (double) (gapNs - beatNs);
+    /** @param ageNs of the sender's process, which counts as having been a whole timeout late when it started */
+    void heard(long nowNs, long ageNs) {
+        count(nowNs);
+        double coldLateNs = (double) timeoutNs * remainingAfter(ageNs, RECENT_HALF_LIFE_NS);
+        recentLateNs = heard ? recentLateNs * remainingAfter(nowNs - heardAtNs, RECENT_HALF_LIFE_NS) : coldLateNs;
+        lastingLateNs *= remainingAfter(nowNs - heardAtNs, LASTING_HALF_LIFE_NS);
+        // A longer silence was a failure, and the next one should be noticed as quickly.
+        if (heard && silentNs <= timeoutNs) {
+            double lateNs = (double) (silentNs - beatNs);
             recentLateNs = Math.max(recentLateNs, lateNs);
-            if (nowNs - linkedAtNs > COLD_NS) {
+            if (ageNs > COLD_NS) {
                 lastingLateNs = Math.max(lastingLateNs, lateNs);
             }
         }
+        heard = true;
         heardAtNs = nowNs;
-        countedToNs = nowNs;
         silentNs = 0;
     }
 
@@ -57,10 +57,14 @@ final class Silence {
      * between two calls was this process's own pause, and is not held against the other.
      */
     long leftNs(long nowNs) {
-        silentNs += Math.min(nowNs - countedToNs, beatNs);
-        countedToNs = nowNs;
+        count(nowNs);
         long lateNs = (long) Math.max(RECENT_MARGIN * recentLateNs, lastingLateNs);
         return BEATS_ALWAYS_ALLOWED * beatNs + Math.max(beatNs, lateNs) - silentNs;
+    }
+
+    private void count(long nowNs) {
+        silentNs += Math.min(nowNs - countedToNs, beatNs);
+        countedToNs = nowNs;
     }
 
     private static double remainingAfter(long elapsedNs, long halfLifeNs) {

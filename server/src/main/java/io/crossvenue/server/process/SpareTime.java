@@ -14,11 +14,11 @@ import java.util.concurrent.TimeUnit;
 final class SpareTime {
     private static final long NAP_MILLIS = 10;
 
-    /** The thread may have half of a core. */
-    private static final double WORKING_COST = 2;
+    /** The thread may have two thirds of a core. */
+    private static final double WORKING_COST = 1.5;
 
     /** One compiler that is always busy does not stop it, and two do. */
-    private static final double COMPILING_COST = 0.6;
+    private static final double COMPILING_COST = 0.5;
 
     private static final double WAITING_COST = 10;
 
