@@ -42,6 +42,9 @@ The parent's row was timed beside 1,000 resting orders. The aim was 12 µs and 3
 took 6.0 KB. Dropping iterators, lambdas and the timeline's trial steps brought that to 4.2. The rest is the decoded commands and one new
 `Order` for each, which only a mutable order would save.
 
+With the leader's own copy and indexes, and a standby's, a resting order took 2.9 KB in the core's test shard. A shard's limit on open orders
+went from 200,000 to 400,000, which is 1.2 GB at that size. No cluster has been run at the limit.
+
 ## The kill switch
 
 The prototype had the leader stop orders one by one with `StopOrder`. That forgets the rest if the switch is turned off, or the leader

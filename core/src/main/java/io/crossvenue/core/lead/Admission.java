@@ -25,8 +25,8 @@ import java.util.stream.Stream;
 
 /** The checks on a new order that need the leader's own view. The ledger makes the rest. Each throws a {@link Refusal}. */
 final class Admission {
-    /** Past this many open orders on a shard, new ones are refused. */
-    private static final int OPEN_ORDERS_MAX = 200_000;
+    /** Past this many open orders on a shard, new ones are refused. Ten desks' million fit on three shards. */
+    private static final int OPEN_ORDERS_MAX = 400_000;
 
     /** And past this many finished ones, which stay in memory until a majority has archived them. */
     static final int FINISHED_ORDERS_MAX = 200_000;
@@ -58,7 +58,7 @@ final class Admission {
         if (proposals.ledger().orders().openCount() >= OPEN_ORDERS_MAX) {
             throw new Refusal(Kind.UNAVAILABLE, "this shard already has " + OPEN_ORDERS_MAX + " open orders");
         }
-        if (proposals.ledger().orders().finished().size() >= FINISHED_ORDERS_MAX) {
+        if (proposals.ledger().orders().finishedCount() >= FINISHED_ORDERS_MAX) {
             throw new Refusal(Kind.UNAVAILABLE, "this shard's archive of finished orders is behind");
         }
         if (Market.closed(books)) {

@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -126,21 +125,6 @@ public final class OrderTable {
         return finished.stream()
                 .filter(order -> order.version > version)
                 .map(order -> new PackedOrder(unpack(order), order.bytes));
-    }
-
-    /** In version order. */
-    public Collection<Order> finished() {
-        return new java.util.AbstractCollection<>() {
-            @Override
-            public Iterator<Order> iterator() {
-                return finishedAfter(0).map(PackedOrder::order).iterator();
-            }
-
-            @Override
-            public int size() {
-                return finishedCount();
-            }
-        };
     }
 
     /** The version through which finished orders are all at most this one, and were not changed near this time; or 0. */

@@ -168,7 +168,9 @@ final class TestShard implements Leader.Listener, Ledger.Listener {
 
     /** Moves every finished order out of the ledger. */
     void archive() {
-        ledger.orders().finished().forEach(order -> archive.put(order.number(), order));
+        ledger.orders()
+                .finishedAfter(0)
+                .forEach(ended -> archive.put(ended.order().number(), ended.order()));
         leader.propose(new Command.Evict(ledger.version()));
         commit();
     }
