@@ -1,0 +1,69 @@
+# What an order costs the API threads
+
+## The problem
+
+At 4,000 parents a second the API threads took 55% of a core on each of three routers. Readers of a standing book add 2,000 books of
+18 KB a second. One long order could also hold a thread for as long as it took to write.
+
+The figures below are single runs, on four cores of a machine that other work kept busy.
+
+## JSON
+
+| Writer | A book of 256 levels |
+|---|--:|
+| Jackson's generator, with money through `BigDecimal` and times through `DateTimeFormatter` | 58 µs, 156 KB allocated |
+| **Digits and names straight into one reused array** | 22 µs, 18 KB, which is the answer itself |
+| Keeping each order's JSON, or each book's for 100 ms | Prototypes hit 75% and 14 to 19% of the time. Not needed now. |
+
+Jackson stays as the referee in the tests, and still reads requests: that is 4% of the threads, and its errors are good.
+
+## Submits
+
+| Option | Verdict |
+|---|---|
+| Every request through Vert.x's router, and its key hashed each time | As it was. |
+| A parser of our own, below the HTTP decoder | With held states, it saved a prototype 8% of the routers' CPU. It skipped the limits, the metrics and pipelining. |
+| **The same gate for all, but submits skip route matching, and a connection keeps its key's hash** | Chosen. The desk is still asked on each request, so a revocation acts at once. |
+
+Micrometer's timers were suspected, and are under 1% of a profile.
+
+## Streams
+
+A WebSocket writes at the end of the loop's turn, once. Holding an immediate order's passing states there for 20 ms was built too
+(`e121b9c`), and removed: fronts do it for FIX as well, only when busy, and where the simulator sees it.
+
+An order or a page of over 600 children and fills is rendered on a worker, and a stream writes 256 KB of it a turn. Over FIX, an order's
+history of over 500 reports goes out in slices, at the reader's pace. An answer about that very order still sends the rest at once.
+
+## Threads
+
+Each API thread wakes for every batch of every shard, and one thread carried 10,000 orders a second in a prototype. So there is one
+for six cores, not one for two. Four cores keep two, to share a storm. This was reasoned from those figures, not measured.
+
+## The result, and the miss
+
+One router, 1,800 traders, a third on FIX. The API threads' CPU includes their fronts.
+
+| Parents a second | `01e0dd2` | Now |
+|---|--:|--:|
+| 1,500 | 337 µs | 281 µs |
+| 3,000 | | 203 µs |
+
+The aim was 40 µs at 20,000 a second, which four cores cannot run. At 3,000, writing to sockets is 21% of the threads, sleeping and waking
+8%, writing JSON 7%, and FIX sessions 12%. No Java method has over 2%. The same host made the simulated venues cost 324 µs a parent,
+against 75 when their children came in batches, so the cost follows the batching and the host more than any code here.
+
+## Floods
+
+A refusal that passes through a `CompletableFuture` stage gets a stack trace, so submits take theirs from the front's own future. One
+router that took about 3,900 orders a second was sent 12,400 for 15 s, by a client that drops what it cannot send in 100 ms.
+
+| | Refusals, p50 / p99 ms | Acknowledgements, p99 ms |
+|---|--:|--:|
+| The first second | 289 / 594 | 560 |
+| Each later second | 1 to 6 / 34 to 79 | 48 to 96 |
+| The second after the flood | none | 23 |
+
+Cancels' p99 over the run was 280 ms. The first second is the leader's allowance for a burst, 5,000 orders or 1 s, which is what
+lets a failover refuse nothing. It was left alone. Refusing by how far an API thread lags was not built, for the same reason: a cold
+start looks just like it.
