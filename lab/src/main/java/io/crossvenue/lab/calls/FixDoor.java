@@ -65,7 +65,6 @@ final class FixDoor implements Door, FixConnection.Listener {
     public void opened() {
         connection
                 .beginLogon(trader.name(), AcceptorSession.COMP_ID, HEARTBEAT_SEC)
-                .character(Tag.RESET_SEQ_NUM_FLAG, 'Y')
                 .text(Tag.PASSWORD, trader.key())
                 .send();
     }
