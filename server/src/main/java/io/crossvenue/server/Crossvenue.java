@@ -2,6 +2,7 @@ package io.crossvenue.server;
 
 import io.crossvenue.core.Refusal;
 import io.crossvenue.server.admin.AdminCommand;
+import io.crossvenue.server.client.ApiClient;
 import io.crossvenue.server.trade.ExplainCommand;
 import io.crossvenue.server.trade.ExportCommand;
 import io.crossvenue.server.trade.ListCommand;
@@ -35,34 +36,42 @@ public final class Crossvenue implements Supplier<CommandLine> {
     private static final int FAILED = 1;
     private static final int BAD_INPUT = 2;
 
-    private static final String ROUTER = "router";
+    private static final List<Class<?>> COMMANDS = List.of(
+            InitCommand.class,
+            RouterCommand.class,
+            MarketCommands.Search.class,
+            MarketCommands.Book.class,
+            MarketCommands.Preview.class,
+            OrderCommands.Buy.class,
+            OrderCommands.Sell.class,
+            OrderCommands.Amend.class,
+            OrderCommands.Cancel.class,
+            ListCommand.class,
+            WatchCommand.class,
+            ExplainCommand.class,
+            ExportCommand.class,
+            AdminCommand.class,
+            CommandLine.HelpCommand.class);
 
     private Crossvenue() {}
 
     public static void main(String[] args) {
-        // Reading every command's options would add a fifth of a second to each restart.
-        boolean router = args.length > 0 && args[0].equals(ROUTER);
-        System.exit((router ? commandLine(List.of(RouterCommand.class)) : commandLine()).execute(args));
+        // Reading every command's options would add a fifth of a second to each restart, and to each trader's wait.
+        List<Class<?>> named = COMMANDS.stream()
+                .filter(command -> command != CommandLine.HelpCommand.class
+                        && args.length > 0
+                        && command.getAnnotation(Command.class).name().equals(args[0]))
+                .toList();
+        int status = (named.isEmpty() ? commandLine() : commandLine(named)).execute(args);
+        if (!named.isEmpty() && !named.contains(RouterCommand.class)) {
+            ApiClient.stopAll();
+        }
+        System.exit(status);
     }
 
     /** The whole command, for running in this process. */
     public static CommandLine commandLine() {
-        List<Object> commands = new ArrayList<>(List.of(
-                InitCommand.class,
-                RouterCommand.class,
-                MarketCommands.Search.class,
-                MarketCommands.Book.class,
-                MarketCommands.Preview.class,
-                OrderCommands.Buy.class,
-                OrderCommands.Sell.class,
-                OrderCommands.Amend.class,
-                OrderCommands.Cancel.class,
-                ListCommand.class,
-                WatchCommand.class,
-                ExplainCommand.class,
-                ExportCommand.class,
-                AdminCommand.class,
-                CommandLine.HelpCommand.class));
+        List<Object> commands = new ArrayList<>(COMMANDS);
         ServiceLoader.load(ExtraCommands.class).forEach(extra -> commands.addAll(extra.commands()));
         return commandLine(commands);
     }

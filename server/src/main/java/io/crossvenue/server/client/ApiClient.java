@@ -94,6 +94,16 @@ public final class ApiClient {
         throw new IllegalArgumentException("this cluster has no router " + id);
     }
 
+    /**
+     * Ends every HTTP client of a process that is about to exit. The JVM would wait 300 ms for their threads, and Java 17
+     * cannot close a client.
+     */
+    public static void stopAll() {
+        Thread.getAllStackTraces().keySet().stream()
+                .filter(thread -> thread.getName().matches("HttpClient-.*-SelectorManager"))
+                .forEach(Thread::interrupt);
+    }
+
     /** Makes any text safe as one part of a path, or as a parameter's value. */
     public static String escape(String text) {
         return URLEncoder.encode(text, StandardCharsets.UTF_8).replace("+", "%20");
