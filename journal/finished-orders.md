@@ -1,5 +1,7 @@
 # Where finished orders go
 
+[archive-batches.md](archive-batches.md) has the later change to the rows, and to the reading threads.
+
 ## The problem
 
 A desk finishes 20 million orders a day and keeps them for seven. They cannot stay in the ledger: memory and snapshots
