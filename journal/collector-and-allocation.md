@@ -31,7 +31,9 @@ The price of touching the heap is that a router holds 2.5 GB from the start.
 
 Once followers judge a leader by its pauses, their length sets the time to fail over. With 100,000 resting orders and its default goal, G1
 paused for 40 to 125 ms, and once for 434. A prototype with a goal of 20 ms, which tenured after one collection, paused for 13 to 34 ms at a third of
-the rate. ZGC stalled allocations at 2 GB. The goal is now 15 ms, with that tenuring and four threads.
+the rate. ZGC stalled allocations at 2 GB. The goal is now 15 ms, with that tenuring and four threads. One router with 100,000 resting orders at the peak's
+order rate, sharing four cores with the lab, then paused twice a second: 14 ms at the median and 48 at most, about 3% of the time as before. The longest pause of the
+whole run was 96 ms.
 
 ## Allocation
 

@@ -6,6 +6,7 @@ import io.crossvenue.platform.Loop;
 import io.crossvenue.replication.Cluster;
 import io.crossvenue.replication.log.Doubts;
 import io.crossvenue.replication.log.Position;
+import io.crossvenue.replication.log.RaftEntry;
 import io.crossvenue.replication.peer.Link;
 import io.crossvenue.replication.peer.PeerPort;
 import io.crossvenue.virtual.Delay;
@@ -119,6 +120,25 @@ class EarlierLifeTest {
                 .doesNotContain(GRANTED);
     }
 
+    /** Its log may hold an entry that was committed on its word, so it gives that up only for a newer log. */
+    @ParameterizedTest
+    @ValueSource(ints = {48, 50})
+    void aRelayedLogIsTakenOnlyIfItIsNewer(int term) {
+        Life voter = new Life(1, EARLIER);
+        new Life(2, EARLIER);
+        Position base = voter.awaitLog();
+        RaftEntry held = new RaftEntry(49, new byte[0]);
+        voter.say(new ReplicaMessage.LogTail(base, 0, List.of(held)));
+        assertThat(voter.awaitLog()).isEqualTo(new Position(49, base.index() + 1));
+
+        RaftEntry other = new RaftEntry(term, new byte[0]);
+        voter.say(new ReplicaMessage.LogTail(base, 0, List.of(other, other)));
+
+        assertThat(voter.awaitLog())
+                .isEqualTo(term > 49 ? new Position(term, base.index() + 2) : new Position(49, base.index() + 1));
+        assertThat(voter.heard).noneMatch(ReplicaMessage.Appended.class::isInstance);
+    }
+
     private final class Life implements Link.Handler {
         final List<ReplicaMessage> heard = new ArrayList<>();
         final VirtualHost host;
@@ -144,6 +164,15 @@ class EarlierLifeTest {
         int awaitBallot(ReplicaMessage.VoteKind kind) {
             cluster.world.runUntil(() -> termOf(kind) > 0, Duration.ofSeconds(5));
             return termOf(kind);
+        }
+
+        /** Where the real router's log ends, by its next request for a vote. */
+        Position awaitLog() {
+            int known = heard.size();
+            cluster.world.runUntil(
+                    () -> heard.size() > known && heard.get(heard.size() - 1) instanceof ReplicaMessage.RequestVote,
+                    Duration.ofSeconds(5));
+            return ((ReplicaMessage.RequestVote) heard.get(heard.size() - 1)).last();
         }
 
         private int termOf(ReplicaMessage.VoteKind kind) {
