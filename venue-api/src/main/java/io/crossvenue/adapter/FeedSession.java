@@ -12,6 +12,12 @@ public interface FeedSession {
      */
     void subscribe(Map<Integer, String> symbolsByKey);
 
+    /**
+     * A follower has no use for changes for some milliseconds, or has again. To leave them in the socket meanwhile saves
+     * it a wake-up for each. A session may ignore this.
+     */
+    default void pause(boolean paused) {}
+
     /** The router ignores whatever this session says afterwards. */
     void close();
 

@@ -32,6 +32,11 @@ final class BinaryFeedSession implements FeedSession, FeedClient.Listener {
     }
 
     @Override
+    public void pause(boolean paused) {
+        client.pauseReading(paused);
+    }
+
+    @Override
     public void close() {
         client.close();
     }

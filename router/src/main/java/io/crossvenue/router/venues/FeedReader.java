@@ -17,7 +17,10 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Keeps one venue's books up to date on one replica. After a gap or silence it starts again from a new snapshot. */
+/**
+ * Keeps one venue's books up to date on one replica. After a gap or silence it starts again from a new snapshot. A leader
+ * reads each packet as it comes. A follower reads all that has come, a hundred times a second.
+ */
 public final class FeedReader {
     private static final long CHECK_NS = 100 * Time.MILLIS;
 
@@ -27,6 +30,7 @@ public final class FeedReader {
     private static final int FIRST_BATCH_CHECKS = 100;
     private static final int DROPPED_TOLERATED = 1_000;
     private static final long REDIAL_NS = 50 * Time.MILLIS;
+    private static final long FOLLOWER_READS_EVERY_NS = 10 * Time.MILLIS;
     private static final Logger LOG = LoggerFactory.getLogger(FeedReader.class);
 
     private final Host host;
@@ -35,6 +39,7 @@ public final class FeedReader {
     private final VenueBooks feed;
     private Connection current;
     private boolean renewing;
+    private boolean leading;
 
     /** The keys below this one have been asked for on this connection. */
     private int subscribed;
@@ -79,6 +84,12 @@ public final class FeedReader {
         }
     }
 
+    /** What has waited is read in the loop's next turn, which is before any venue can have answered a logon. */
+    public void leading(boolean now) {
+        leading = now;
+        current.resume();
+    }
+
     private void check() {
         if (current.open && --checksLeft < 0) {
             host.count(RouterEvent.FEED_SILENT);
@@ -92,6 +103,7 @@ public final class FeedReader {
         private final FeedSession session = dial.apply(this);
         private boolean open;
         private boolean ended;
+        private boolean resting;
 
         @Override
         public void opened() {
@@ -142,6 +154,26 @@ public final class FeedReader {
             if (open) {
                 checksLeft = SILENT_CHECKS;
                 feed.caughtUp(venueMicros);
+                if (!leading && !resting) {
+                    resting = true;
+                    loop.execute(this::rest); // Not at once, so that the socket is first read to its end.
+                }
+            }
+        }
+
+        /** All of a loop's feeds wake together. */
+        private void rest() {
+            if (open && resting) {
+                session.pause(true);
+                loop.schedule(
+                        FOLLOWER_READS_EVERY_NS - Math.floorMod(loop.nowNs(), FOLLOWER_READS_EVERY_NS), this::resume);
+            }
+        }
+
+        void resume() {
+            if (open && resting) {
+                resting = false;
+                session.pause(false);
             }
         }
 

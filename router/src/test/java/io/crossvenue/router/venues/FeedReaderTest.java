@@ -34,6 +34,7 @@ class FeedReaderTest {
     private FeedSession.Listener newest;
     private boolean confirmsClose = true;
     private int dials;
+    private boolean paused;
 
     @BeforeEach
     void connect() {
@@ -104,6 +105,43 @@ class FeedReaderTest {
         assertThat(dials).isEqualTo(2);
     }
 
+    @Test
+    void aFollowerReadsAHundredTimesASecond() {
+        int reads = 0;
+        for (int tenths = 0; tenths < 10_000; tenths++) {
+            world.runFor(Duration.ofNanos(100_000));
+            if (!paused) {
+                newest.caughtUp(2 + tenths);
+                reads++;
+            }
+        }
+
+        assertThat(reads).isBetween(99, 101);
+        assertThat(dials).isOne();
+    }
+
+    @Test
+    void aNewLeaderReadsAtOnceAndFromThenOn() {
+        world.runFor(Duration.ofNanos(1));
+        assertThat(paused).isTrue();
+
+        reader.leading(true);
+        assertThat(paused).isFalse();
+        newest.caughtUp(2);
+        world.runFor(Duration.ofNanos(1));
+
+        assertThat(paused).isFalse();
+    }
+
+    @Test
+    void aPauseThatWasOnItsWayDoesNotReachANewLeader() {
+        reader.leading(true);
+
+        world.runFor(Duration.ofNanos(1));
+
+        assertThat(paused).isFalse();
+    }
+
     private void list(String contract, String symbol) {
         change(new DeskChange.PutContracts(
                 List.of(new Contract(contract, "", List.of(new Listing("alder", symbol, Outcome.YES))))));
@@ -123,6 +161,11 @@ class FeedReaderTest {
             @Override
             public void subscribe(Map<Integer, String> symbolsByKey) {
                 symbolsByKey.forEach((key, symbol) -> keys.put(symbol, key));
+            }
+
+            @Override
+            public void pause(boolean now) {
+                paused = now;
             }
 
             @Override

@@ -13,10 +13,10 @@ import io.crossvenue.venuefix.feed.sbe.Part;
 import io.crossvenue.venuefix.feed.sbe.SubscribeEncoder;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.BitSet;
 import java.util.Map;
 import java.util.TreeMap;
 import org.agrona.DirectBuffer;
-import org.agrona.collections.IntHashSet;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** Connects to a venue's feed and decodes it, without allocating. The listener hears only keys that it subscribed. */
@@ -27,7 +27,7 @@ public final class FeedClient extends FeedStream {
 
     private final Listener listener;
     private final BatchDecoder batch = new BatchDecoder();
-    private final IntHashSet keys = new IntHashSet();
+    private final BitSet keys = new BitSet();
     private final Map<Integer, String> unsent = new TreeMap<>();
     private long nextSequence = 1;
     private boolean halted;
@@ -44,7 +44,7 @@ public final class FeedClient extends FeedStream {
         return client;
     }
 
-    /** Asks for a snapshot of each symbol and then its changes. The feed calls each by the key given here. */
+    /** Asks for a snapshot of each symbol and then its changes. The feed calls each by the key given here, from 0 up. */
     public void subscribe(Map<Integer, String> symbolsByKey) {
         unsent.putAll(symbolsByKey);
         if (isOpen()) {
@@ -109,14 +109,12 @@ public final class FeedClient extends FeedStream {
                         && (long) terms.count() * terms.actingBlockLength() <= room,
                 "terms that do not fit their batch");
         while (terms.hasNext() && isOpen()) {
-            require(keys.contains(terms.next().key()), "a key that was not subscribed");
-            listener.terms(terms.key(), TermsCodec.read(terms));
+            listener.terms(subscribed(terms.next().key()), TermsCodec.read(terms));
         }
     }
 
     private void entry(EntriesDecoder entry) {
-        int key = entry.key();
-        require(keys.contains(key), "a key that was not subscribed");
+        int key = subscribed(entry.key());
         require(entry.kindRaw() <= EntryKind.UNLISTED.value(), "an unknown kind of entry");
         EntryKind kind = entry.kind();
         switch (kind) {
@@ -130,13 +128,18 @@ public final class FeedClient extends FeedStream {
         }
     }
 
+    private int subscribed(int key) {
+        require(key >= 0 && keys.get(key), "a key that was not subscribed");
+        return key;
+    }
+
     private void sendSubscriptions() {
         ByteBuffer frame = ByteBuffer.allocate(2 * SYMBOL_BYTES_MAX);
         UnsafeBuffer buffer = new UnsafeBuffer(frame);
         SubscribeEncoder subscribe = new SubscribeEncoder();
         MessageHeaderEncoder header = new MessageHeaderEncoder();
         unsent.forEach((key, symbol) -> {
-            keys.add(key);
+            keys.set(key);
             // No venue lists a symbol this long, so the cut one is answered as unlisted.
             byte[] bytes = symbol.getBytes(StandardCharsets.UTF_8);
             subscribe

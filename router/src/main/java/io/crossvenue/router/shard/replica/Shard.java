@@ -236,6 +236,7 @@ public final class Shard implements StateMachine {
 
     @Override
     public void startLeading(long number) {
+        feeds.forEach(feed -> feed.leading(true));
         if (!context.clock().ofShard(ids.shard()).known()) {
             // The replicas that elected this one are in reach, so their clocks are a moment away.
             abandonStart = loop.schedule(CLOCK_POLL_NS, () -> startLeading(number))::cancel;
@@ -287,6 +288,7 @@ public final class Shard implements StateMachine {
 
     @Override
     public void stopLeading() {
+        feeds.forEach(feed -> feed.leading(false));
         abandonStart.run();
         abandonStart = () -> {};
         if (service != null) {
