@@ -14,22 +14,24 @@ import org.jspecify.annotations.Nullable;
  * throws {@link MalformedException}.
  */
 public final class FixFields {
-    private static final String TIME_SHAPE = "00000000-00:00:00.000000000";
+    static final int TAG_CLASSES = 64;
+
+    private static final int TIME_BYTES_MAX = "20270131-23:59:59.123456789".length();
 
     private final byte[] bytes;
     /** For each field: its tag, and where its value starts and ends. */
     private final int[] index;
 
-    /** A bit for each tag that is there, by its last six bits, so that most tags that are not cost no search. */
-    private final long tagBits;
+    /** For the tags that leave each remainder: the number, from 1, of the first field that has one; else 0. */
+    private final short[] firsts;
 
     private final int from;
     private final int size;
     private final int textBytesMax;
     private final @Nullable Defect defect;
 
-    FixFields(byte[] bytes, int[] index, long tagBits, int from, int size, int textBytesMax, @Nullable Defect defect) {
-        this.tagBits = tagBits;
+    FixFields(byte[] bytes, int[] index, short[] firsts, int from, int size, int textBytesMax, @Nullable Defect defect) {
+        this.firsts = firsts;
         this.bytes = bytes;
         this.index = index;
         this.from = from;
@@ -46,7 +48,7 @@ public final class FixFields {
             moved[i] -= i % 3 == 0 ? 0 : start;
         }
         byte[] values = Arrays.copyOfRange(bytes, start, start + length());
-        return new FixFields(values, moved, tagBits, from, size, textBytesMax, defect);
+        return new FixFields(values, moved, firsts.clone(), from, size, textBytesMax, defect);
     }
 
     /** How many bytes lie between the start of the first value and the end of the last. */
@@ -167,18 +169,28 @@ public final class FixFields {
         int at = find(tag);
         int start = index[at + 1];
         int length = index[at + 2] - start;
-        boolean shaped = length >= 17 && length != 18 && length <= TIME_SHAPE.length();
-        for (int i = 0; shaped && i < length; i++) {
-            char c = charAt(start + i);
-            shaped = TIME_SHAPE.charAt(i) == (c >= '0' && c <= '9' ? '0' : c);
-        }
+        boolean shaped = (length == 17 || (length > 18 && length <= TIME_BYTES_MAX && bytes[start + 17] == '.'))
+                && bytes[start + 8] == '-'
+                && bytes[start + 11] == ':'
+                && bytes[start + 14] == ':';
         if (!shaped) {
-            throw malformed(tag, "a time like 20270131-23:59:59.123456");
+            throw notATime(tag);
+        }
+        int day = FixParser.whole(bytes, start, start + 8);
+        int hour = FixParser.whole(bytes, start + 9, start + 11);
+        int minute = FixParser.whole(bytes, start + 12, start + 14);
+        int second = FixParser.whole(bytes, start + 15, start + 17);
+        int nanos = length == 17 ? 0 : FixParser.whole(bytes, start + 18, start + length);
+        if ((day | hour | minute | second | nanos) < 0) {
+            throw notATime(tag);
+        }
+        for (int missing = TIME_BYTES_MAX - length; missing > 0; missing--) {
+            nanos *= 10;
         }
         try {
-            LocalDate date = LocalDate.of(digits(at, 0, 4), digits(at, 4, 6), digits(at, 6, 8));
-            LocalTime time = LocalTime.of(digits(at, 9, 11), digits(at, 12, 14), digits(at, 15, 17));
-            return (date.toEpochDay() * 86_400 + time.toSecondOfDay()) * 1_000_000 + digits(at, 18, 24);
+            LocalDate date = LocalDate.of(day / 10_000, day / 100 % 100, day % 100);
+            LocalTime time = LocalTime.of(hour, minute, second);
+            return (date.toEpochDay() * 86_400 + time.toSecondOfDay()) * 1_000_000 + nanos / 1_000;
         } catch (DateTimeException e) {
             throw malformed(tag, "a time that exists");
         }
@@ -188,7 +200,7 @@ public final class FixFields {
     public List<FixFields> group(int countTag, int firstTag) {
         List<FixFields> entries = new ArrayList<>();
         for (int at = indexOf(firstTag, from); at >= 0; at = indexOf(firstTag, at + 1)) {
-            entries.add(new FixFields(bytes, index, tagBits, at, size, textBytesMax, defect));
+            entries.add(new FixFields(bytes, index, firsts, at, size, textBytesMax, defect));
         }
         if (entries.size() != (has(countTag) ? number(countTag) : 0)) {
             throw malformed(countTag, "the number of entries, " + entries.size());
@@ -209,10 +221,11 @@ public final class FixFields {
     }
 
     private int indexOf(int tag, int first) {
-        if ((tagBits & (1L << tag)) == 0) {
+        int earliest = firsts[tag % TAG_CLASSES] - 1;
+        if (earliest < 0) {
             return -1;
         }
-        for (int position = first; position < size; position++) {
+        for (int position = Math.max(first, earliest); position < size; position++) {
             if (tagAt(position) == tag) {
                 return position;
             }
@@ -227,13 +240,8 @@ public final class FixFields {
         return number * 10 + digit;
     }
 
-    /** Positions past the end count as zeros. */
-    private int digits(int at, int start, int end) {
-        int number = 0;
-        for (int i = index[at + 1] + start; i < index[at + 1] + end; i++) {
-            number = number * 10 + (i < index[at + 2] ? bytes[i] - '0' : 0);
-        }
-        return number;
+    private static MalformedException notATime(int tag) {
+        return malformed(tag, "a time like 20270131-23:59:59.123456");
     }
 
     private static MalformedException malformed(int tag, String expected) {

@@ -17,7 +17,7 @@ final class FixParser {
     private int[] index = new int[3 * 32];
 
     private int count;
-    private long tagBits;
+    private final short[] firsts = new short[FixFields.TAG_CLASSES];
     private @Nullable Defect defect;
 
     FixParser(FixSettings settings) {
@@ -27,12 +27,12 @@ final class FixParser {
     /** The body ends with a delimiter. The result is valid until the next call. */
     FixFields parse(byte[] bytes, int start, int end) {
         count = 0;
-        tagBits = 0;
+        Arrays.fill(firsts, (short) 0);
         defect = null;
         for (int at = start; at < end; ) {
             at = field(bytes, at, end) + 1;
         }
-        return new FixFields(bytes, index, tagBits, 0, count, settings.fieldBytesMax(), defect);
+        return new FixFields(bytes, index, firsts, 0, count, settings.fieldBytesMax(), defect);
     }
 
     /** Returns the position of the field's last delimiter. It reads on after a defect, to find the header if it can. */
@@ -42,10 +42,7 @@ final class FixParser {
         while (bytes[equals] >= '0' && bytes[equals] <= '9' && equals - start < DIGITS_MAX) {
             tag = tag * 10 + bytes[equals++] - '0';
         }
-        int stop = equals;
-        while (bytes[stop] != SOH) {
-            stop++;
-        }
+        int stop = ByteScan.delimiter(bytes, equals);
         if (equals == start || bytes[start] == '0' || bytes[equals] != '=') {
             String after = count == 0 ? "BodyLength (9)" : "tag " + index[3 * count - 3];
             found(0, Defect.INVALID_TAG, "the field after " + after + " does not begin with a tag number and =");
@@ -80,8 +77,10 @@ final class FixParser {
         index[3 * count] = tag;
         index[3 * count + 1] = start;
         index[3 * count + 2] = end;
-        tagBits |= 1L << tag;
         count++;
+        if (firsts[tag % FixFields.TAG_CLASSES] == 0) {
+            firsts[tag % FixFields.TAG_CLASSES] = (short) Math.min(count, Short.MAX_VALUE);
+        }
     }
 
     private int lastIndexOf(int tag) {

@@ -61,7 +61,7 @@ abstract class FixStream extends FramedHandler {
             int trailer = start + headBytes + bodyBytes;
             if (!holds(bytes, trailer - 1, "\u000110=")
                     || bytes[start + length - 1] != FixParser.SOH
-                    || FixParser.whole(bytes, trailer + 3, trailer + 6) != checkSum(bytes, start, trailer)) {
+                    || FixParser.whole(bytes, trailer + 3, trailer + 6) != ByteScan.checkSum(bytes, start, trailer)) {
                 garbled("a wrong CheckSum (10) or BodyLength (9)");
                 return length - TRAILER_BYTES;
             }
@@ -96,14 +96,6 @@ abstract class FixStream extends FramedHandler {
         } else {
             garbled("MsgType (35) must be the third field");
         }
-    }
-
-    static int checkSum(byte[] bytes, int start, int end) {
-        int sum = 0;
-        for (int i = start; i < end; i++) {
-            sum += bytes[i];
-        }
-        return sum & 0xFF;
     }
 
     private static boolean holds(byte[] bytes, int at, String text) {

@@ -122,7 +122,7 @@ public final class FixWriter {
         recorded(prefix).digits(bodyBytes, lengthDigits).endField();
         end = bodyEnd;
         field(10, 0);
-        digits(FixStream.checkSum(frame, start, bodyEnd), 3).endField();
+        digits(ByteScan.checkSum(frame, start, bodyEnd), 3).endField();
         socket.accept(whole.limit(end).position(start));
     }
 

@@ -1,5 +1,6 @@
 package io.crossvenue.fix;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -13,8 +14,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The JDK's own formats are the referee of what is written and read as bytes. */
@@ -85,6 +88,41 @@ class FixBytesTest {
         assertThat(read.defect()).isNotNull();
         assertThat(read.size()).isOne();
         assertThat(read.number(34)).isEqualTo(7);
+    }
+
+    @Test
+    void scansByWordAgreeWithScansByByte() {
+        Random random = new Random(2);
+        for (int i = 0; i < 5_000; i++) {
+            byte[] bytes = new byte[1 + random.nextInt(i % 100 == 0 ? 20_000 : 40)];
+            random.nextBytes(bytes);
+            for (int at = 0; i % 2 == 0 && at < bytes.length; at++) {
+                bytes[at] &= (byte) 0x83;
+            }
+            bytes[bytes.length - 1] = FixParser.SOH;
+            int from = random.nextInt(bytes.length);
+
+            assertThat(ByteScan.checkSum(bytes, from, bytes.length))
+                    .isEqualTo(IntStream.range(from, bytes.length).map(at -> bytes[at]).sum() & 0xFF);
+            assertThat(ByteScan.delimiter(bytes, from))
+                    .isEqualTo(new String(bytes, ISO_8859_1).indexOf(FixParser.SOH, from));
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"'', 0", ".5, 500000", ".123456789, 123456"})
+    void aTimeMayHaveUpToNineDecimals(String fraction, long micros) {
+        assertThat(parse("60=19700102-00:00:01" + fraction + "|").micros(60)).isEqualTo(86_401_000_000L + micros);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "2027", "20270131-23:59:59.", "20270131 23:59:59", "2027013x-23:59:59", "20270131-23:59:59.12x",
+                "20270131-23:59:59.1234567890", "20270131-23:-9:59", "20270230-23:59:59", "20270131-24:00:00"
+            })
+    void aTimeOfAnotherShapeOrThatDoesNotExistIsRefused(String time) {
+        assertThatThrownBy(() -> parse("60=" + time + "|").micros(60)).hasMessageContaining("must be a time");
     }
 
     private FixWriter writer(int timeDecimals, int fieldBytesMax) {
