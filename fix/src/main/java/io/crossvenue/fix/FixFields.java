@@ -30,7 +30,8 @@ public final class FixFields {
     private final int textBytesMax;
     private final @Nullable Defect defect;
 
-    FixFields(byte[] bytes, int[] index, short[] firsts, int from, int size, int textBytesMax, @Nullable Defect defect) {
+    FixFields(
+            byte[] bytes, int[] index, short[] firsts, int from, int size, int textBytesMax, @Nullable Defect defect) {
         this.firsts = firsts;
         this.bytes = bytes;
         this.index = index;

@@ -103,7 +103,10 @@ class FixBytesTest {
             int from = random.nextInt(bytes.length);
 
             assertThat(ByteScan.checkSum(bytes, from, bytes.length))
-                    .isEqualTo(IntStream.range(from, bytes.length).map(at -> bytes[at]).sum() & 0xFF);
+                    .isEqualTo(IntStream.range(from, bytes.length)
+                                    .map(at -> bytes[at])
+                                    .sum()
+                            & 0xFF);
             assertThat(ByteScan.delimiter(bytes, from))
                     .isEqualTo(new String(bytes, ISO_8859_1).indexOf(FixParser.SOH, from));
         }
@@ -118,8 +121,15 @@ class FixBytesTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "2027", "20270131-23:59:59.", "20270131 23:59:59", "2027013x-23:59:59", "20270131-23:59:59.12x",
-                "20270131-23:59:59.1234567890", "20270131-23:-9:59", "20270230-23:59:59", "20270131-24:00:00"
+                "2027",
+                "20270131-23:59:59.",
+                "20270131 23:59:59",
+                "2027013x-23:59:59",
+                "20270131-23:59:59.12x",
+                "20270131-23:59:59.1234567890",
+                "20270131-23:-9:59",
+                "20270230-23:59:59",
+                "20270131-24:00:00"
             })
     void aTimeOfAnotherShapeOrThatDoesNotExistIsRefused(String time) {
         assertThatThrownBy(() -> parse("60=" + time + "|").micros(60)).hasMessageContaining("must be a time");

@@ -16,8 +16,11 @@ import io.crossvenue.router.archive.FinishedOrders;
 import io.crossvenue.router.shard.leader.ArchiveLookup;
 import io.crossvenue.router.shard.leader.LeaderTerm;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -223,7 +226,7 @@ final class VenueAudit implements MassStatus.Reader {
     private void searchArchive(List<ListedChild> children, Runnable goOn) {
         OrderIds ids = ahead().ids();
         lookup.read(
-                archive -> children.stream().collect(Collectors.groupingBy(listed -> find(archive, ids, listed))),
+                archive -> findAll(archive, ids, children),
                 (found, through) -> {
                     found.getOrDefault(Finding.LEFT_OVER, List.of()).forEach(this::leftOver);
                     forgotten(found.getOrDefault(Finding.FORGOTTEN, List.of()));
@@ -232,10 +235,17 @@ final class VenueAudit implements MassStatus.Reader {
                 behind -> term.after(RETRY_NS, () -> searchArchive(children, goOn)));
     }
 
-    /** Runs on the archive's thread. */
-    private Finding find(FinishedOrders archive, OrderIds ids, ListedChild listed) {
-        long number = ids.number(OrderIds.parentOf(listed.childId()));
-        Order order = archive.byNumber(number);
+    /** Runs on the archive's thread, and reads each order once. */
+    private Map<Finding, List<ListedChild>> findAll(FinishedOrders archive, OrderIds ids, List<ListedChild> children) {
+        Map<Long, Optional<Order>> orders = new HashMap<>();
+        return children.stream().collect(Collectors.groupingBy(listed -> {
+            long number = ids.number(OrderIds.parentOf(listed.childId()));
+            Optional<Order> order = orders.computeIfAbsent(number, key -> Optional.ofNullable(archive.byNumber(key)));
+            return find(archive, number, order.orElse(null), listed);
+        }));
+    }
+
+    private Finding find(FinishedOrders archive, long number, @Nullable Order order, ListedChild listed) {
         Child child = childOf(order, listed);
         if (child != null) {
             return child.settledByHand() ? Finding.LEFT_OVER : Finding.KNOWN;
