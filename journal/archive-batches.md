@@ -25,6 +25,7 @@ with a skew of 0.5. They ran on four cores of a crowded 32-core machine, where i
 | Flushes and compaction, µs | 11.0 | 6.4 | 5.2 |
 | Garbage, bytes | 7,563 | 1,310 | 973 |
 | Written, bytes | 1,343 | 1,182 | 796 |
+| Removing it, with compaction, µs | 56 | | 5.3 |
 | Checking a new id, on the leader, µs | 4.2 | 2.3 | 2.1 |
 | By number, p50, µs | 38 | 65 | 55 |
 | A holding, p50, µs | 10 | 37 | 48 |
