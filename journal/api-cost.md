@@ -56,7 +56,7 @@ against 75 when their children came in batches, so the cost follows the batching
 ## Floods
 
 A refusal that passes through a `CompletableFuture` stage gets a stack trace, so submits take theirs from the front's own future. One
-router that took about 3,900 orders a second was sent 12,400 for 15 s, by a client that drops what it cannot send in 100 ms.
+router that took about 3,800 orders a second was sent 12,400 for 15 s, by a client that drops what it cannot send in 100 ms.
 
 | | Refusals, p50 / p99 ms | Acknowledgements, p99 ms |
 |---|--:|--:|
