@@ -104,4 +104,5 @@ the largest gain to be had.
 
 What was adopted: only the `router` command's options are read; a snapshot comes when the log is twice its size, where the prototype's outage
 spent 4.8 s replaying; and the traders' ports open after the replay. With the whole lab on four cores, where a start is bound by the processors, that last
-took an outage's gap from 14.5 to 12.9 s, in one run each. The prototype reached 6.2 s on ten cores.
+took an outage's gap from 14.5 to 12.9 s, in one run each. With the binary formats as well it was 8.9 s, and a lone router served after 1.8 to 2.2 s.
+The prototype reached 6.2 s on ten cores.
