@@ -4,14 +4,21 @@ import io.crossvenue.outside.record.Event.Export;
 import io.crossvenue.outside.record.Event.Fix;
 import io.crossvenue.outside.record.Execution;
 import io.crossvenue.outside.record.OrderView;
+import io.crossvenue.outside.record.OrderView.Traded;
+import java.math.BigDecimal;
+import java.math.MathContext;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The fills that traders were shown, against those that the venues made. */
 final class FillChecks {
+    /** An average is shown with six decimals, rounded either way. */
+    private static final BigDecimal ROUNDING = new BigDecimal("0.000001");
+
     private FillChecks() {}
 
     static void filledGrows(History history, Tally tally) {
@@ -84,12 +91,48 @@ final class FillChecks {
         }
     }
 
+    static void tradedStands(History history, Tally tally) {
+        for (OrderHistory order : history.entered()) {
+            OrderView closing = order.closing;
+            if (closing != null) {
+                Traded stands = standing(order);
+                tally.expect(agree(stands, closing.traded()), "traded is not what stands", stands, closing);
+            }
+        }
+    }
+
+    private static Traded standing(OrderHistory order) {
+        long size = 0;
+        BigDecimal fees = BigDecimal.ZERO;
+        BigDecimal value = BigDecimal.ZERO;
+        for (Execution each : order.venueExecutions()) {
+            boolean bust = each.kind().equals(Execution.BUST);
+            long change = bust ? -each.size() : each.size();
+            size += change;
+            fees = bust ? fees.subtract(each.fee()) : fees.add(each.fee());
+            value = value.add(each.price().multiply(BigDecimal.valueOf(change)));
+        }
+        BigDecimal net = order.terms.buys() ? value.add(fees) : value.subtract(fees);
+        return new Traded(size, fees, size == 0 ? null : net.divide(BigDecimal.valueOf(size), MathContext.DECIMAL64));
+    }
+
+    private static boolean agree(Traded stands, @Nullable Traded shown) {
+        if (shown == null || shown.size() != stands.size() || shown.fees().compareTo(stands.fees()) != 0) {
+            return false;
+        }
+        BigDecimal exact = stands.averageNetPrice();
+        BigDecimal rounded = shown.averageNetPrice();
+        if (exact == null || rounded == null) {
+            return exact == null && rounded == null;
+        }
+        return exact.subtract(rounded).abs().compareTo(ROUNDING) < 0;
+    }
+
     static void exportMatches(History history, Tally tally) {
         for (Export export : history.all(Export.class)) {
             List<Execution> made = new ArrayList<>();
             for (OrderHistory order : history.ordersOf(export.trader())) {
-                made.addAll(order.inOwnTerms(order.venueFills()));
-                made.addAll(order.inOwnTerms(order.venueBusts()));
+                made.addAll(order.venueExecutions());
             }
             expectSame(tally, export.trader(), made, export.rows());
         }

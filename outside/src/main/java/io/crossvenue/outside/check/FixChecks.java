@@ -5,6 +5,7 @@ import io.crossvenue.outside.record.Event.Fix;
 import io.crossvenue.outside.record.Execution;
 import io.crossvenue.outside.record.OrderView;
 import java.math.BigDecimal;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +14,9 @@ import java.util.stream.Collectors;
 
 /** What a stock FIX engine hears across dropped connections and dead routers. */
 final class FixChecks {
+    /** Length, number, the marks of a repeat, sending times, and the cursor. */
+    private static final Set<Integer> OF_THE_SESSION = Set.of(9, 34, 43, 97, 52, 122, 527);
+
     private FixChecks() {}
 
     static void answers(History history, Tally tally) {
@@ -77,6 +81,34 @@ final class FixChecks {
         }
     }
 
+    static void oneStory(History history, Tally tally) {
+        for (OrderHistory order : history.entered()) {
+            Map<String, Map<Integer, String>> stories = new HashMap<>();
+            for (Fix report : order.reports()) {
+                Map<Integer, String> story = new HashMap<>(report.tags());
+                story.keySet().removeAll(OF_THE_SESSION);
+                Map<Integer, String> first = stories.putIfAbsent(report.tag(17), story);
+                if (first != null && !report.has(150, "I")) {
+                    tally.expect(story.equals(first), "one ExecID with two sets of fields", first, story);
+                }
+            }
+        }
+    }
+
+    static void sums(History history, Tally tally) {
+        for (OrderHistory order : history.entered()) {
+            for (Fix report : order.reports()) {
+                long leaves = Long.parseLong(report.tag(151));
+                long rest = Long.parseLong(report.tag(38)) - Long.parseLong(report.tag(14));
+                boolean cutShort = report.has(39, "4") || report.has(39, "C");
+                tally.expect(leaves == (cutShort ? 0 : rest), "LeavesQty is not what is left", report);
+                if (report.has(150, "D")) {
+                    tally.expect(!report.tag(378).isEmpty(), "a restatement with no reason", report);
+                }
+            }
+        }
+    }
+
     static void goesForward(History history, Tally tally) {
         for (OrderHistory order : history.entered()) {
             List<Fix> reports = order.reports().stream()
@@ -102,7 +134,7 @@ final class FixChecks {
     }
 
     /** A fill's ExecID is its child's id, a colon, and the venue's execution id. */
-    private static Execution fill(Fix report) {
+    static Execution fill(Fix report) {
         String execId = report.tag(17).substring(report.tag(17).indexOf(':') + 1);
         return new Execution(
                 Execution.FILL,

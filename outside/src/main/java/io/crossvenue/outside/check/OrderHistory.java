@@ -90,6 +90,12 @@ final class OrderHistory {
         return children.stream().flatMap(child -> child.busts.stream()).toList();
     }
 
+    /** The venues' fills and busts, in the order's own terms. */
+    List<Execution> venueExecutions() {
+        return inOwnTerms(
+                Stream.concat(venueFills().stream(), venueBusts().stream()).toList());
+    }
+
     List<Execution> inOwnTerms(List<VenueChild.Line> lines) {
         return lines.stream().map(line -> line.inTermsOf(terms)).toList();
     }

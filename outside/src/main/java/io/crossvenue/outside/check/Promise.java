@@ -5,6 +5,7 @@ import java.util.function.BiConsumer;
 /** Each promise that the docs make, with its check. docs/outside-check.md words them. */
 public enum Promise {
     ORDER_KEPT,
+    TERMS_SHOWN,
     ORDER_ENDS,
     NO_OVERFILL,
     CHILD_SENT_ONCE,
@@ -16,6 +17,7 @@ public enum Promise {
     FINAL_STAYS,
     FINAL_MATCHES_VENUES,
     BUSTS_BOOKED,
+    TRADED_STANDS,
     EXPORT_MATCHES,
     REFUSES_WITHOUT_QUORUM,
     KEEPS_TRADING,
@@ -25,6 +27,7 @@ public enum Promise {
     NO_FALSE_REFUSAL,
     ENTER_BY,
     MAJORITY_TIME,
+    EXPIRY_HOLDS,
     CANCEL_HOLDS,
     AMENDMENT_HOLDS,
     READS_GO_FORWARD,
@@ -35,7 +38,9 @@ public enum Promise {
     FIX_ANSWERS,
     FIX_COMPLETE,
     FIX_REPEATS_MARKED,
+    FIX_ONE_STORY,
     FIX_GOES_FORWARD,
+    FIX_SUMS,
     FIX_VALID,
     SIZE_LIMIT,
     KILL_SWITCH,
@@ -50,6 +55,7 @@ public enum Promise {
     private BiConsumer<History, Tally> check() {
         return switch (this) {
             case ORDER_KEPT -> LifecycleChecks::kept;
+            case TERMS_SHOWN -> ReadChecks::termsShown;
             case ORDER_ENDS -> LifecycleChecks::ends;
             case NO_OVERFILL -> ChildChecks::noOverfill;
             case CHILD_SENT_ONCE -> ChildChecks::sentOnce;
@@ -61,6 +67,7 @@ public enum Promise {
             case FINAL_STAYS -> LifecycleChecks::finalStays;
             case FINAL_MATCHES_VENUES -> FillChecks::finalMatches;
             case BUSTS_BOOKED -> FillChecks::bustsBooked;
+            case TRADED_STANDS -> FillChecks::tradedStands;
             case EXPORT_MATCHES -> FillChecks::exportMatches;
             case REFUSES_WITHOUT_QUORUM -> QuorumChecks::refuses;
             case KEEPS_TRADING -> QuorumChecks::keepsTrading;
@@ -70,6 +77,7 @@ public enum Promise {
             case NO_FALSE_REFUSAL -> SubmitChecks::noFalseRefusal;
             case ENTER_BY -> TimeChecks::enterBy;
             case MAJORITY_TIME -> TimeChecks::majorityTime;
+            case EXPIRY_HOLDS -> TimeChecks::expiryHolds;
             case CANCEL_HOLDS -> LifecycleChecks::cancelHolds;
             case AMENDMENT_HOLDS -> LifecycleChecks::amendmentHolds;
             case READS_GO_FORWARD -> ReadChecks::readsGoForward;
@@ -80,7 +88,9 @@ public enum Promise {
             case FIX_ANSWERS -> FixChecks::answers;
             case FIX_COMPLETE -> FixChecks::complete;
             case FIX_REPEATS_MARKED -> FixChecks::repeatsMarked;
+            case FIX_ONE_STORY -> FixChecks::oneStory;
             case FIX_GOES_FORWARD -> FixChecks::goesForward;
+            case FIX_SUMS -> FixChecks::sums;
             case FIX_VALID -> FixChecks::valid;
             case SIZE_LIMIT -> ControlChecks::sizeLimit;
             case KILL_SWITCH -> ControlChecks::killSwitch;

@@ -52,6 +52,13 @@ final class QuorumChecks {
         expectNoGap(history, tally, arrivals, "no child reached a venue");
     }
 
+    /** Whether a failover, or an outage and the restart after it, explains that nothing was done in this time. */
+    static boolean mayStop(List<Outage> outages, long from, long until) {
+        return until - from <= FAILOVER_MAX
+                || outages.stream()
+                        .anyMatch(outage -> from > outage.t() - FAILOVER_MAX && until < outage.until() + RESTART_MAX);
+    }
+
     private static void expectNoGap(History history, Tally tally, List<Long> times, String otherwise) {
         List<Intent> intents = history.all(Intent.class);
         List<Outage> outages = history.all(Outage.class);
@@ -62,10 +69,7 @@ final class QuorumChecks {
                 .toList()) {
             long from = previous;
             if (time > from) {
-                boolean excused = outages.stream()
-                        .anyMatch(outage -> from > outage.t() - FAILOVER_MAX && time < outage.until() + RESTART_MAX);
-                tally.expect(
-                        excused || time - from <= FAILOVER_MAX, otherwise, Micros.format(from), Micros.format(time));
+                tally.expect(mayStop(outages, from, time), otherwise, Micros.format(from), Micros.format(time));
                 previous = time;
             }
         }

@@ -1,14 +1,20 @@
 package io.crossvenue.outside.check;
 
 import io.crossvenue.outside.record.Action;
+import io.crossvenue.outside.record.Event.Fix;
 import io.crossvenue.outside.record.Event.Listing;
 import io.crossvenue.outside.record.Event.Push;
+import io.crossvenue.outside.record.Micros;
 import io.crossvenue.outside.record.OrderView;
+import io.crossvenue.outside.record.Terms;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Reads, lists and streams never go back and miss nothing, whichever routers serve them. */
 final class ReadChecks {
@@ -22,8 +28,43 @@ final class ReadChecks {
                         .max(Comparator.comparingLong(earlier -> earlier.order().version()))
                         .ifPresent(newest -> tally.expect(
                                 read.order().version() >= newest.order().version(), "went back", order, newest, read));
+                for (Fix report : order.reports()) {
+                    if (report.t() < read.asked()) {
+                        tally.expect(shows(read.order(), report), "older than a FIX report", report, read);
+                    }
+                }
             }
         }
+    }
+
+    private static boolean shows(OrderView view, Fix report) {
+        return (!report.has(150, "F") || view.fills().contains(FixChecks.fill(report)))
+                && (!report.reportsEnd() || view.ended());
+    }
+
+    /** Reads come from memory, from snapshots and from the archive, and each must keep the terms whole. */
+    static void termsShown(History history, Tally tally) {
+        for (OrderHistory order : history.entered()) {
+            Terms terms = order.terms;
+            for (Sighting seen : order.sightings) {
+                OrderView view = seen.order();
+                boolean fixed = terms.contract().equals(view.contract())
+                        && terms.side().equals(view.side())
+                        && terms.outcome().equals(view.outcome())
+                        && terms.timeInForce().equals(view.timeInForce())
+                        && micros(terms.expireAt()) == micros(view.expireAt())
+                        && micros(terms.enterBy()) == micros(view.enterBy())
+                        && Objects.requireNonNullElse(terms.venues(), List.of())
+                                .equals(Objects.requireNonNullElse(view.venues(), List.of()))
+                        && Objects.equals(terms.postOnly(), true) == view.postOnly();
+                boolean asSent = terms.size() == view.size() && terms.limit().compareTo(view.limit()) == 0;
+                tally.expect(fixed && (asSent || order.amendment != null), "shown with other terms", terms, view);
+            }
+        }
+    }
+
+    private static long micros(@Nullable String time) {
+        return time == null ? VenueChild.NEVER : Micros.parse(time);
     }
 
     static void listsComplete(History history, Tally tally) {

@@ -1,7 +1,9 @@
 package io.crossvenue.outside.check;
 
 import io.crossvenue.outside.record.Event.Call;
+import io.crossvenue.outside.record.Event.Outage;
 import io.crossvenue.outside.record.Micros;
+import java.util.List;
 
 /** Deadlines and timestamps, against the client's own clock. A majority of the routers must have the right time. */
 final class TimeChecks {
@@ -27,6 +29,23 @@ final class TimeChecks {
                         "created after enterBy",
                         enterBy,
                         order.closing);
+            }
+        }
+    }
+
+    /** A cancel takes time to reach a venue, so a fill may follow the expiry by as long as trading may stop. */
+    static void expiryHolds(History history, Tally tally) {
+        List<Outage> outages = history.all(Outage.class);
+        for (OrderHistory order : history.entered()) {
+            String expireAt = order.terms.expireAt();
+            if (expireAt != null) {
+                for (VenueChild.Line fill : order.venueFills()) {
+                    tally.expect(
+                            QuorumChecks.mayStop(outages, Micros.parse(expireAt), fill.t()),
+                            "filled after its expiry",
+                            order.terms,
+                            fill);
+                }
             }
         }
     }

@@ -10,7 +10,14 @@ import org.jspecify.annotations.Nullable;
 public record OrderView(
         String orderId,
         String clientOrderId,
+        String contract,
+        String side,
+        String outcome,
         String timeInForce,
+        @Nullable String expireAt,
+        @Nullable String enterBy,
+        @Nullable List<String> venues,
+        boolean postOnly,
         long version,
         String status,
         @Nullable String reason,
@@ -18,12 +25,16 @@ public record OrderView(
         BigDecimal limit,
         @Nullable Amending amending,
         long filled,
+        @Nullable Traded traded,
         String createdAt,
         List<ChildView> children,
         List<Execution> fills,
         List<Execution> corrections) {
 
     public record Amending(long size, BigDecimal limit) {}
+
+    public record Traded(
+            long size, BigDecimal fees, @Nullable BigDecimal averageNetPrice) {}
 
     public record ChildView(String id) {}
 
