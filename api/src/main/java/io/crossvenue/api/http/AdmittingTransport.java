@@ -15,6 +15,8 @@ import io.netty.channel.socket.DatagramChannel;
 import io.netty.util.concurrent.RejectedExecutionHandlers;
 import io.vertx.core.net.TcpConfig;
 import io.vertx.core.spi.transport.Transport;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadFactory;
 import org.jspecify.annotations.Nullable;
@@ -23,19 +25,28 @@ import org.jspecify.annotations.Nullable;
 record AdmittingTransport(
         Transport own,
         PendingConnections pendingConnections,
-        @Nullable HandshakeQueue tls) implements Transport, io.vertx.core.transport.Transport {
+        @Nullable HandshakeQueue tls,
+        List<Channel> ports) implements Transport, io.vertx.core.transport.Transport {
     static AdmittingTransport of(PendingConnections pendingConnections, @Nullable HandshakeQueue tls) {
         io.vertx.core.transport.Transport preferred = io.vertx.core.transport.Transport.nativeTransport();
         return new AdmittingTransport(
                 (preferred != null && preferred.available() ? preferred : NIO).implementation(),
                 pendingConnections,
-                tls);
+                tls,
+                new CopyOnWriteArrayList<>());
+    }
+
+    /** Until now, connections have waited in the kernel's backlog. */
+    void accept() {
+        ports.forEach(port -> port.config().setAutoRead(true));
     }
 
     @Override
     public ChannelFactory<? extends ServerChannel> serverChannelFactory(boolean domainSocket) {
         return () -> {
             ServerChannel port = own.serverChannelFactory(domainSocket).newChannel();
+            port.config().setAutoRead(false);
+            ports.add(port);
             port.pipeline().addLast(pendingConnections);
             if (tls != null) {
                 port.pipeline().addLast(tls);

@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -39,9 +40,19 @@ public final class HttpApi implements AutoCloseable {
     private static final int WORKERS = 2;
     private static final Duration DRAIN = Duration.ofSeconds(1);
 
+    private final Address address;
+    private final AdmittingTransport transport;
     private final Vertx vertx;
+    private final AtomicBoolean closed = new AtomicBoolean();
     private final List<ApiThread> apiThreads = new CopyOnWriteArrayList<>();
-    private final List<HttpServer> servers = new CopyOnWriteArrayList<>();
+    private final List<Server> servers = new CopyOnWriteArrayList<>();
+
+    private record Server(ContextInternal context, HttpServer http) {
+        /** A server belongs to the loop on which it is told to listen. */
+        Future<HttpServer> listen() {
+            return context.succeededFuture().compose(unused -> http.listen());
+        }
+    }
 
     /**
      * What the API threads share.
@@ -51,10 +62,12 @@ public final class HttpApi implements AutoCloseable {
     public record Parts(
             Function<EventLoop, ApiThread> apiThreads, LocalRouter local, Capacity capacity, Metrics metrics) {}
 
-    /** Binds before it returns. Port 0 picks a free one, and suits only a single loop. */
+    /** Binds nothing until {@link #open}. Port 0 picks a free one, and suits only a single loop. */
     public HttpApi(Address address, @Nullable HandshakeQueue tls, int loops, Parts parts) {
+        this.address = address;
+        transport = AdmittingTransport.of(parts.capacity().pendingConnections(), tls);
         vertx = Vertx.builder()
-                .withTransport(AdmittingTransport.of(parts.capacity().pendingConnections(), tls))
+                .withTransport(transport)
                 .with(new VertxOptions()
                         .setEventLoopPoolSize(loops)
                         .setWorkerPoolSize(WORKERS)
@@ -63,13 +76,23 @@ public final class HttpApi implements AutoCloseable {
                                 .setFileCachingEnabled(false)))
                 .build();
         parts.capacity().report(parts.metrics());
+        for (int i = 0; i < loops; i++) {
+            await(vertx.deployVerticle(context -> {
+                servers.add(new Server((ContextInternal) context, server(context, parts)));
+                return Future.succeededFuture();
+            }));
+        }
+    }
+
+    /** Accepts no one until every loop listens, or the first loop would keep the whole crowd that was waiting. */
+    public void open() {
+        servers.forEach(server -> await(server.listen()));
+        transport.accept();
+    }
+
+    private void await(Future<?> step) {
         try {
-            for (int i = 0; i < loops; i++) {
-                vertx.deployVerticle(context -> listen(context, options(address), parts))
-                        .toCompletionStage()
-                        .toCompletableFuture()
-                        .join();
-            }
+            step.toCompletionStage().toCompletableFuture().join();
         } catch (CompletionException e) {
             close();
             throw new IllegalStateException("cannot serve HTTP on " + address + ": " + e.getMessage(), e);
@@ -81,25 +104,23 @@ public final class HttpApi implements AutoCloseable {
     }
 
     public int port() {
-        return servers.get(0).actualPort();
+        return servers.get(0).http().actualPort();
     }
 
-    private Future<HttpServer> listen(Context context, HttpServerOptions options, Parts parts) {
+    private HttpServer server(Context context, Parts parts) {
         ApiThread apiThread = parts.apiThreads().apply(((ContextInternal) context).nettyEventLoop());
         apiThreads.add(apiThread);
         Origins origins = new Origins(parts.local().urls().values());
         Routes routes = new Routes(vertx, apiThread, parts.local(), parts.capacity(), parts.metrics());
         Handler<HttpServerRequest> handler = routes.build(new StaticFiles(origins.contentSecurityPolicy()), origins);
-        return vertx.createHttpServer(options)
+        return vertx.createHttpServer(options(address))
                 .connectionHandler(connection -> admit(connection, apiThread, parts.capacity()))
                 .invalidRequestHandler(HttpApi::refuseMalformed)
                 .exceptionHandler(HttpApi::connectionFailed)
                 .requestHandler(request -> {
                     ConnectionWatch.of(request).requested();
                     handler.handle(request);
-                })
-                .listen()
-                .onSuccess(servers::add);
+                });
     }
 
     private static HttpServerOptions options(Address address) {
@@ -148,7 +169,12 @@ public final class HttpApi implements AutoCloseable {
     /** Stops listening, and gives requests in flight a moment to be answered. */
     @Override
     public void close() {
-        Future.join(servers.stream().map(server -> server.shutdown(DRAIN)).toList())
+        if (closed.getAndSet(true)) {
+            return;
+        }
+        Future.join(servers.stream()
+                        .map(server -> server.http().shutdown(DRAIN))
+                        .toList())
                 .transform(unused -> vertx.close())
                 .await();
     }

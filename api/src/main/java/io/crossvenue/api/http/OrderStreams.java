@@ -35,7 +35,11 @@ final class OrderStreams {
         // soon as it is connected cannot be ahead of its own stream.
         OrderWebSocket stream = new OrderWebSocket(apiThread, call, query);
         open.add(stream);
-        call.request().toWebSocket().onComplete(stream::upgraded, stream::notUpgraded);
+        call.request().toWebSocket().onComplete(stream::upgraded, failure -> {
+            // If the client has gone, Vert.x would still try the upgrade at the request's end, and log its own failure.
+            call.request().endHandler(null);
+            stream.notUpgraded(failure);
+        });
         return stream.ended().whenComplete((answer, failure) -> open.remove(stream));
     }
 

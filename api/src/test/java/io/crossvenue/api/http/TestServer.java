@@ -52,6 +52,7 @@ final class TestServer implements LocalRouter, AutoCloseable {
                 null,
                 1,
                 new HttpApi.Parts(loop -> new ApiThread(host.adopt(loop), front), this, capacity, metrics));
+        api.open();
     }
 
     static JsonNode json(HttpResponse<String> answer) throws IOException {

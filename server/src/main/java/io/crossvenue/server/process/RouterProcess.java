@@ -80,8 +80,6 @@ public final class RouterProcess implements AutoCloseable {
             }
         });
 
-        awaitReplay(router);
-
         Connections connections =
                 Connections.ofThisProcess(config.membership(id).shards());
         HttpApi http = new HttpApi(
@@ -99,10 +97,12 @@ public final class RouterProcess implements AutoCloseable {
         stops.push(http::close);
         endSeconds(http.apiThreads().get(0).loop(), metrics);
 
+        awaitReplay(router);
         FixAcceptor fix = FixAcceptor.start(host, http.apiThreads(), entry.fix(), fixTls, connections.fix());
         stops.push(fix::close);
         metrics.gauge("fix.sessions", "Traders' FIX sessions that are logged on", fix::sessions);
         metrics.gauge("clocks.wrong", "Routers in reach whose clocks are over a second off", router::wrongClocks);
+        http.open();
 
         if (config.membership(id).replicas() > 1) {
             stops.push(() -> handOver(router));
