@@ -30,7 +30,11 @@ Quotes stay on the leader. They depend on claims, venue sessions and learned ter
 would promise size that an order cannot get.
 
 ## Measured
-Everything ran on four cores of a crowded machine, so the CPU figures mean more than the tails. "Before" is `304882c` and "after" is `aa9c3e3`.
+On a quiet machine of 8 cores for everything, at `d832f9a`, `desk-peak` ran once with and once without `standing-book`'s readers. It had a ramp, a fifth of
+the feed and no standing orders. Books took 6.2 / 19.8 ms (p50 / p99) and lists 5.0 / 16.9. Time to done went from 19.0 / 61.0 to 21.3 / 64.6 ms.
+The shards' threads used no more CPU, and the API threads 0.6 of a core more in all.
+
+Everything else ran on four cores of a crowded machine, so the CPU figures mean more than the tails. "Before" is `304882c` and "after" is `aa9c3e3`.
 
 | One run each: 2,000 books and 200 lists a second, 100 orders a second, 10,000 resting offered | Before | After |
 |---|--:|--:|
