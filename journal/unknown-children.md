@@ -45,6 +45,25 @@ A fixed goal suits only one set of venues: with six equally slow ones it would q
 the goal until the queries are a fixed share. Asking again after half a round trip instead of a whole one took 1.8 ms
 off the p99 for 0.07 queries a child (8 seeds).
 
+## What the slowest 1% wait for
+
+Of 55 simulated orders that took 47 to 62 ms, most had a child on the slowest venue, whose round trip is 23 ms, or a second round. About a quarter waited
+25 to 35 ms to ask a quick venue about a late reply, and then needed another round. The slowest venue takes half of all queries.
+
+Simulated `desk-peak` with one router and no burst, 60 s, seeds 1 to 4. Single seeds differ by 3 ms.
+
+| | Mean p99, ms | Orders over 50 ms, of 113,150 | Queries a child |
+|---|--:|--:|--:|
+| First query within twice the usual round trip, two repeats after half of one | 51.9 | 1,316 | 0.290 |
+| Within 1.2 times, and repeats after a whole one | 54.0 | 1,393 | 0.270 |
+| That, with the soonest query later, and none early for a hopeless order | 53.3 | 1,410 | 0.271 |
+| Within 1.25 times, none early for a hopeless order, repeats as at first, a larger share | not recorded | 1,251 | not recorded |
+| That, with the first repeat after 0.28 if the query may have been too early, and other repeats later | 49.9 | 1,135 | 0.306 |
+
+We guessed that the quick repeat was waste. It is not: answers are late as often as acknowledgements, and on a `deadline` venue the first query can
+come too early. The last row is in use. It is paid for by not asking about resting children that a list has just shown. On two seeds that had not been used for
+tuning, the gain was smaller: 50.8 to 50.2 ms, and 0.292 to 0.289 queries, with 90.0% and 90.2% filled. What remains is mostly a second round on a slow venue, which no query shortens.
+
 ## How long a deadline window
 
 A lost child holds its size until its window has passed, and a window that is too short rejects healthy children.

@@ -49,4 +49,4 @@ Each venue sends a packet at least every millisecond, and each woke every replic
 all its feeds together every 10 ms. A thread for all shards' feeds was not built: shards subscribe to different contracts, so it would decode
 no less, and add a hand-over.
 
-FEEDFIGURES
+With 200,000 updates and 30 orders a second, a follower's shard thread went from 0.24 and 0.25 of a core to 0.15 and 0.15 (one run each).

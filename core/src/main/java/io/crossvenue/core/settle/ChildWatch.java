@@ -45,6 +45,9 @@ final class ChildWatch extends WatchList.Link {
     long waitingSinceNs = NEVER;
     long heardNs;
 
+    /** When a list last showed nothing new of it. */
+    long listedNs = NEVER;
+
     /** Queries from this id on were sent after the child, or on a later connection. */
     long firstQueryId = Long.MAX_VALUE;
 

@@ -121,7 +121,7 @@ final class RestingChildren {
 
     private void sweep() {
         ChildWatch oldest = inTurn.first();
-        if (oldest != null && time.nowNs() - oldest.heardNs > SWEEP_AGE_NS) {
+        if (oldest != null && time.nowNs() - Math.max(oldest.heardNs, oldest.listedNs) > SWEEP_AGE_NS) {
             ask.accept(oldest);
         }
         sweep = time.after(SWEEP_EVERY_NS, this::sweep);

@@ -191,6 +191,8 @@ final class StatusPoller {
                     && listed.filled() == watch.filled
                     && page.asOfMicros() >= logonMicros) {
                 confirm(watch);
+            } else if (guarantees().reportsBusts()) {
+                watch.listedNs = time.nowNs(); // Without a list of corrections, only a query shows a bust.
             }
         }
     }
@@ -295,7 +297,7 @@ final class StatusPoller {
         if (watch.asleep) {
             await(watch, untilStuckNs > 0 ? untilStuckNs : SLEEP_NS);
         } else {
-            await(watch, queryTiming.askAgainNs(timing, watch.asked));
+            await(watch, askAgainNs(watch));
         }
     }
 
@@ -351,9 +353,21 @@ final class StatusPoller {
             active.add(watch);
             await(watch, queryTiming.firstAskNs(timing, QueryTiming.NO_HURRY));
         } else if (watch.asleep) {
-            await(watch, queryTiming.askAgainNs(timing, watch.asked));
+            await(watch, askAgainNs(watch));
         }
         watch.asleep = false;
+    }
+
+    private long askAgainNs(ChildWatch watch) {
+        QueryTiming.Haste haste = QueryTiming.Haste.NONE;
+        if (watch.parentAgeNs >= 0) {
+            // Only a child for a deadline venue has a last time of entry. On an ordered one nothing overtakes.
+            boolean early = watch.venueOrder.lastEntryMicros() != 0
+                    && watch.writtenNs != ChildWatch.NEVER
+                    && time.nowNs() - watch.writtenNs < timing.statusLagNs() + timing.usualRoundTripNs() / 2;
+            haste = early ? QueryTiming.Haste.TOO_EARLY : QueryTiming.Haste.AWAITED;
+        }
+        return queryTiming.askAgainNs(timing, watch.asked, haste);
     }
 
     /** How long to wait for a report that should come within a round trip. */

@@ -163,6 +163,21 @@ class AfterLogonTest {
         assertThat(venue.queried).containsExactly(id(1));
     }
 
+    @Test
+    void aChildThatListsKeepShowingIsAskedAboutOnlyOnceTheyStop() {
+        rest(1);
+        for (int second = 0; second < 5; second++) {
+            shard.leader.gateway("A").massStatus().read(new Collecting(new ArrayList<>()));
+            venue.lists(List.of(open(0, 0)), 0, 0);
+            shard.waitMillis(1_000);
+        }
+        assertThat(venue.queried).isEmpty();
+
+        shard.waitMillis(1_300);
+
+        assertThat(venue.queried).containsOnly(id(0));
+    }
+
     private void rest(int count) {
         for (int i = 0; i < count; i++) {
             orders.add(shard.submit(terms(Side.BUY, 10, 4_000, TimeInForce.GTC)));

@@ -97,7 +97,7 @@ public enum Baseline implements Policy {
         }
 
         @Override
-        public long askAgainNs(VenueTiming venue, int asked) {
+        public long askAgainNs(VenueTiming venue, int asked, Haste haste) {
             return PACE_NS;
         }
 
