@@ -25,8 +25,9 @@ import quickfix.field.OrderQty;
 
 /** Open-loop traders, and venues that fill every child at once. An order is timed from when it was due. */
 public final class OutboxLoad {
-    private static final double RAMP_SEC = 12;
-    private static final double WARMUP_SEC = 20;
+    /** The rate is full for this long before the timing starts. */
+    private static final double SETTLING_SEC = 10;
+
     private static final double TIMED_SEC = 30;
     private static final long DRAIN_NS = TimeUnit.SECONDS.toNanos(30);
     private static final int CONTRACTS = 3_000;
@@ -40,13 +41,17 @@ public final class OutboxLoad {
 
     private OutboxLoad() {}
 
-    /** Takes the database's JDBC URL, the traders' port, the venues' port, orders a second and a seed. */
+    /** Takes the database's JDBC URL, the traders' port, the venues' port, orders a second, a seed and the ramp's seconds. */
     public static void main(String[] args) throws ConfigError, InterruptedException, SQLException {
         OutboxLoad load = new OutboxLoad();
         FixPorts.listen(Integer.parseInt(args[2]), FixPorts.VENUES, load::fill);
         List<Session> traders =
                 FixPorts.dial(Integer.parseInt(args[1]), FixPorts.TRADER_SESSIONS, (report, from) -> load.hear(report));
-        long sent = load.send(traders, Double.parseDouble(args[3]), new SplittableRandom(Long.parseLong(args[4])));
+        long sent = load.send(
+                traders,
+                Double.parseDouble(args[3]),
+                Double.parseDouble(args[5]),
+                new SplittableRandom(Long.parseLong(args[4])));
         boolean sound = load.drained() && !load.repeated && load.matches(args[0], sent);
         System.out.printf(
                 Locale.ROOT,
@@ -57,20 +62,21 @@ public final class OutboxLoad {
         Runtime.getRuntime().halt(sound ? 0 : 1);
     }
 
-    private long send(List<Session> traders, double perSec, SplittableRandom random) {
+    private long send(List<Session> traders, double perSec, double rampSec, SplittableRandom random) {
         long startNs = System.nanoTime();
+        double warmupSec = rampSec + SETTLING_SEC;
         long sent = 0;
         double atSec = 0;
-        while (atSec < WARMUP_SEC + TIMED_SEC) {
+        while (atSec < warmupSec + TIMED_SEC) {
             long dueNs = startNs + (long) (atSec * 1e9);
             while (System.nanoTime() - dueNs < 0) {
                 LockSupport.parkNanos(dueNs - System.nanoTime());
             }
             String key = Long.toString(++sent);
-            pending.put(key, new Due(dueNs, atSec >= WARMUP_SEC));
+            pending.put(key, new Due(dueNs, atSec >= warmupSec));
             traders.get(random.nextInt(traders.size()))
                     .send(FixMessages.order(key, "C" + random.nextInt(CONTRACTS), random.nextInt(2, 500), 99));
-            atSec += random.nextExponential() / (perSec * Math.min(1, 0.05 + atSec / RAMP_SEC));
+            atSec += random.nextExponential() / (perSec * Math.min(1, 0.05 + atSec / rampSec));
         }
         return sent;
     }
