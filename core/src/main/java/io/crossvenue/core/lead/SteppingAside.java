@@ -44,7 +44,7 @@ final class SteppingAside {
 
     private static final int CHILDREN_PER_RISE = 20;
     /** What each child after the first few costs besides. The taker waits for the slowest cancel, and all rest again. */
-    private static final long CROWD_EACH_MICROS = 2_000_000;
+    private static final long CROWD_EACH_MICROS = 1_000_000;
     /** What a resting contract loses by going behind another firm's contract at its price. */
     private static final long QUEUE_EACH_MICROS = 1_000;
 
@@ -117,8 +117,10 @@ final class SteppingAside {
 
     Choice choose(Order order, OrderWork work, long wanted, Predicate<Book> usable) {
         long leftNs = work.timeLeftNs(order.terms(), time.nowNs());
-        // Waits in later rounds would add up, and they are the slowest orders' rounds.
-        boolean mayWait = !work.hadARound || OrderWork.patient(order.terms());
+        // Later rounds are the slowest orders', so such an order waits once at most, and only as its last resort.
+        boolean mayWait = !work.hadARound
+                || OrderWork.patient(order.terms())
+                || (!work.hasWaited && liquidity.offers(order.key().contract(), order.terms(), wanted, usable).isEmpty());
         return choose(
                 order.key().contract(),
                 order.terms(),
@@ -202,6 +204,7 @@ final class SteppingAside {
         liquidity.own(book.contract()).add(way);
         liquidity.claim(way.id(), order, leg);
         work.waits.add(wait);
+ work.hasWaited = true;
         children.forEach(
                 child -> leaving.computeIfAbsent(child, id -> new ArrayList<>()).add(wait));
         time.after(waitNs, () -> attend.accept(order.number()));
