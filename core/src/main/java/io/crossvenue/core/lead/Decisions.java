@@ -10,12 +10,11 @@ final class Decisions {
     /** In one turn, so that Raft's heartbeats and new orders get theirs. */
     static final int PER_TURN = 250;
 
-    static final int UNFINISHED_MAX = 128;
-    static final long PATIENCE_NS = 25 * Time.MILLIS;
-    static final int MOVING_MAX = 64;
+    private static final long PATIENCE_NS = 25 * Time.MILLIS;
+    
     private static final long MOVING_PATIENCE_NS = 100 * Time.MILLIS;
 
-    /** Kill switches and expiries. However slow the venues are, they stop over 5,000 orders a second. */
+    /** Kill switches and expiries. They have a pace of their own, so that no other job holds them up. */
     final PacedJobs endings;
     /** Looks at orders that rest nowhere, and at all after a change of the desk, a halt or a broken feed. */
     final PacedJobs sweeps;
@@ -31,13 +30,13 @@ final class Decisions {
 
     private boolean resuming;
 
-    Decisions(Proposals proposals, HeldTime time, Runnable entryWanted) {
+    Decisions(Proposals proposals, HeldTime time, int unfinishedMax, Runnable entryWanted) {
         this.proposals = proposals;
         this.time = time;
         this.entryWanted = entryWanted;
-        endings = new PacedJobs(time, this::attend, UNFINISHED_MAX, PATIENCE_NS);
-        sweeps = new PacedJobs(time, this::attend, UNFINISHED_MAX, PATIENCE_NS);
-        reviews = new PacedJobs(time, this::attend, MOVING_MAX, MOVING_PATIENCE_NS);
+        endings = new PacedJobs(time, this::attend, unfinishedMax, PATIENCE_NS);
+        sweeps = new PacedJobs(time, this::attend, unfinishedMax, PATIENCE_NS);
+        reviews = new PacedJobs(time, this::attend, unfinishedMax / 2, MOVING_PATIENCE_NS);
     }
 
     void attend(long order) {

@@ -120,7 +120,7 @@ public final class Leader {
             listener.whenCommitted(send);
         });
         liquidity = new Liquidity(market, proposals, this::gateway, tactics, time);
-        decisions = new Decisions(proposals, time, listener::entryWanted);
+        decisions = new Decisions(proposals, time, tactics.unfinishedMax(), listener::entryWanted);
         killSwitches = new KillSwitches(proposals, decisions.endings);
         reconsidering = new OrderWalk<>(decisions.sweeps::run, List.of(this::openAfter), this::lookAgain);
         routing = new Routing(proposals, liquidity, tactics, time, listener::count, decisions);

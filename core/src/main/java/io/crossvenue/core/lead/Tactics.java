@@ -22,6 +22,11 @@ public interface Tactics extends QueryTiming {
         return true;
     }
 
+    /** How many orders a large job, such as a kill switch, may have under way at once. At least 2. */
+    default int unfinishedMax() {
+        return 128;
+    }
+
     /** Whether a parent leaves alone the size that others' children are aimed at. */
     default boolean respectsClaims() {
         return true;

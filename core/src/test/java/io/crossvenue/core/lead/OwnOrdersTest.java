@@ -114,7 +114,7 @@ class OwnOrdersTest {
     }
 
     @Test
-    void anImmediateOrderWaitsForColleaguesOnlyInItsFirstRound() {
+    void anImmediateOrderWaitsForColleaguesInALaterRoundOnlyIfNothingElseIsOffered() {
         shard.b.asks(5_000, 5_000);
         colleagueInFront();
         shard.submit(terms(BUY, 5_000, 7_500, IOC));
@@ -123,6 +123,9 @@ class OwnOrdersTest {
 
         assertThat(shard.a.cancels).isEmpty();
         assertThat(shard.b.child().price()).isEqualTo(6_200);
+
+        shard.b.reports(CANCELLED, 0);
+        assertThat(shard.a.cancels).hasSize(1);
     }
 
     @Test

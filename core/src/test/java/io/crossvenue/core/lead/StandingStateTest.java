@@ -36,6 +36,8 @@ import org.junit.jupiter.api.Test;
 /** Indexes give what a scan would, and a job on many orders is done in slices. */
 class StandingStateTest {
     private static final int MANY = 4 * SlicedJobs.STEPS_PER_SLICE;
+    private static final int UNFINISHED_MAX = Tactics.STANDARD.unfinishedMax();
+    private static final int MOVING_MAX = UNFINISHED_MAX / 2;
 
     private TestShard shard = new TestShard(Finality.ORDERED);
 
@@ -70,9 +72,9 @@ class StandingStateTest {
         restMany(shard.time.wallMicros() + 2_200_000);
 
         shard.waitMillis(100);
-        assertThat(stopped(Stop.EXPIRY)).isEqualTo(Decisions.UNFINISHED_MAX);
+        assertThat(stopped(Stop.EXPIRY)).isEqualTo(UNFINISHED_MAX);
         shard.waitMillis(3);
-        assertThat(stopped(Stop.EXPIRY)).isEqualTo(Decisions.UNFINISHED_MAX);
+        assertThat(stopped(Stop.EXPIRY)).isEqualTo(UNFINISHED_MAX);
         confirmCancels(5);
         assertThat(stopped(Stop.EXPIRY)).isEqualTo(MANY);
     }
@@ -89,7 +91,7 @@ class StandingStateTest {
         shard.waitMillis(110);
 
         assertThat(shard.order(near).stop()).isEqualTo(Stop.EXPIRY);
-        assertThat(stopped(Stop.EXPIRY)).isEqualTo(Decisions.UNFINISHED_MAX);
+        assertThat(stopped(Stop.EXPIRY)).isEqualTo(UNFINISHED_MAX);
     }
 
     @Test
@@ -100,18 +102,18 @@ class StandingStateTest {
 
         other.asks(3_900, 1_000_000);
         shard.waitMillis(50);
-        assertThat(used.cancels.stream().distinct()).hasSize(Decisions.MOVING_MAX);
+        assertThat(used.cancels.stream().distinct()).hasSize(MOVING_MAX);
 
         List.copyOf(used.cancels).forEach(child -> used.tells(child.childId(), ChildState.CANCELLED));
         shard.waitMillis(5);
-        assertThat(used.cancels.stream().distinct()).hasSize(Decisions.MOVING_MAX);
+        assertThat(used.cancels.stream().distinct()).hasSize(MOVING_MAX);
 
         for (VenueOrder taker : List.copyOf(other.orders)) {
             Order order = shard.order(shard.ledger.ids().number(OrderIds.parentOf(taker.childId())));
             report(order, ChildState.FILLED, 100, new Execution(taker.childId(), 3_900, 100, 0));
         }
         shard.waitMillis(5);
-        assertThat(used.cancels.stream().distinct()).hasSize(2 * Decisions.MOVING_MAX);
+        assertThat(used.cancels.stream().distinct()).hasSize(2 * MOVING_MAX);
     }
 
     @Test
@@ -120,7 +122,7 @@ class StandingStateTest {
 
         shard.change(new DeskChange.SetKill(new Kill(Kill.Scope.TRADER, "T"), true));
         shard.waitMillis(10);
-        assertThat(stopped(Stop.KILL_SWITCH)).isEqualTo(Decisions.UNFINISHED_MAX);
+        assertThat(stopped(Stop.KILL_SWITCH)).isEqualTo(UNFINISHED_MAX);
 
         shard.change(new DeskChange.SetKill(new Kill(Kill.Scope.TRADER, "T"), false));
         shard.newLeader();
@@ -145,7 +147,7 @@ class StandingStateTest {
         assertThat(used.orders).hasSize(MANY);
 
         shard.change(new DeskChange.SetKill(new Kill(Kill.Scope.VENUE, used.name), true));
-        assertThat(used.cancels).hasSize(Decisions.UNFINISHED_MAX);
+        assertThat(used.cancels).hasSize(UNFINISHED_MAX);
         shard.waitMillis(400);
         assertThat(used.cancels.stream().distinct()).hasSize(MANY);
     }

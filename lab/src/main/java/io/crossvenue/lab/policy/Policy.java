@@ -8,6 +8,19 @@ import io.crossvenue.venuefix.FixAdapter;
 public interface Policy {
     Policy STANDARD = new Policy() {};
 
+    /** The real router's, with large jobs paced so closely that a campaign's few orders have to wait their turn. */
+    Policy CLOSELY_PACED = new Policy() {
+        @Override
+        public Tactics tactics() {
+            return new Tactics() {
+                @Override
+                public int unfinishedMax() {
+                    return 8;
+                }
+            };
+        }
+    };
+
     default Tactics tactics() {
         return Tactics.STANDARD;
     }

@@ -93,12 +93,12 @@ public final class SetupGenerator {
                 quietPerSec + pick(1, 30, 100),
                 1_000L * pick(0, 500, 2_000, 5_000),
                 1_000L * pick(0, 400, 1_000));
-        return new Setup(
-                ScenarioFile.of(base.source(), sets),
-                policy,
+        int unindexedMax = pick(1, 7, 60, archive.unindexedMax());
+        boolean closelyPaced = random.nextDouble() < 0.3 && policy.equals(Policy.STANDARD);
+        return new Setup( ScenarioFile.of(base.source(), sets), closelyPaced ? Policy.CLOSELY_PACED : policy,
                 conditions,
                 replication,
-                archive.withUnindexedMax(pick(1, 7, 60, archive.unindexedMax())),
+                archive.withUnindexedMax(unindexedMax),
                 answers,
                 batching,
                 keepInMemoryMillis,
