@@ -297,7 +297,7 @@ public final class Leader {
     /** The desk, a halt or the books in use have changed. */
     public void reconsider() {
         ahead().desk().venues().forEach(venue -> gateway(venue.name()).revise(venue));
-        restingOrders.deskChanged();
+        restingOrders.watchBooks();
         reconsidering.start();
     }
 

@@ -60,11 +60,11 @@ final class RestingOrders {
     void start() {
         started = true;
         expiries.start();
-        contracts.values().forEach(ContractQueue::watch);
+        watchBooks();
     }
 
-    /** A contract may now have other books or fees. */
-    void deskChanged() {
+    /** Call it again when a contract may have other books or fees. A round finds what changed before its turn. */
+ void watchBooks() {
         Iterator<String> names = List.copyOf(contracts.keySet()).iterator();
         time.inSlices(() -> {
             ContractQueue queue = started && names.hasNext() ? contracts.get(names.next()) : null;

@@ -1,5 +1,6 @@
 package io.crossvenue.core.market;
 
+import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.ListingRules;
@@ -29,7 +30,7 @@ public final class Book {
     private int rulesVersion;
 
     /** The watcher hears of size at these prices or better ones. */
-    private int watchedBid = Integer.MAX_VALUE;
+    private int watchedBid = Dollars.ONE;
 
     private int watchedAsk;
     /** And of every change at a price whose {@link #bitOf bit} is here. */
@@ -120,13 +121,15 @@ public final class Book {
             watcher = newWatcher;
             watchedBidBits = -1;
             watchedAskBits = -1;
+ tellLadders();
         }
     }
 
     /** The lowest bid and the highest ask that the watcher could take. */
     public void watchOffers(int bid, int ask) {
-        watchedBid = bid;
-        watchedAsk = ask;
+        if (bid != watchedBid || ask != watchedAsk) {
+ watchedBid = bid; watchedAsk = ask;
+ tellLadders(); }
     }
 
     public void watchLevel(Side maker, int price) {
@@ -138,8 +141,8 @@ public final class Book {
         if (maker == Side.BUY) {
             watchedBidBits = priceBits;
         } else {
-            watchedAskBits = priceBits;
-        }
+            watchedAskBits = priceBits; }
+ tellLadders();
     }
 
     /** One of 64 bits. Prices that are a few ticks apart get different ones, whether a tick is a cent or a tenth. */
@@ -149,8 +152,7 @@ public final class Book {
 
     void reset(State newState) {
         state = newState;
-        shownTick = 0;
-        rulesVersion++;
+        shownTick = 0; rulesVersion++; tellLadders();
         bids.clear();
         asks.clear();
         stateChanged();
@@ -172,8 +174,7 @@ public final class Book {
 
     void set(Side venueSide, int venuePrice, long size) {
         if (shownTick == 0 || venuePrice % shownTick != 0) {
-            shownTick = gcd(venuePrice, shownTick);
-            rulesVersion++;
+            shownTick = gcd(venuePrice, shownTick); rulesVersion++; tellLadders();
         }
         Side maker = listed.side(venueSide, Outcome.YES);
         int price = listed.price(venuePrice, Outcome.YES);
@@ -181,7 +182,7 @@ public final class Book {
         if (watcher == null) {
             return;
         }
-        // Most changes matter to no order, and these fields say so without a look at anything else.
+        
         boolean bid = maker == Side.BUY;
         if (size > 0 && (bid ? price >= watchedBid : price <= watchedAsk)) {
             watcher.offered();
@@ -189,6 +190,17 @@ public final class Book {
         if (((bid ? watchedBidBits : watchedAskBits) & bitOf(price)) != 0) {
             watcher.levelChanged(this, maker, price, size);
         }
+    }
+
+    /** The ladder that the venue's own bids or asks go to. */
+    Ladder listedSide(Side venueSide) {
+        return side(listed.side(venueSide, Outcome.YES));
+    }
+
+    private void tellLadders() {
+        boolean watched = watcher != null;
+        bids.notice(listed, shownTick, watched ? watchedBid : Dollars.ONE, watched ? watchedBidBits : 0);
+        asks.notice(listed, shownTick, watched ? watchedAsk : 0, watched ? watchedAskBits : 0);
     }
 
     private static int gcd(int a, int b) {

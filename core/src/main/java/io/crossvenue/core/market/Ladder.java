@@ -1,8 +1,12 @@
 package io.crossvenue.core.market;
 
+import io.crossvenue.core.order.Outcome;
 import java.util.Arrays;
 
-/** One side of one venue's book, best price first. */
+/**
+ * One side of one venue's book, best price first. An update's cost is its cache misses, so all that a usual one needs is in
+ * one array, which {@link VenueBooks} reaches without going through the book or this object.
+ */
 public final class Ladder {
     /** A feed that sends more has its worst levels dropped. */
     private static final int DEPTH_MAX = 1_024;
@@ -10,32 +14,39 @@ public final class Ladder {
     private static final int SIZE_BITS = 48;
     private static final long SIZE_MASK = (1L << SIZE_BITS) - 1;
 
-    private final int sign;
+    /** This cell holds, from the top, the watched signed price, the flags, the tick and the depth, in 16 bits each. */
+    private static final int HEADER = 0;
 
-    /** The signed price above the size, so that they ascend. An update's cost is its cache misses, and this saves two. */
-    private long[] levels = new long[0];
+    private static final int WATCHED_BITS = 1;
+    /** Each level is its signed price above its size, so that they ascend. */
+    private static final int FIRST_LEVEL = 2;
 
-    private int depth;
+    private static final int FIELD_MASK = 0xFFFF;
+    private static final int TICK_SHIFT = 16;
+    private static final long BIDS = 1L << 32;
+    private static final long LISTED_AS_NO = 1L << 33;
+
+    private long[] cells = new long[FIRST_LEVEL];
 
     Ladder(boolean bids) {
-        sign = bids ? -1 : 1;
+        cells[HEADER] = bids ? BIDS : 0;
     }
 
     public int depth() {
-        return depth;
+        return depth(cells);
     }
 
     public int price(int rank) {
-        return sign * (int) (levels[rank] >> SIZE_BITS);
+        return sign(cells) * (int) (cells[FIRST_LEVEL + rank] >> SIZE_BITS);
     }
 
     public long size(int rank) {
-        return levels[rank] & SIZE_MASK;
+        return cells[FIRST_LEVEL + rank] & SIZE_MASK;
     }
 
     /** 0 if there is no such level. */
     public long sizeAt(int price) {
-        for (int rank = 0; rank < depth; rank++) {
+        for (int rank = 0; rank < depth(); rank++) {
             if (price(rank) == price) {
                 return size(rank);
             }
@@ -45,40 +56,84 @@ public final class Ladder {
 
     /** Its best levels as they are now. */
     public Ladder copy(int depthMax) {
-        Ladder copy = new Ladder(sign < 0);
-        copy.depth = Math.min(depth, depthMax);
-        copy.levels = Arrays.copyOf(levels, copy.depth);
+        Ladder copy = new Ladder(false);
+        int depth = Math.min(depth(), depthMax);
+        copy.cells = Arrays.copyOf(cells, FIRST_LEVEL + depth);
+        copy.cells[HEADER] += depth - depth();
         return copy;
     }
 
     void clear() {
-        depth = 0;
+        cells[HEADER] -= depth();
+    }
+
+    /** For {@link #setUnnoticed}. {@link #set} may replace the array. */
+    long[] cells() {
+        return cells;
+    }
+
+    /** Says which updates the book must see: those off the tick, with size at that price or better, or on these bits. */
+    void notice(Outcome listed, int tick, int watchedPrice, long watchedBits) {
+        cells[HEADER] = (cells[HEADER] & (BIDS | FIELD_MASK))
+                | ((long) tick << TICK_SHIFT)
+                | (listed == Outcome.NO ? LISTED_AS_NO : 0)
+                | ((long) (sign(cells) * watchedPrice) << SIZE_BITS);
+        cells[WATCHED_BITS] = watchedBits;
+    }
+
+    /** Makes an update that the book need not see, and returns true. Otherwise it changes nothing. */
+    static boolean setUnnoticed(long[] cells, int venuePrice, long size) {
+        long header = cells[HEADER];
+        int tick = (int) (header >> TICK_SHIFT) & FIELD_MASK;
+        int price = ((header & LISTED_AS_NO) == 0 ? Outcome.YES : Outcome.NO).price(venuePrice, Outcome.YES);
+        if (tick == 0
+                || venuePrice % tick != 0
+                || (size > 0 && sign(cells) * price <= header >> SIZE_BITS)
+                || (cells[WATCHED_BITS] & Book.bitOf(price)) != 0
+                || isFull(cells)) {
+            return false;
+        }
+        put(cells, price, size);
+        return true;
     }
 
     /** {@link VenueBooks} has bounded the price and the size. */
     void set(int price, long size) {
-        long empty = ((long) sign * price) << SIZE_BITS;
-        int rank = 0;
-        while (rank < depth && levels[rank] < empty) {
-            rank++;
+        if (isFull(cells)) {
+            cells = Arrays.copyOf(cells, FIRST_LEVEL + Math.max(20, 2 * depth()));
         }
-        boolean present = rank < depth && price(rank) == price;
+        put(cells, price, size);
+    }
+
+    private static void put(long[] cells, int price, long size) {
+        long empty = ((long) sign(cells) * price) << SIZE_BITS;
+        int end = FIRST_LEVEL + depth(cells);
+        int at = FIRST_LEVEL;
+        while (at < end && cells[at] < empty) {
+            at++;
+        }
+        boolean present = at < end && (cells[at] & ~SIZE_MASK) == empty;
         if (present && size > 0) {
-            levels[rank] = empty | size;
+            cells[at] = empty | size;
         } else if (present) {
-            shift(rank + 1, rank);
-        } else if (size > 0 && rank < DEPTH_MAX) {
-            depth = Math.min(depth, DEPTH_MAX - 1);
-            if (depth == levels.length) {
-                levels = Arrays.copyOf(levels, Math.max(20, 2 * depth));
-            }
-            shift(rank, rank + 1);
-            levels[rank] = empty | size;
+            System.arraycopy(cells, at + 1, cells, at, end - at - 1);
+            cells[HEADER]--;
+        } else if (size > 0) {
+            System.arraycopy(cells, at, cells, at + 1, end - at);
+            cells[at] = empty | size;
+            cells[HEADER] += depth(cells) < DEPTH_MAX ? 1 : 0;
         }
     }
 
-    private void shift(int from, int to) {
-        System.arraycopy(levels, from, levels, to, depth - from);
-        depth += to - from;
+    private static boolean isFull(long[] cells) {
+        return FIRST_LEVEL + depth(cells) == cells.length;
+    }
+
+    private static int depth(long[] cells) {
+        return (int) cells[HEADER] & FIELD_MASK;
+    }
+
+    private static int sign(long[] cells) {
+        return (cells[HEADER] & BIDS) == 0 ? 1 : -1;
     }
 }

@@ -1,5 +1,6 @@
 package io.crossvenue.core.market;
 
+import java.util.Arrays;
 import io.crossvenue.core.desk.ListingTerms;
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.order.Listing;
@@ -17,7 +18,10 @@ import org.jspecify.annotations.Nullable;
 public final class VenueBooks {
     private final String venue;
     private final List<@Nullable Book> books = new ArrayList<>();
-    private int dropped;
+    /** By key, the {@link Ladder#cells} of the venue's bids and then of its asks. Null until their first update. */
+ private long[][] cells = new long[0][];
+
+ private int dropped;
     private long caughtUpMicros;
     private boolean live;
     private boolean halted;
@@ -87,9 +91,17 @@ public final class VenueBooks {
     }
 
     public void level(int key, boolean bid, int price, long size) {
-        Book book = book(key);
-        if (book != null && price > 0 && price < Dollars.ONE) {
-            book.set(bid ? Side.BUY : Side.SELL, price, Math.min(size, Terms.SIZE_MAX * 1_000));
+        if (key < 0 || key >= books.size() || price <= 0 || price >= Dollars.ONE) {
+            return;
+        }
+        long bounded = Math.min(size, Terms.SIZE_MAX * 1_000);
+        int slot = 2 * key + (bid ? 0 : 1);
+        long[] known = cells[slot];
+        Book book = known != null && Ladder.setUnnoticed(known, price, bounded) ? null : books.get(key);
+        if (book != null) {
+            Side side = bid ? Side.BUY : Side.SELL;
+            book.set(side, price, bounded);
+            cells[slot] = book.listedSide(side).cells();
         }
     }
 
@@ -104,6 +116,7 @@ public final class VenueBooks {
         halted = false;
         List<Book> kept = books.stream().filter(Objects::nonNull).toList();
         books.clear();
+ Arrays.fill(cells, null);
         dropped = 0;
         kept.forEach(this::giveKey);
         for (Book book : kept) {
@@ -117,12 +130,14 @@ public final class VenueBooks {
     void drop(Book book) {
         reset(book.key, Book.State.AWAITED);
         books.set(book.key, null);
+ Arrays.fill(cells, 2 * book.key, 2 * book.key + 2, null);
         dropped++;
     }
 
     private void giveKey(Book book) {
         book.key = books.size();
         books.add(book);
+ if (cells.length < 2 * books.size()) { cells = Arrays.copyOf(cells, 4 * books.size()); }
     }
 
     private @Nullable Book book(int key) {
