@@ -53,4 +53,6 @@ Simulated `desk-peak`, means. The newer side also has the other fixes of that da
 longer reservation may be the cause, since it holds colleagues back; that was not tested.
 
 `BaselineTest` wants splitting to save 5% more than one venue, over 8 seeds. Over 48 the ratio was 1.071 before this change and
-1.073 after. Its blocks of 8 ran from 1.02 to 1.15, and the first block went from 1.031 to 1.056, so any change of schedule can tip it.
+1.073 after. Its blocks of 8 ran from 1.02 to 1.15, and the first block went from 1.031 to 1.056, so any change of schedule could tip it. It now has 96 seeds.
+
+[Later runs](stepping-aside-bounds.md) on other seeds found no loss of fills.

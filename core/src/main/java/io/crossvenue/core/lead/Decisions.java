@@ -11,7 +11,7 @@ final class Decisions {
     static final int PER_TURN = 250;
 
     private static final long PATIENCE_NS = 25 * Time.MILLIS;
-    
+
     private static final long MOVING_PATIENCE_NS = 100 * Time.MILLIS;
 
     /** Kill switches and expiries. They have a pace of their own, so that no other job holds them up. */

@@ -30,8 +30,8 @@ final class OrderWork {
     SteppingAside.@Nullable Choice arrival;
     /** Whether it has sent children to take, or waited to. */
     boolean hadARound;
- /** Whether any of its legs has waited for colleagues to step aside. */
- boolean hasWaited;
+    /** Whether any of its legs has waited for colleagues to step aside. */
+    boolean hasWaited;
     /** Whether it has claimed size that it will take once its resting child is back. */
     boolean moving;
     /** The price at which it last rested, which the desk's other side may not cross until it is back. */

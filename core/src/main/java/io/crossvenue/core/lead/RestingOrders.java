@@ -64,7 +64,7 @@ final class RestingOrders {
     }
 
     /** Call it again when a contract may have other books or fees. A round finds what changed before its turn. */
- void watchBooks() {
+    void watchBooks() {
         Iterator<String> names = List.copyOf(contracts.keySet()).iterator();
         time.inSlices(() -> {
             ContractQueue queue = started && names.hasNext() ? contracts.get(names.next()) : null;

@@ -120,7 +120,10 @@ final class SteppingAside {
         // Later rounds are the slowest orders', so such an order waits once at most, and only as its last resort.
         boolean mayWait = !work.hadARound
                 || OrderWork.patient(order.terms())
-                || (!work.hasWaited && liquidity.offers(order.key().contract(), order.terms(), wanted, usable).isEmpty());
+                || (!work.hasWaited
+                        && liquidity
+                                .offers(order.key().contract(), order.terms(), wanted, usable)
+                                .isEmpty());
         return choose(
                 order.key().contract(),
                 order.terms(),
@@ -204,7 +207,7 @@ final class SteppingAside {
         liquidity.own(book.contract()).add(way);
         liquidity.claim(way.id(), order, leg);
         work.waits.add(wait);
- work.hasWaited = true;
+        work.hasWaited = true;
         children.forEach(
                 child -> leaving.computeIfAbsent(child, id -> new ArrayList<>()).add(wait));
         time.after(waitNs, () -> attend.accept(order.number()));

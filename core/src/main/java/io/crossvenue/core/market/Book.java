@@ -1,10 +1,10 @@
 package io.crossvenue.core.market;
 
-import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.ListingRules;
 import io.crossvenue.core.desk.ListingTerms;
+import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.order.Listing;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
@@ -121,15 +121,17 @@ public final class Book {
             watcher = newWatcher;
             watchedBidBits = -1;
             watchedAskBits = -1;
- tellLadders();
+            tellLadders();
         }
     }
 
     /** The lowest bid and the highest ask that the watcher could take. */
     public void watchOffers(int bid, int ask) {
         if (bid != watchedBid || ask != watchedAsk) {
- watchedBid = bid; watchedAsk = ask;
- tellLadders(); }
+            watchedBid = bid;
+            watchedAsk = ask;
+            tellLadders();
+        }
     }
 
     public void watchLevel(Side maker, int price) {
@@ -141,8 +143,9 @@ public final class Book {
         if (maker == Side.BUY) {
             watchedBidBits = priceBits;
         } else {
-            watchedAskBits = priceBits; }
- tellLadders();
+            watchedAskBits = priceBits;
+        }
+        tellLadders();
     }
 
     /** One of 64 bits. Prices that are a few ticks apart get different ones, whether a tick is a cent or a tenth. */
@@ -152,7 +155,9 @@ public final class Book {
 
     void reset(State newState) {
         state = newState;
-        shownTick = 0; rulesVersion++; tellLadders();
+        shownTick = 0;
+        rulesVersion++;
+        tellLadders();
         bids.clear();
         asks.clear();
         stateChanged();
@@ -174,7 +179,9 @@ public final class Book {
 
     void set(Side venueSide, int venuePrice, long size) {
         if (shownTick == 0 || venuePrice % shownTick != 0) {
-            shownTick = gcd(venuePrice, shownTick); rulesVersion++; tellLadders();
+            shownTick = gcd(venuePrice, shownTick);
+            rulesVersion++;
+            tellLadders();
         }
         Side maker = listed.side(venueSide, Outcome.YES);
         int price = listed.price(venuePrice, Outcome.YES);
@@ -182,7 +189,7 @@ public final class Book {
         if (watcher == null) {
             return;
         }
-        
+
         boolean bid = maker == Side.BUY;
         if (size > 0 && (bid ? price >= watchedBid : price <= watchedAsk)) {
             watcher.offered();

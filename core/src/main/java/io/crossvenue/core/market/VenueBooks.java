@@ -1,12 +1,12 @@
 package io.crossvenue.core.market;
 
-import java.util.Arrays;
 import io.crossvenue.core.desk.ListingTerms;
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.order.Listing;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Terms;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -19,9 +19,9 @@ public final class VenueBooks {
     private final String venue;
     private final List<@Nullable Book> books = new ArrayList<>();
     /** By key, the {@link Ladder#cells} of the venue's bids and then of its asks. Null until their first update. */
- private long[][] cells = new long[0][];
+    private long[][] cells = new long[0][];
 
- private int dropped;
+    private int dropped;
     private long caughtUpMicros;
     private boolean live;
     private boolean halted;
@@ -116,7 +116,7 @@ public final class VenueBooks {
         halted = false;
         List<Book> kept = books.stream().filter(Objects::nonNull).toList();
         books.clear();
- Arrays.fill(cells, null);
+        Arrays.fill(cells, null);
         dropped = 0;
         kept.forEach(this::giveKey);
         for (Book book : kept) {
@@ -130,14 +130,16 @@ public final class VenueBooks {
     void drop(Book book) {
         reset(book.key, Book.State.AWAITED);
         books.set(book.key, null);
- Arrays.fill(cells, 2 * book.key, 2 * book.key + 2, null);
+        Arrays.fill(cells, 2 * book.key, 2 * book.key + 2, null);
         dropped++;
     }
 
     private void giveKey(Book book) {
         book.key = books.size();
         books.add(book);
- if (cells.length < 2 * books.size()) { cells = Arrays.copyOf(cells, 4 * books.size()); }
+        if (cells.length < 2 * books.size()) {
+            cells = Arrays.copyOf(cells, 4 * books.size());
+        }
     }
 
     private @Nullable Book book(int key) {

@@ -55,9 +55,11 @@ class BookUpdatesTest implements Book.Watcher {
                 feed.level(book.key, venueSide == Side.BUY, venuePrice, size);
                 plain.get(maker).compute(price, (same, old) -> size == 0 ? null : size);
 
-                assertThat(levels(book.side(maker))).isEqualTo(List.copyOf(plain.get(maker).entrySet()));
+                assertThat(levels(book.side(maker)))
+                        .isEqualTo(List.copyOf(plain.get(maker).entrySet()));
                 assertThat(offered).isEqualTo(size > 0 && (maker == Side.BUY ? price >= 7_000 : price <= 3_000));
-                assertThat(levelChanged || (maker == Side.BUY && !watchedBids.contains(price))).isTrue();
+                assertThat(levelChanged || (maker == Side.BUY && !watchedBids.contains(price)))
+                        .isTrue();
             }
             feed.drop(book);
         }
