@@ -77,7 +77,7 @@ public final class Ladder {
         cells[HEADER] = (cells[HEADER] & (BIDS | FIELD_MASK))
                 | ((long) tick << TICK_SHIFT)
                 | (listed == Outcome.NO ? LISTED_AS_NO : 0)
-                | ((long) (sign(cells) * watchedPrice) << SIZE_BITS);
+                | (((long) sign(cells) * watchedPrice) << SIZE_BITS);
         cells[WATCHED_BITS] = watchedBits;
     }
 
@@ -88,7 +88,7 @@ public final class Ladder {
         int price = ((header & LISTED_AS_NO) == 0 ? Outcome.YES : Outcome.NO).price(venuePrice, Outcome.YES);
         if (tick == 0
                 || venuePrice % tick != 0
-                || (size > 0 && sign(cells) * price <= header >> SIZE_BITS)
+                || (size > 0 && (long) sign(cells) * price <= header >> SIZE_BITS)
                 || (cells[WATCHED_BITS] & Book.bitOf(price)) != 0
                 || isFull(cells)) {
             return false;
