@@ -49,8 +49,8 @@ final class CorrectionChecks {
             List<Line> filled = until(fills, heardAt);
             // A fill that is reported out of order can be booked in pieces, each of a contract or more.
             long lateFillsMax = report.sizeChange + busted(before);
-            // Each of the venue's fills can take the place of some of an operator's, by a bust and a late fill.
-            long repricedMax = report.size > 0 ? 2L * filled.size() : 0;
+            // A venue's fill that replaces part of an operator's costs one more: the bust that takes that part back.
+            long repricedMax = report.size > 0 ? filled.size() + Math.min(report.unconfirmed, filled.size()) : 0;
             if (report.corrections > lateFillsMax + repricedMax + 2L * before.size()
                     || report.sizeChange < -busted(before)
                     || report.sizeChange > Math.max(0, sizeOf(filled) - report.size)) {

@@ -34,6 +34,8 @@ final class Line {
     boolean byHand;
     /** For a report, how many corrections the order has. */
     long corrections;
+    /** For a report, how many of those take back what an operator gave. */
+    long unconfirmed;
     /** What a correction, or all of those in a report, add to the size filled. */
     long sizeChange;
     /** For a report, how much has filled. */
@@ -76,7 +78,7 @@ final class Line {
             out.writeBoolean(flag);
         }
         for (long number :
-                new long[] {t, size, price, fee, began, expireAt, ackedAt, cancelAt, corrections, sizeChange}) {
+                new long[] {t, size, price, fee, began, expireAt, ackedAt, cancelAt, corrections, sizeChange, unconfirmed}) {
             out.writeLong(number);
         }
     }
@@ -108,6 +110,7 @@ final class Line {
         line.cancelAt = in.readLong();
         line.corrections = in.readLong();
         line.sizeChange = in.readLong();
+        line.unconfirmed = in.readLong();
         return line;
     }
 

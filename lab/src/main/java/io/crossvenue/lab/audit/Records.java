@@ -130,6 +130,7 @@ final class Records {
         report.size = fields.whole("filled", 0);
         report.corrections = fields.wholeOr("corrections", 0);
         report.sizeChange = fields.signedOr("sizeChange", 0);
+        report.unconfirmed = fields.wholeOr("unconfirmed", 0);
         report.byHand = fields.flag("byHand", false);
         report.began = fields.wholeOr("asked", Line.NEVER);
         if (report.began > report.t) {

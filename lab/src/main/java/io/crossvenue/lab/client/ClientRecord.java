@@ -89,6 +89,9 @@ public final class ClientRecord {
         if (corrected.corrections() > 0) {
             value("corrections", corrected.corrections()).value("sizeChange", corrected.sizeChange());
         }
+        if (corrected.unconfirmed() > 0) {
+            value("unconfirmed", corrected.unconfirmed());
+        }
         if (corrected.byHand()) {
             flag("byHand", true);
             sawSettlement = true;

@@ -12,17 +12,20 @@ public record OrderUpdate(String clientOrderId, String orderId, Status status, l
      * What stands beside an order's fills.
      *
      * @param sizeChange what its corrections add to its filled size
+     * @param unconfirmed how many of them take back what an operator gave
      * @param byHand an operator settled one of its children
      */
-    public record Corrected(int corrections, long sizeChange, boolean byHand) {
-        public static final Corrected NOTHING = new Corrected(0, 0, false);
+    public record Corrected(int corrections, long sizeChange, int unconfirmed, boolean byHand) {
+        public static final Corrected NOTHING = new Corrected(0, 0, 0, false);
 
-        public Corrected plus(long change) {
-            return new Corrected(corrections + 1, sizeChange + change, byHand);
+        /** The id is the correction's own, or an ExecID that holds it. */
+        public Corrected plus(String id, long change) {
+            int takenBack = id.contains("unconfirmed") ? 1 : 0;
+            return new Corrected(corrections + 1, sizeChange + change, unconfirmed + takenBack, byHand);
         }
 
         public Corrected settledByHand() {
-            return new Corrected(corrections, sizeChange, true);
+            return new Corrected(corrections, sizeChange, unconfirmed, true);
         }
     }
 }

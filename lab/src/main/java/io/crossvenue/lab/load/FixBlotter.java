@@ -83,7 +83,7 @@ final class FixBlotter {
             default -> 0;
         };
         OrderUpdate.Corrected now =
-                corrected.getOrDefault(orderId, OrderUpdate.Corrected.NOTHING).plus(change);
+                corrected.getOrDefault(orderId, OrderUpdate.Corrected.NOTHING).plus(report.text(Tag.EXEC_ID), change);
         corrected.put(orderId, now);
         return heard(report, report.number(Tag.CUM_QTY) - now.sizeChange());
     }

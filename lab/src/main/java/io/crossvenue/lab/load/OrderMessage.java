@@ -91,18 +91,20 @@ record OrderMessage(@Nullable OrderUpdate order, String cursor, boolean live, St
         OrderUpdate.Corrected corrected = before;
         while (json.nextToken() == JsonToken.START_OBJECT) {
             String kind = "";
+            String id = "";
             long size = 0;
             for (String key = json.nextFieldName(); key != null; key = json.nextFieldName()) {
                 json.nextToken();
                 switch (key) {
                     case "kind" -> kind = json.getText();
+                    case "id" -> id = json.getText();
                     case "size" -> size = json.getLongValue();
                     case "byHand" -> corrected = json.getBooleanValue() ? corrected.settledByHand() : corrected;
                     default -> json.skipChildren();
                 }
             }
             if (!kind.isEmpty()) {
-                corrected = corrected.plus(kind.equals("bust") ? -size : kind.equals("late-fill") ? size : 0);
+                corrected = corrected.plus(id, kind.equals("bust") ? -size : kind.equals("late-fill") ? size : 0);
             }
         }
         return corrected;

@@ -2,6 +2,7 @@ package io.crossvenue.lab.sim;
 
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Child;
+import io.crossvenue.core.order.Correction;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderOptions;
 import io.crossvenue.core.order.OrderRef;
@@ -113,10 +114,15 @@ final class TraderHabits implements FrontDialer.Habits {
                 order.id(),
                 reduced ? Status.CANCELLED : order.status(),
                 order.filled(),
-                new OrderUpdate.Corrected(
-                        order.corrections().size(),
-                        order.netFilled() - order.filled(),
-                        order.children().stream().anyMatch(Child::settledByHand)));
+                corrected(order));
+    }
+
+    private static OrderUpdate.Corrected corrected(Order order) {
+        OrderUpdate.Corrected all = OrderUpdate.Corrected.NOTHING;
+        for (Correction each : order.corrections()) {
+            all = all.plus(each.id(), each.sizeChange());
+        }
+        return order.children().stream().anyMatch(Child::settledByHand) ? all.settledByHand() : all;
     }
 
     /** By the order's id, so that a repeat has the same terms. */

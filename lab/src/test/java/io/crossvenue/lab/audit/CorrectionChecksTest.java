@@ -54,6 +54,27 @@ class CorrectionChecksTest {
     }
 
     @Test
+    void onlyTakingBackAnOperatorsFillExcusesASecondCorrectionForOneOfTheVenues() {
+        assertThat(violations(replaced(1))).isEmpty();
+        assertThat(violations(replaced(0))).singleElement().asString().contains("correction-invented");
+    }
+
+    /** An operator books 60 as one fill. The venue had two, and the trader hears of three corrections. */
+    private static RunRecords replaced(int unconfirmed) {
+        return RunRecords.oneGoodOrder()
+                .order(20, "S", 100)
+                .child(22, "alder", "S-1", 100)
+                .fill(400, "alder", "S-1", 40, "0.49", "0")
+                .fill(401, "alder", "S-1", 20, "0.50", "0")
+                .done(402, "alder", "S-1", "cancelled")
+                .client(
+                        900,
+                        "report",
+                        "'orderId':'S','status':'cancelled','filled':60,'corrections':3,'byHand':true,'unconfirmed':"
+                                + unconfirmed);
+    }
+
+    @Test
     void aRecentFillExcusesOnlyItself() {
         RunRecords recent = corrected().child(23, "alder", "S-2", 30).fill(15_000, "alder", "S-2", 30, "0.50", "0");
         assertThat(violations(recent)).isEmpty();
