@@ -24,9 +24,10 @@ class PullCommandTest {
             routers.add(new ApiDescription(CLUSTER.info().routers().get(id).http()));
         }
         ApiDescription api = routers.get(0);
-        String order =
-                terminal.json("buy C0 100 0.40 --tif gtc").path("orderId").asText();
-        terminal.await("explain " + order, "acknowledged");
+        terminal.json("buy C0 100 0.40 --tif gtc");
+        terminal.await("list --json", "\"state\":\"working\"");
+        // A cold venue may have refused a first child as too late, so there can be more than one by now.
+        int children = terminal.json("list").at("/orders/0/children").size();
         api.call(404, operator, "getPull", "");
         api.call(403, CLUSTER.key(0), "pullChildren", "");
         assertThat(terminal.refused("admin pull 0")).contains("admin kill desk");
@@ -51,6 +52,6 @@ class PullCommandTest {
         }
         terminal.await("admin health", "Kill switches that are on");
         terminal.await("list", "cancelled");
-        assertThat(terminal.json("list").at("/orders/0/children")).hasSize(1);
+        assertThat(terminal.json("list").at("/orders/0/children")).hasSize(children);
     }
 }

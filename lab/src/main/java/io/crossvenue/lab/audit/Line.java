@@ -77,8 +77,9 @@ final class Line {
         for (boolean flag : new boolean[] {buy, ioc, timed, burst, lostToFill, byHand}) {
             out.writeBoolean(flag);
         }
-        for (long number :
-                new long[] {t, size, price, fee, began, expireAt, ackedAt, cancelAt, corrections, sizeChange, unconfirmed}) {
+        for (long number : new long[] {
+            t, size, price, fee, began, expireAt, ackedAt, cancelAt, corrections, sizeChange, unconfirmed
+        }) {
             out.writeLong(number);
         }
     }
