@@ -10,7 +10,7 @@ public interface StandInVenue {
 
     /**
      * Listens at the addresses given, and returns a new adapter that will speak to it. Both may use only this loop and
-     * this network, which are in memory.
+     * this network, which reach no real venue.
      */
     VenueAdapter open(VenueAccess inMemory);
 }

@@ -29,7 +29,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.ServiceLoader;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -99,9 +98,7 @@ public final class Rehearsal {
     }
 
     private List<RouterSettings.VenueEndpoint> venues() {
-        List<StandInVenue> kinds = ServiceLoader.load(StandInVenue.class).stream()
-                .map(ServiceLoader.Provider::get)
-                .toList();
+        List<StandInVenue> kinds = StandIns.kinds();
         List<RouterSettings.VenueEndpoint> venues = new ArrayList<>();
         for (int venue = 0; venue < Math.max(VENUES, kinds.size()); venue++) {
             String name = "venue" + venue;

@@ -72,7 +72,7 @@ public final class ApiClient {
         }
     }
 
-    ApiClient(List<String> routers, String key, @Nullable Path authority) throws IOException {
+    public ApiClient(List<String> routers, String key, @Nullable Path authority) throws IOException {
         this(checked(routers), "Bearer " + key, client(authority));
         // The JDK's own complaint would print the key.
         Refusal.require(key.matches("[!-~]+"), "the key must be one word of printable ASCII");
