@@ -30,6 +30,7 @@ final class RocksTables implements Tables {
     private final List<ColumnFamilyHandle> families = new ArrayList<>();
     private final RocksDB db;
     private final WriteChain chain;
+    private long unsyncedBytes;
 
     RocksTables(Path folder) {
         this.folder = folder;
@@ -41,13 +42,13 @@ final class RocksTables implements Tables {
             tuning.close();
             throw failure(e);
         }
-        tuning.opened();
         unsynced = new WriteOptions();
         try {
             chain = new WriteChain(this, what());
             // The chain must have a link on disk before a write that it is to cover.
             write(List.of());
             sync();
+            tuning.opened();
         } catch (RuntimeException e) {
             close();
             throw e;
@@ -106,6 +107,7 @@ final class RocksTables implements Tables {
             add(changes, batch);
             add(chain.nextLink(), batch);
             db.write(unsynced, batch);
+            unsyncedBytes += batch.getDataSize();
         } catch (RocksDBException e) {
             throw failure(e);
         }
@@ -115,6 +117,8 @@ final class RocksTables implements Tables {
     public void sync() {
         try {
             db.syncWal();
+            tuning.synced(unsyncedBytes);
+            unsyncedBytes = 0;
         } catch (RocksDBException e) {
             throw failure(e);
         }
@@ -145,6 +149,10 @@ final class RocksTables implements Tables {
 
     List<ColumnFamilyHandle> families() {
         return families;
+    }
+
+    long paceBytesPerSec() {
+        return tuning.paceBytesPerSec();
     }
 
     private void add(List<Change> changes, WriteBatch batch) throws RocksDBException {

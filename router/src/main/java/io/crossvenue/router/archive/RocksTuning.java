@@ -30,6 +30,11 @@ final class RocksTuning implements AutoCloseable {
 
     private static final long MIB = 1 << 20;
     private static final int FILTER_BITS_PER_KEY = 14;
+    private static final long PACE_MIN = 16 * MIB;
+    private static final long PACE_MAX = 64 * MIB;
+
+    /** Syncs are at least half a second apart, so files may be written at eight times the rate of the rows. */
+    private static final long PACE_FOR_A_SYNCED_BYTE = 16;
 
     private final List<RocksObject> owned = new ArrayList<>();
     private final Cache cache = own(new LRUCache(32 * MIB));
@@ -92,7 +97,19 @@ final class RocksTuning implements AutoCloseable {
     }
 
     void opened() {
-        rateLimiter.setBytesPerSecond(64 * MIB);
+        rateLimiter.setBytesPerSecond(PACE_MAX);
+    }
+
+    /**
+     * Paces flushes and compaction by the bytes written since the last sync. Replicas store the same orders, so they all
+     * flush at the same moment, and at full speed that holds up the orders.
+     */
+    void synced(long bytes) {
+        rateLimiter.setBytesPerSecond(Math.max(PACE_MIN, Math.min(PACE_MAX, PACE_FOR_A_SYNCED_BYTE * bytes)));
+    }
+
+    long paceBytesPerSec() {
+        return rateLimiter.getBytesPerSecond();
     }
 
     @Override
