@@ -1,0 +1,44 @@
+# Checks that changed with release 0.3.0
+
+A check that changes with the code it judges can hide a fault. Each one that differs from 0.2.0's was compared with what it
+replaced, by someone who wrote neither. Changes of a name, a signature or a version number are left out.
+
+## Weaker, and mended
+| Check | What had changed | Now |
+|---|---|---|
+| The audit's `correction-invented` | After seed 700506 it allowed a settled order two corrections for each of the venue's fills, where it had allowed one. That seed was right: an operator gave one total for fills at two prices, and each replaced part is a bust and a late fill. But the allowance went to every settled order. | The record counts the corrections that take back an operator's fill (`unconfirmed`). Only those excuse a second one, and any other order has the old bound. Seeds 700480 to 700780 pass. |
+
+The audit of a real run still compares such an order by size alone. The simulator's `wrong-money` compares value and fees exactly.
+
+## Narrower draws, checked apart
+| Check | What changed | The independent check |
+|---|---|---|
+| `Storm` | Half of its one-way cuts became cuts of all but one router's links. | 0.2.0's `Storm` passes on the new code, with its own seeds. |
+| `lab.sim.Restore` | Half of its restores copy files back, which routers can now see. Only the other half leaves the venues as sole witness. Its "no child sent" now covers several shards. | With every restore traceless, seeds 810001 to 810400 pass. 72 of them restore. |
+
+## Different by design
+| Check | Verdict |
+|---|---|
+| `LeadershipTest`, a leader's pause of 120 ms | The old promise is gone: a process that stops for 120 ms is now replaced, unless such pauses have been seen. The test stalls the shard's thread instead, and `FailureDetectionTest` has the pauses. No answer depends on it. |
+| `FinishedOrdersTest` and `FillExportTest`, entering the history by time | Stricter on what is missed, under clocks that step. Looser on how much is read, which costs only time. |
+| `StandingStateTest`, queries after a logon | Was "at least one each, at once". Now exactly one for each child that the list leaves out. `AfterLogonTest` has the rest. |
+| `StandingStateTest`, expiries | Allows 5 ms for 3, and needs the venue's confirmations, as the pace now follows them. The venue's kill switch is still tested with none. |
+| `SlicedTasksTest`, `LeaderDryRunTest` | Went with their mechanisms. `TimeBudgetTest` and `RehearsalTest` test what took their place. |
+
+## As strict, or stricter
+- `RestoredBackupTest`: `rollBack` is the old `restore` under a new name.
+- `CampaignTest.RARER`: both additions are new events that need a second cluster. No older event was excused.
+- `SettleByHandTest`, `CorrectionReportsTest`, `FixRecoveryTest`, `OwnOrdersTest`, `ConsoleTest`: each had pinned a wrong answer, and pins the right one as exactly.
+- `BaselineTest` has the same bound on 96 seeds, where it had 8. The larger sample hides no failure, but it does show a smaller margin:
+
+| Splitting's surplus over one venue's; the bound is 1.05 | Seeds 1 to 8 | Seeds 1 to 96 |
+|---|--:|--:|
+| 0.2.0 | 1.079 | 1.084 |
+| 0.3.0, before its last changes to planning | 1.074 | 1.071 |
+
+The gap of 0.013 is about one standard error of the difference, so these seeds neither show a loss nor rule one out.
+
+## A test that depended on time
+`PullCommandTest` failed once, with a first child refused as `too-late` after 92 ms. A `deadline` venue's first child gets a window
+from a guessed round trip: 65 ms and twice a commit, as in 0.2.0. A venue that has just started can take longer on a busy machine. It then refuses the
+child for good, and the router rightly sends another. The test expected one child in all. It now expects none after the one that rests.
