@@ -111,7 +111,7 @@ public final class HttpApi implements AutoCloseable {
         ApiThread apiThread = parts.apiThreads().apply(((ContextInternal) context).nettyEventLoop());
         apiThreads.add(apiThread);
         Origins origins = new Origins(parts.local().urls().values());
-        Routes routes = new Routes(vertx, apiThread, parts.local(), parts.capacity(), parts.metrics());
+        Routes routes = new Routes(vertx, apiThread, apiThreads, parts.local(), parts.capacity(), parts.metrics());
         Handler<HttpServerRequest> handler = routes.build(new StaticFiles(origins.contentSecurityPolicy()), origins);
         return vertx.createHttpServer(options(address))
                 .connectionHandler(connection -> admit(connection, apiThread, parts.capacity()))

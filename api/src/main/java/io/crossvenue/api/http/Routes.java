@@ -15,6 +15,7 @@ import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.ext.web.Router;
+import java.util.List;
 import java.util.stream.Stream;
 
 /** The API's table of contents, built once for each API thread. */
@@ -25,13 +26,21 @@ final class Routes {
 
     private final Router router;
     private final ApiThread apiThread;
+    private final List<ApiThread> allThreads;
     private final LocalRouter local;
     private final Capacity capacity;
     private final Metrics metrics;
 
-    Routes(Vertx vertx, ApiThread apiThread, LocalRouter local, Capacity capacity, Metrics metrics) {
+    Routes(
+            Vertx vertx,
+            ApiThread apiThread,
+            List<ApiThread> allThreads,
+            LocalRouter local,
+            Capacity capacity,
+            Metrics metrics) {
         this.router = Router.router(vertx);
         this.apiThread = apiThread;
+        this.allThreads = allThreads;
         this.local = local;
         this.capacity = capacity;
         this.metrics = metrics;
@@ -155,7 +164,7 @@ final class Routes {
     }
 
     private void open(StaticFiles files) {
-        StatusCalls status = new StatusCalls(apiThread, local, metrics);
+        StatusCalls status = new StatusCalls(apiThread, allThreads, local, metrics);
         anyone("/v1/status", "getStatus", status::status);
         anyone("/v1/health", "checkAlive", call -> HttpAnswer.text("alive\n").now());
         anyone("/v1/ready", "checkReady", status::ready);

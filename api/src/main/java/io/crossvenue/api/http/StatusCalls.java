@@ -12,17 +12,22 @@ import io.crossvenue.router.front.Front;
 import io.vertx.core.buffer.Buffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** What load balancers and monitors may ask without a key. None of it tells of an order or a trader. */
 final class StatusCalls {
+    private static final long BUSY_THREAD_MILLIS = 50;
+
     private final ApiThread apiThread;
+    private final List<ApiThread> allThreads;
     private final LocalRouter local;
     private final Metrics metrics;
     private @Nullable CompletableFuture<HttpAnswer> scrape;
 
-    StatusCalls(ApiThread apiThread, LocalRouter local, Metrics metrics) {
+    StatusCalls(ApiThread apiThread, List<ApiThread> allThreads, LocalRouter local, Metrics metrics) {
         this.apiThread = apiThread;
+        this.allThreads = allThreads;
         this.local = local;
         this.metrics = metrics;
     }
@@ -46,10 +51,23 @@ final class StatusCalls {
     }
 
     CompletableFuture<HttpAnswer> ready(HttpCall call) {
-        return replicas().thenApply(replicas -> {
-            String why = apiThread.front().ready() ? whyNotReady(replicas) : "a shard has no leader in reach";
-            return why.isEmpty() ? HttpAnswer.text("ready\n") : new Problem(503, why).answer();
-        });
+        return replicas().thenCombineAsync(allServe(allThreads), this::readiness, apiThread.loop());
+    }
+
+    private HttpAnswer readiness(List<Front.ReplicaView> replicas, boolean allServe) {
+        String why = allServe && apiThread.front().ready() ? whyNotReady(replicas) : "a shard has no leader in reach";
+        return why.isEmpty() ? HttpAnswer.text("ready\n") : new Problem(503, why).answer();
+    }
+
+    /**
+     * Each thread links to the leaders for itself, and the caller's next connection can land on any. A thread that is slow
+     * to say is only busy: calling that unready would move traders, and add their handshakes to the load.
+     */
+    static CompletableFuture<Boolean> allServe(List<ApiThread> threads) {
+        return threads.stream()
+                .map(thread -> CompletableFuture.supplyAsync(thread.front()::ready, thread.loop())
+                        .completeOnTimeout(true, BUSY_THREAD_MILLIS, TimeUnit.MILLISECONDS))
+                .reduce(CompletableFuture.completedFuture(true), (a, b) -> a.thenCombine(b, Boolean::logicalAnd));
     }
 
     /** Scrapes that overlap share one answer, so that callers without a key cannot pile up work. */
