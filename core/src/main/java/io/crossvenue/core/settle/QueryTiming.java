@@ -7,9 +7,6 @@ public interface QueryTiming {
     /** In place of the time to spare, for a child that nobody is waiting for. */
     long NO_HURRY = Long.MAX_VALUE;
 
-    /** An order that will miss its goal by this much gains too little from a query that is probably needless. */
-    long HOPELESS_NS = 8 * Time.MILLIS;
-
     /** Why a query may need repeating soon. */
     enum Haste {
         /** No trader is waiting for an immediate order to end. */
@@ -22,16 +19,16 @@ public interface QueryTiming {
 
     /**
      * From sending a child, or its cancel, until the first query: as late as still brings the answer in time. A reply that
-     * is plainly overdue is asked for sooner, since the order may need the time for another round.
+     * is plainly overdue is asked for sooner, since the order may need the time for another round. An order that has missed
+     * the goal already gains too little from a query that is probably needless.
      */
     default long firstAskNs(VenueTiming venue, long spareNs) {
-        long median = venue.roundTripNs(0.5);
         long usual = venue.usualRoundTripNs();
-        long soonest = Math.max(2 * Time.MILLIS, venue.statusLagNs() + median * 3 / 10);
+        long soonest = Math.max(2 * Time.MILLIS, venue.statusLagNs() + venue.roundTripNs(0.5) * 3 / 10);
         if (spareNs == NO_HURRY) {
             return Math.max(soonest, 2 * usual);
         }
-        return Math.max(soonest, spareNs < median - HOPELESS_NS ? usual : Math.min(usual * 5 / 4, spareNs - usual));
+        return Math.max(soonest, spareNs < 0 ? usual : Math.min(usual * 5 / 4, spareNs - usual));
     }
 
     /** From one query until the next, whether or not it has been answered. */

@@ -23,8 +23,8 @@ class QueryTimingTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"200, 25", "38, 18", "25, 11", "12, 11", "11, 20"})
-    void theFirstQueryLeavesInTimeForTheGoalUnlessThatIsOutOfReach(long spareMillis, long askMillis) {
+    @CsvSource({"200, 25", "38, 18", "25, 11", "0, 11", "-1, 20"})
+    void theFirstQueryLeavesInTimeForTheGoalUnlessThatHasPassed(long spareMillis, long askMillis) {
         assertThat(timing.firstAskNs(venue, spareMillis * MILLIS)).isEqualTo(askMillis * MILLIS);
     }
 
