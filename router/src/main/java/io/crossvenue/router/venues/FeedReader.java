@@ -31,6 +31,10 @@ public final class FeedReader {
     private static final int DROPPED_TOLERATED = 1_000;
     private static final long REDIAL_NS = 50 * Time.MILLIS;
     private static final long FOLLOWER_READS_EVERY_NS = 10 * Time.MILLIS;
+
+    /** A turn reads only so much of a socket. After this many changes and batches more may be waiting, so it reads on. */
+    private static final int MAY_BE_BEHIND = 1_000;
+
     private static final Logger LOG = LoggerFactory.getLogger(FeedReader.class);
 
     private final Host host;
@@ -104,6 +108,7 @@ public final class FeedReader {
         private boolean open;
         private boolean ended;
         private boolean resting;
+        private long heardSinceRest;
 
         @Override
         public void opened() {
@@ -117,6 +122,7 @@ public final class FeedReader {
         @Override
         public void reset(int key, FeedSession.SymbolState state) {
             if (open) {
+                heardSinceRest++;
                 feed.reset(
                         key,
                         switch (state) {
@@ -130,6 +136,7 @@ public final class FeedReader {
         @Override
         public void level(int key, boolean bid, int price, long size) {
             if (open) {
+                heardSinceRest++;
                 feed.level(key, bid, price, size);
             }
         }
@@ -153,16 +160,19 @@ public final class FeedReader {
         public void caughtUp(long venueMicros) {
             if (open) {
                 checksLeft = SILENT_CHECKS;
+                heardSinceRest++;
                 feed.caughtUp(venueMicros);
                 if (!leading && !resting) {
                     resting = true;
-                    loop.execute(this::rest); // Not at once, so that the socket is first read to its end.
+                    loop.execute(this::rest); // Once the rest of this read has been heard.
                 }
             }
         }
 
         /** All of a loop's feeds wake together. */
         private void rest() {
+            resting &= heardSinceRest < MAY_BE_BEHIND;
+            heardSinceRest = 0;
             if (open && resting) {
                 session.pause(true);
                 loop.schedule(

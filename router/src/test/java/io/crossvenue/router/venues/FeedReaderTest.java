@@ -121,6 +121,21 @@ class FeedReaderTest {
     }
 
     @Test
+    void aFollowerThatMayBeBehindReadsOnUntilItHasCaughtUp() {
+        for (int size = 1; size <= 4_000; size++) {
+            newest.level(keys.get("OTHER"), true, 5_000, size);
+        }
+        newest.caughtUp(2);
+        world.runFor(Duration.ofNanos(1));
+        assertThat(paused).isFalse();
+
+        newest.caughtUp(3);
+        world.runFor(Duration.ofNanos(1));
+
+        assertThat(paused).isTrue();
+    }
+
+    @Test
     void aNewLeaderReadsAtOnceAndFromThenOn() {
         world.runFor(Duration.ofNanos(1));
         assertThat(paused).isTrue();

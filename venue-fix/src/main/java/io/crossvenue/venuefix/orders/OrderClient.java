@@ -73,6 +73,7 @@ public final class OrderClient {
         @Override
         public void opened() {
             Dialect.sendLogon(fix, senderCompId, targetCompId);
+            fix.flush(); // A new leader's turns are long, and the answer can travel during this one.
         }
 
         @Override
