@@ -63,7 +63,8 @@ Simulated `desk-peak` with one router and no burst, 60 s, seeds 1 to 4. Single s
 We guessed that the quick repeat was waste. It is not: answers are late as often as acknowledgements, and on a `deadline` venue the first query can
 come too early. The last row is in use. It is paid for by not asking about resting children that a list has just shown. On two seeds that had not been used for
 tuning, the gain was smaller: 50.8 to 50.2 ms, and 0.292 to 0.289 queries, with 90.0% and 90.2% filled. "Hopeless" at first depended on the venue's round trip. A lower goal then meant fewer queries on slow venues, so `QueryPace` could have
-stuck at its floor. It now means that the order is older than the goal. What remains is mostly a second round on a slow venue, which no query shortens.
+stuck at its floor. It now means that the order is older than the goal. So changed, over two tuning seeds and those two, p99 is 50.1 ms against 51.2, with 0.287
+queries a child against 0.291, 90.5% filled against 90.4%, and a surplus of 2.43 cents against 2.42. What remains is mostly a second round on a slow venue, which no query shortens.
 
 ## How long a deadline window
 
