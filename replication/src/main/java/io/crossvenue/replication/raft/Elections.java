@@ -37,6 +37,9 @@ final class Elections {
     /** Each gets one chance in a term, since a replica that reaches this one need not reach a majority. */
     private final Set<Integer> gaveWayTo = new HashSet<>();
 
+    /** Once a beat for each. Replicas that were told different orders each think themselves first, and would never stop. */
+    private final Set<Integer> askedAgainFor = new HashSet<>();
+
     private Loop.Timer turn = () -> {};
     private int knownLeader = -1;
     private int knownTerm;
@@ -169,7 +172,9 @@ final class Elections {
         }
         boolean tied = request.last().equals(node.last()) && request.term() == node.term() + 1;
         if (tied && node.isCanvassing() && !isStalled() && turnOf(group.self()) < turnOf(from)) {
-            node.canvass(); // Asks again, now that the other is ready to listen.
+            if (askedAgainFor.add(from)) {
+                node.canvass(); // Asks again, now that the other is ready to listen.
+            }
             return false;
         }
         if (gaveWayTo.add(from)) {
@@ -223,6 +228,7 @@ final class Elections {
     /** A preVote costs nothing, so it is repeated every beat. */
     private void stand() {
         awaitsTurn = false;
+        askedAgainFor.clear();
         standIn(group.beatNs());
         if (!links.reachesMajority() && node.isCanvassing()) {
             canvasses = 0;
