@@ -1,0 +1,33 @@
+# Batching that follows the load
+
+## The problem
+A leader made an entry as soon as anything waited for one, and every thread woke for every packet. Each entry costs three syncs, six
+messages and their wake-ups, whatever it holds. In a prototype at 6,000 orders a second, taking out a fixed gap between entries and fixed naps
+between turns (with its single API thread) raised the routers' CPU by 28%. But they added 2 to 4 ms to the median, which a quiet desk must not pay.
+
+## Options
+1. **None.**
+2. **Fixed:** entries at least 2 ms apart, and turns 0.4 ms.
+3. **Following the load:** both are 0 up to 1,200 orders a second on a router, and grow in proportion to those figures at 6,000.
+
+What the waits cost by themselves shows in the simulator, where work takes no time (`order-path.yaml`, one shard, seed 9101). The figures are
+p50 to a venue, and p50 and p99 to done, in ms:
+
+| Orders a second | None | Fixed | Following the load |
+|--:|--:|--:|--:|
+| 667 | 0.53; 1.09, 1.38 | 1.97; 4.20, 5.73 | 0.53; 1.09, 1.38 |
+| 3,000 | 0.58; 1.18, 1.45 | 2.16; 4.47, 5.82 | 1.10; 2.02, 2.74 |
+
+REAL
+
+## Why the third
+At the desk's peak it is the same as none, to the digit, and under load it is the fixed one.
+
+- **The signal is the rate of orders,** smoothed over about a quarter of a second. A thread's CPU would adapt to the machine, but batching lowers it,
+  so the two would chase each other, and the simulator could not play it. Wake-ups would not do either: a quiet desk has 200,000 book updates a second.
+- **It is one figure for a router,** since its shards and fronts share its cores. Followers count the same entries, so they nap too.
+- **A nap is a task at the end of a turn that had work.** The prototype had a select strategy for epoll, which Vert.x's loops would not take. An idle
+  loop blocks as before.
+- **A cancel ignores the gap,** whether a trader, the kill switch or the leader wants it. It does wait out a nap at each thread that it passes.
+
+Campaigns draw the rates, the gap (up to 5 ms) and the nap (up to 1 ms) from the seed.
