@@ -1,5 +1,6 @@
 package io.crossvenue.platform.real;
 
+import java.util.concurrent.SynchronousQueue;
 import io.crossvenue.platform.Disk;
 import io.crossvenue.platform.Host;
 import io.crossvenue.platform.Loop;
@@ -24,7 +25,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -43,11 +43,14 @@ public final class RealHost implements Host, AutoCloseable {
     /** Netty's default lets queued tasks keep a loop from its sockets for a whole second. */
     private static final long TASKS_BETWEEN_READS_MS = 1;
 
+    /** A new leader dials every venue at once, and would wait for a thread to start for each. */
+    private static final int RESOLVERS_KEPT = 8;
+
     private static final long CLOSE_TIMEOUT_S = 10;
 
     private final List<EventLoop> loops = new CopyOnWriteArrayList<>();
     private final List<ExecutorService> workers = new CopyOnWriteArrayList<>();
-    private final ExecutorService resolver = Executors.newCachedThreadPool(new DefaultThreadFactory("resolver", true));
+    private final ExecutorService resolver = new ThreadPoolExecutor(RESOLVERS_KEPT, Integer.MAX_VALUE, 1, TimeUnit.MINUTES, new SynchronousQueue<>(), new DefaultThreadFactory("resolver", true));
     private final Map<Enum<?>, LongAdder> counts = new ConcurrentHashMap<>();
     private final Disk disk = new FileDisk();
     private volatile long skewMicros;
