@@ -18,7 +18,20 @@ p50 to a venue, and p50 and p99 to done, in ms:
 | 667 | 0.53; 1.09, 1.38 | 1.97; 4.20, 5.73 | 0.53; 1.09, 1.38 |
 | 3,000 | 0.58; 1.18, 1.45 | 2.16; 4.47, 5.82 | 1.10; 2.02, 2.74 |
 
-REAL
+On real processes, everything shared one quiet machine of 8 cores (`order-path.yaml`, both skews 0.5, a ramp, 15 timed seconds). Each cell is
+**one run:** p50 to a venue, and p50 and p99 to done, in ms; then the three routers' CPU in µs a parent. Every audit was clean, and nothing was refused.
+
+| Orders a second | None | Fixed | Following the load |
+|--:|--:|--:|--:|
+| 667 | Not run: it is the last column | 3.5; 6.8, 14.2; 3,285 | 1.9; 3.9, 10.2; 3,821 |
+| 3,000 | 3.1; 6.9, 27.2; 1,257 | 4.2; 9.4, 20.4; 1,060 | 2.6; 5.8, 19.5; 1,165 |
+| 8,000, two shards | 39; 70, 316; 628 | Not run: it is the last column | 7.8; 16.9, 71.5; 565 |
+
+At 8,000 the machine was nearly full, so "none" batched by queueing, and the figures swing. Two variants there were no better: the gap without naps
+gave 15; 32, 184; 609, and a 3 ms gap with 1 ms naps 15; 33, 147; 586. **20,000 a second was not measured:** it did not fit on these cores.
+
+In a profile at 8,000, the shards' threads spent about a fifth of their time on sockets, naps and waking workers, which is 45 to 50 µs a parent, and the
+log's threads took 44 µs more. Both follow the number of entries, not of orders.
 
 ## Why the third
 At the desk's peak it is the same as none, to the digit, and under load it is the fixed one.

@@ -1,6 +1,5 @@
 package io.crossvenue.platform.real;
 
-import java.util.concurrent.SynchronousQueue;
 import io.crossvenue.platform.Disk;
 import io.crossvenue.platform.Host;
 import io.crossvenue.platform.Loop;
@@ -26,6 +25,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
@@ -50,7 +50,13 @@ public final class RealHost implements Host, AutoCloseable {
 
     private final List<EventLoop> loops = new CopyOnWriteArrayList<>();
     private final List<ExecutorService> workers = new CopyOnWriteArrayList<>();
-    private final ExecutorService resolver = new ThreadPoolExecutor(RESOLVERS_KEPT, Integer.MAX_VALUE, 1, TimeUnit.MINUTES, new SynchronousQueue<>(), new DefaultThreadFactory("resolver", true));
+    private final ExecutorService resolver = new ThreadPoolExecutor(
+            RESOLVERS_KEPT,
+            Integer.MAX_VALUE,
+            1,
+            TimeUnit.MINUTES,
+            new SynchronousQueue<>(),
+            new DefaultThreadFactory("resolver", true));
     private final Map<Enum<?>, LongAdder> counts = new ConcurrentHashMap<>();
     private final Disk disk = new FileDisk();
     private volatile long skewMicros;
