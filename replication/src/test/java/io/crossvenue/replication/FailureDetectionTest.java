@@ -53,6 +53,24 @@ class FailureDetectionTest {
     }
 
     @Test
+    void aWarmFollowerThatIsSyncingTheLastEntryKeepsItsTurn() {
+        Cluster cluster = Cluster.running(3).settled();
+        int warm = cluster.follower(2);
+        int cold = cluster.follower(1);
+        cluster.host(cold).kill();
+        cluster.start(cold);
+        cluster.awaitReady().world.runFor(Duration.ofMillis(500));
+        cluster.machine(warm).disk().setSyncDelay(Delay.micros(8_000, 8_000));
+        cluster.ledger(cluster.leader()).propose(10);
+        cluster.world.runFor(Duration.ofMillis(2));
+
+        cluster.host(cluster.leader()).kill();
+
+        assertThat(isElectedWithin(cluster, 50)).isTrue();
+        assertThat(cluster.leader()).isEqualTo(warm);
+    }
+
+    @Test
     void aLeaderWhoseShardIsStuckIsReplacedThoughItsProcessRuns() {
         Cluster cluster = Cluster.running(3).settled();
         cluster.stallShard(cluster.leader(), Duration.ofSeconds(10));

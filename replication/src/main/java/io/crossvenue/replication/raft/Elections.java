@@ -20,6 +20,7 @@ import org.slf4j.LoggerFactory;
 final class Elections {
     private static final Logger LOG = LoggerFactory.getLogger(Elections.class);
     private static final int TURNS_IN_TIMEOUT = 10;
+    private static final int LOOKS_IN_TURN = 20;
     private static final int DOUBLINGS_MAX = 5;
 
     private final ReplicaGroup group;
@@ -227,6 +228,11 @@ final class Elections {
 
     /** A preVote costs nothing, so it is repeated every beat. */
     private void stand() {
+        if (awaitsTurn && !log.isDurable()) {
+            // The old leader's last entries are being synced. A whole beat's wait would give the turn away.
+            standIn(turnNs() / LOOKS_IN_TURN);
+            return;
+        }
         awaitsTurn = false;
         askedAgainFor.clear();
         standIn(group.beatNs());
