@@ -127,11 +127,15 @@ public final class OrderTable {
                 .map(order -> new PackedOrder(unpack(order), order.bytes));
     }
 
-    /** The version through which finished orders are all at most this one, and were not changed near this time; or 0. */
-    public long evictableThrough(long versionMax, long nowMicros, long keptMicros) {
+    /**
+     * The version through which finished orders are all at most this one, were not changed near this time, and are no more
+     * than {@code ordersMax}; or 0.
+     */
+    public long evictableThrough(long versionMax, long nowMicros, long keptMicros, int ordersMax) {
         long through = 0;
+        int orders = 0;
         for (EndedOrder order : finished) {
-            if (order.version > versionMax || Math.abs(nowMicros - order.updatedAtMicros) < keptMicros) {
+            if (++orders > ordersMax || order.version > versionMax || Math.abs(nowMicros - order.updatedAtMicros) < keptMicros) {
                 break;
             }
             through = order.version;

@@ -219,6 +219,28 @@ class FinishedOrdersTest {
     }
 
     @Test
+    void aCrowdLeavesMemoryInSlicesThatFollowEachOtherClosely() {
+        routers = Routers.trading(1);
+        routers.nodes.forEach(node -> node.archiveStalled = true);
+        IntStream.range(0, 3_000).forEach(n -> traded.add(routers.trade("o" + n, 1)));
+        routers.nodes.forEach(Routers.Node::releaseArchive);
+
+        for (int tries = 0; inMemory(traded.get(0)); tries++) {
+            assertThat(tries).isLessThan(2_000);
+            routers.runFor(1);
+        }
+        assertThat(inMemory(traded.get(2_999))).isTrue();
+        routers.runFor(100);
+        assertThat(inMemory(traded.get(2_999))).isFalse();
+    }
+
+    private boolean inMemory(Order order) {
+        long before = routers.count(RouterEvent.REPEAT_FOUND_IN_MEMORY);
+        routers.ask(front -> front.submit(order.key(), order.terms()));
+        return routers.count(RouterEvent.REPEAT_FOUND_IN_MEMORY) > before;
+    }
+
+    @Test
     void ordersThatOnlyASnapshotHoldsReachTheArchiveAfterARestart() {
         routers = Routers.trading(1);
         routers.nodes.forEach(node -> node.archiveStalled = true);

@@ -3,12 +3,20 @@ package io.crossvenue.router.shard.leader;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.ledger.Ledger;
+import io.crossvenue.core.ledger.OrderTable;
 import io.crossvenue.router.RouterSettings;
 import io.crossvenue.router.archive.Archive;
 
 /** What a leader proposes of its own accord: fresh numbers, and evicting archived orders. */
 public final class Housekeeping {
     private static final long EVICT_EVERY_MILLIS = 250;
+    /** Evicting holds up every replica's thread, so a crowd leaves in slices. */
+    private static final int SLICE = 500;
+
+    private static final long SLICE_EVERY_MILLIS = 10;
+    /** More finished orders than this stay for a quarter of the time, because each lengthens the collector's pauses. */
+    private static final int CROWD = 2_000;
+
     /** No thread can plan, log and apply a change in this time, so versions never catch up with the cluster's age. */
     private static final long MICROS_PER_NUMBER = 1;
 
@@ -26,7 +34,7 @@ public final class Housekeeping {
 
     public void start() {
         skipForgotten();
-        evictLater();
+        evictIn(EVICT_EVERY_MILLIS);
     }
 
     /**
@@ -41,17 +49,20 @@ public final class Housekeeping {
         }
     }
 
-    private void evictLater() {
-        term.after(Math.min(EVICT_EVERY_MILLIS, 1 + settings.keepInMemoryMillis()) * Time.MILLIS, this::evict);
+    private void evictIn(long millis) {
+        term.after(Math.min(millis, 1 + settings.keepInMemoryMillis()) * Time.MILLIS, this::evict);
     }
 
     private void evict() {
         long stored = Math.min(archive.safeThrough(), archive.storedThrough());
-        long through =
-                committed.orders().evictableThrough(stored, term.wallMicros(), settings.keepInMemoryMillis() * 1_000);
+        // What is stored is committed. Counting in the leader's ledger means that no slice waits for the last one's commit.
+        OrderTable orders = term.leader.ahead().orders();
+        int held = orders.finishedCount();
+        long keptMicros = settings.keepInMemoryMillis() * 1_000 / (held > CROWD ? 4 : 1);
+        long through = orders.evictableThrough(stored, term.wallMicros(), keptMicros, SLICE);
         if (through > term.leader.ahead().evictedThrough()) {
             term.leader.propose(new Command.Evict(through));
         }
-        evictLater();
+        evictIn(held > CROWD || held - orders.finishedCount() == SLICE ? SLICE_EVERY_MILLIS : EVICT_EVERY_MILLIS);
     }
 }
