@@ -135,7 +135,9 @@ public final class OrderTable {
         long through = 0;
         int orders = 0;
         for (EndedOrder order : finished) {
-            if (++orders > ordersMax || order.version > versionMax || Math.abs(nowMicros - order.updatedAtMicros) < keptMicros) {
+            if (++orders > ordersMax
+                    || order.version > versionMax
+                    || Math.abs(nowMicros - order.updatedAtMicros) < keptMicros) {
                 break;
             }
             through = order.version;

@@ -39,8 +39,11 @@ final class RocksTuning implements AutoCloseable {
     private final List<RocksObject> owned = new ArrayList<>();
     private final Cache cache = own(new LRUCache(32 * MIB));
 
-    /** Opening writes out all that it has replayed, and the router waits for that, so it starts with no real limit. */
-    private final RateLimiter rateLimiter = own(new RateLimiter(4_096 * MIB, 10_000));
+    /**
+     * Opening writes out all that it has replayed, and the router waits for that, so it starts with no real limit. What
+     * is left of one period's bytes at that rate stays as credit, so the period is short.
+     */
+    private final RateLimiter rateLimiter = own(new RateLimiter(2_048 * MIB, 2_000));
 
     DBOptions database() {
         // Safety: by default RocksDB replays a log whose predecessor is missing or has lost its tail. The first setting
