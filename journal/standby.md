@@ -33,3 +33,15 @@ election. So nothing waits for a standby to be ready, and a cold start runs the 
 - Listing the open orders for a new standby took 3 to 5 ms, in the very turn in which a leader hands over. It now walks them by number, later.
 
 `StandbyTest` has a case for each of the first three. Every takeover in the simulator goes through a standby.
+
+## Handing over
+`handover.yaml` stops the leader three times with SIGTERM. It ran with everything on one quiet machine of 8 cores, 60 s of warm-up and 40,000 book
+updates a second; about 23,000 of its orders still rested. Nothing was refused, and the longest gaps were 56 ms without an acknowledgement and
+66 ms without a child. That is one run, and it misses the target of 50 ms.
+
+The successor led 5 to 9 ms after the old leader began to stop, and had its first logon 33 to 52 ms later. In a slower takeover with marks in the code,
+copying the ledger took 11 ms, watching 3,000 contracts' books 7 ms, starting threads to look up the venues 3 ms, and the first turn of the loop 26 ms.
+The second and third have since been taken off that path. The turns stayed at 15 to 50 ms for over half a second, probably while code was compiled.
+
+A stopping router now keeps its traders for 250 ms after its successor leads, so that their reconnecting does not fall into the takeover. That was on in
+these runs, and was not measured alone.
