@@ -16,6 +16,7 @@ public final class LabCommands implements ExtraCommands {
                 SimCommand.class,
                 BenchCommand.class,
                 CallsCommand.class,
+                BystanderCommand.class,
                 AuditCommand.class,
                 VenueCommand.class,
                 LoadCommand.class);

@@ -102,6 +102,7 @@ final class Figures {
                 toAck.times(),
                 whole.timeToVenue(),
                 toCancel.times(),
+                run.toRefusal.times(),
                 run.timeToRead(),
                 whole.fillShare(),
                 whole.orderFillShare(),

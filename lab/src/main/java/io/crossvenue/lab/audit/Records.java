@@ -53,6 +53,7 @@ final class Records {
                 case "report" -> byOrder.add(report(fields));
                 case "end" -> run.tradersLeft(fields.whole("t", 0));
                 case "read" -> run.read(fields);
+                case "unavailable" -> run.unavailable(fields);
                 case "retry" -> run.retries++;
                 case "denied" ->
                     violations.add("order-denied", fields.text("orderId") + ": " + fields.textOrEmpty("reason"));

@@ -20,6 +20,7 @@ public record Report(
         @Nullable Times timeToAck,
         @Nullable Times timeToVenue,
         @Nullable Times timeToCancel,
+        @Nullable Times timeToRefusal,
         Map<String, Times> timeToRead,
         @Nullable Double fillShare,
         @Nullable Double orderFillShare,

@@ -12,6 +12,7 @@ import java.util.TreeMap;
 final class RunFacts {
     long retries;
     long readsFailed;
+    final Samples toRefusal = new Samples();
 
     private final Map<Kind, Long> lines = new EnumMap<>(Kind.class);
     private final Set<String> burstContracts = new HashSet<>();
@@ -39,6 +40,13 @@ final class RunFacts {
             readsFailed++;
         } else if (asked >= timedFrom) {
             reads.computeIfAbsent(fields.text("what"), first -> new Samples()).add(fields.whole("t", 0) - asked);
+        }
+    }
+
+    void unavailable(LineFields fields) {
+        long asked = fields.whole("asked", 0);
+        if (asked >= timedFrom) {
+            toRefusal.add(fields.whole("t", 0) - asked);
         }
     }
 

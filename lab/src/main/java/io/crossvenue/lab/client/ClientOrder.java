@@ -257,6 +257,7 @@ final class ClientOrder {
         /** Before it counts as a refusal, it is tried as many times as there are routers. */
         @Override
         public void unavailable(String reason) {
+            floor.record().unavailable(floor.now(), askedMicros);
             if (givenUp || (inDoubt == 1 && submits - unsent >= floor.routers())) {
                 refused(reason);
             } else {

@@ -111,6 +111,11 @@ public final class ClientRecord {
                 .end();
     }
 
+    /** One attempt at a submit has had a 503, or the like over FIX. */
+    void unavailable(long t, long askedMicros) {
+        begin(t, "unavailable").value("asked", askedMicros).end();
+    }
+
     /** The traders hear nothing from now on. */
     void left(long t) {
         begin(t, "end").end();

@@ -48,7 +48,7 @@ public final class JsonCalls {
         return await(start(method, url, key, body));
     }
 
-    CompletableFuture<JsonNode> start(String method, String url, @Nullable String key, @Nullable Object body) {
+    public CompletableFuture<JsonNode> start(String method, String url, @Nullable String key, @Nullable Object body) {
         HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(url)).timeout(PATIENCE);
         if (key != null) {
             request.header("Authorization", "Bearer " + key);

@@ -9,6 +9,7 @@ import io.crossvenue.replication.Options;
 import io.crossvenue.router.AnswerOptions;
 import io.crossvenue.router.ArchiveOptions;
 import io.crossvenue.router.Batching;
+import io.crossvenue.router.QueueLimits;
 import io.crossvenue.venue.config.Fault;
 import io.crossvenue.venue.config.Faults;
 import io.crossvenue.virtual.Conditions;
@@ -85,7 +86,8 @@ public final class SetupGenerator {
                     + ", orders: 150, withinMs: 20, side: buy}]");
         }
         base.venueNames().forEach(this::drawTerms);
-        AnswerOptions answers = new AnswerOptions(pick(1, 20, 200), pick(0, 0, 1_000), pick(0, 2, 32));
+        QueueLimits queue = burst ? new QueueLimits(10, 90, 90, 1_000) : QueueLimits.DEFAULT;
+        AnswerOptions answers = new AnswerOptions(pick(1, 20, 200), pick(0, 0, 1_000), pick(0, 2, 32), queue);
         // A campaign has tens of orders a second, so the rates that count as busy are scaled down to those.
         int quietPerSec = pick(0, 0, 10, Batching.DEFAULT.quietPerSec());
         Batching batching = new Batching(

@@ -72,6 +72,7 @@ class FiguresTest {
     void aRefusedOrderLastsUntilTheRunsEndAndOpensAGap() {
         oneGoodOrder()
                 .submit(100, "b", 100)
+                .client(101, "unavailable", "'asked':100250")
                 .client(101, "refused", "'key':'b'")
                 .order(900, "L", 1)
                 .report(1000, "L", "cancelled", 0)
@@ -80,6 +81,7 @@ class FiguresTest {
         Report report = Audit.of(folder);
 
         assertThat(report.refused()).isEqualTo(1);
+        assertThat(report.timeToRefusal().max()).isEqualTo(0.75);
         assertThat(report.timeToDone().max()).isEqualTo(900);
         assertThat(report.longestAckGapMs()).isEqualTo(801);
     }

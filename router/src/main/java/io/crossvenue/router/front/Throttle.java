@@ -9,6 +9,9 @@ import io.crossvenue.core.Time;
 final class Throttle {
     static final long CALM_NS = 1_000 * Time.MILLIS;
 
+    /** A desk at its peak has fewer on one front, even with a slow leader, so a flood's window does not outlive it. */
+    static final int WINDOW_MIN = 32;
+
     /** So the window settles where the leader sheds about one order in ten. */
     private static final double GROWTH = 0.1;
 
@@ -29,7 +32,7 @@ final class Throttle {
 
     /** {@code unanswered} no longer counts the order that was shed. */
     void shed(int unanswered, long nowNs) {
-        window = Math.max(1, calm(nowNs) ? unanswered : Math.min(window - 1, unanswered));
+        window = Math.max(WINDOW_MIN, calm(nowNs) ? unanswered : Math.min(window - 1, unanswered));
         refusedAtNs = nowNs;
     }
 

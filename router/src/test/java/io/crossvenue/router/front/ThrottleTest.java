@@ -15,30 +15,30 @@ class ThrottleTest {
 
     @Test
     void theWindowNarrowsAsTheLeaderShedsAndWidensAsItTakes() {
-        throttle.shed(10, 0);
-        throttle.shed(10, 0);
-        assertThat(throttle.admits(8, 0)).isTrue();
-        assertThat(throttle.admits(9, 0)).isFalse();
+        throttle.shed(100, 0);
+        throttle.shed(100, 0);
+        assertThat(throttle.admits(98, 0)).isTrue();
+        assertThat(throttle.admits(99, 0)).isFalse();
 
         IntStream.range(0, 15).forEach(each -> throttle.taken());
 
-        assertThat(throttle.admits(10, 0)).isTrue();
-        assertThat(throttle.admits(11, 0)).isFalse();
+        assertThat(throttle.admits(100, 0)).isTrue();
+        assertThat(throttle.admits(101, 0)).isFalse();
     }
 
     @Test
-    void oneOrderAlwaysGetsThrough() {
+    void aDesksUsualOrdersAlwaysGetThrough() {
         IntStream.range(0, 100).forEach(each -> throttle.shed(0, 0));
 
-        assertThat(throttle.admits(0, 0)).isTrue();
+        assertThat(throttle.admits(Throttle.WINDOW_MIN - 1, 0)).isTrue();
     }
 
     @Test
     void theLimitLastsAsLongAsTheFlood() {
         throttle.shed(1, 0);
 
-        assertThat(throttle.admits(5, Throttle.CALM_NS - 1)).isFalse();
-        assertThat(throttle.admits(5, 2 * Throttle.CALM_NS - 2)).isFalse();
-        assertThat(throttle.admits(5, 3 * Throttle.CALM_NS)).isTrue();
+        assertThat(throttle.admits(50, Throttle.CALM_NS - 1)).isFalse();
+        assertThat(throttle.admits(50, 2 * Throttle.CALM_NS - 2)).isFalse();
+        assertThat(throttle.admits(50, 3 * Throttle.CALM_NS)).isTrue();
     }
 }

@@ -1,6 +1,7 @@
 package io.crossvenue.router.shard.leader;
 
 import io.crossvenue.core.Time;
+import io.crossvenue.router.QueueLimits;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.Consumer;
@@ -9,60 +10,102 @@ import java.util.function.Consumer;
  * The queue in which new orders wait for a leader's thread. Only a slice of them is let in before the thread must see to
  * its sockets again, so Raft, cancels, venues' reports and feeds always come first, and new orders get the time left.
  *
- * <p>A burst may wait for a second. A queue that gets older or longer than that will not drain by itself, and then
- * orders are shed after a short wait until the flood has passed.
+ * <p>A flood is told from a stall by how many orders wait, not by how long: a cold or paused leader is slow, but its
+ * queue grows only at the desk's usual pace. An order that finds the queue full is shed at once, and the queue is then
+ * kept short until the flood has passed.
  */
 public final class OrderQueue<T> {
     static final int SLICE = 32;
-    static final int WAITING_MAX = 5_000;
-    static final long BURST_WAIT_NS = 1_000 * Time.MILLIS;
-    static final long FLOOD_WAIT_NS = 25 * Time.MILLIS;
+    static final int SLICE_MAX = 256;
 
-    /** A flood has passed once nothing has been shed for this long. */
-    static final long CALM_NS = 2_000 * Time.MILLIS;
+    /** A flood has passed once no order has found the queue full for this long. */
+    static final long CALM_NS = 1_000 * Time.MILLIS;
+
+    /** A leader is new for this long. */
+    static final long NEW_NS = 15_000 * Time.MILLIS;
+
+    /** As many may wait as were let in during the last period of this length. */
+    static final long PERIOD_NS = 500 * Time.MILLIS;
+
+    /** Cold code makes turns long. The next slice has an order for each such time of the turn. */
+    private static final long PACE_NS = 500_000;
+
+    /** Slower, for the cancels' sake, but above a desk's peak, or short slices would keep the queue full by themselves. */
+    private static final long FLOOD_PACE_NS = 1_000_000;
 
     private final Time time;
+    private final QueueLimits limits;
     private final Consumer<T> admit;
     private final Consumer<T> shed;
     private final Deque<Waiting<T>> waiting = new ArrayDeque<>();
+    private final long startNs;
     private int sliceLeft = SLICE;
-    private long shedAtNs;
+    private long floodUntilNs;
+    private long periodBeganNs;
+    private int admitted;
+    private int admittedLastPeriod;
 
     private record Waiting<T>(T order, long sinceNs) {}
 
-    public OrderQueue(Time time, Consumer<T> admit, Consumer<T> shed) {
+    public OrderQueue(Time time, QueueLimits limits, Consumer<T> admit, Consumer<T> shed) {
         this.time = time;
+        this.limits = limits;
         this.admit = admit;
         this.shed = shed;
-        shedAtNs = time.nowNs() - CALM_NS;
+        startNs = time.nowNs();
+        floodUntilNs = startNs;
+        periodBeganNs = startNs;
     }
 
     public void offer(T order) {
-        waiting.add(new Waiting<>(order, time.nowNs()));
-        drain();
+        long nowNs = time.nowNs();
+        if (nowNs - periodBeganNs >= PERIOD_NS) {
+            periodBeganNs = nowNs;
+            admittedLastPeriod = admitted;
+            admitted = 0;
+        }
+        if (waiting.size() >= room(nowNs)) {
+            floodUntilNs = nowNs + CALM_NS;
+            shed.accept(order);
+        } else {
+            waiting.add(new Waiting<>(order, nowNs));
+            drain();
+        }
+    }
+
+    private int room(long nowNs) {
+        if (flooded(nowNs)) {
+            return limits.inFlood();
+        }
+        return nowNs - startNs < NEW_NS ? limits.backlog() : Math.max(limits.burst(), admittedLastPeriod);
+    }
+
+    private boolean flooded(long nowNs) {
+        return nowNs - floodUntilNs < 0;
     }
 
     private void drain() {
         while (!waiting.isEmpty()) {
             long nowNs = time.nowNs();
-            long waitMaxNs = nowNs - shedAtNs < CALM_NS ? FLOOD_WAIT_NS : BURST_WAIT_NS;
-            if (waiting.size() > WAITING_MAX || nowNs - waiting.getFirst().sinceNs > waitMaxNs) {
-                shedAtNs = nowNs;
+            if (nowNs - waiting.getFirst().sinceNs > limits.waitMaxMillis() * Time.MILLIS) {
                 shed.accept(waiting.removeFirst().order);
             } else if (sliceLeft == 0) {
                 return;
             } else {
                 if (--sliceLeft == 0) {
                     // A timer, since a loop runs queued tasks until none is left before it reads a socket.
-                    time.after(0, this::nextSlice);
+                    time.after(0, () -> nextSlice(nowNs));
                 }
+                admitted++;
                 admit.accept(waiting.removeFirst().order);
             }
         }
     }
 
-    private void nextSlice() {
-        sliceLeft = SLICE;
+    private void nextSlice(long lastEndedNs) {
+        long nowNs = time.nowNs();
+        long paced = (nowNs - lastEndedNs) / (flooded(nowNs) ? FLOOD_PACE_NS : PACE_NS);
+        sliceLeft = (int) Math.max(SLICE, Math.min(SLICE_MAX, paced));
         drain();
     }
 }

@@ -67,7 +67,7 @@ final class LeaderService {
         desk = new DeskKeeper(context, term);
         history = new HistoryCheck(context, term, committed, lookup);
         new VenueHalts(context, term, committed, lookup, history::unknownChild).start();
-        queue = new OrderQueue<>(term, this::serve, this::shed);
+        queue = new OrderQueue<>(term, context.settings().answers().queue(), this::serve, this::shed);
         confirmations = new SharedConfirmations(term, term::whenConfirmed);
         // Only then are this term's versions above those of any history that was lost.
         term.whenCommitted(confirmations::start);

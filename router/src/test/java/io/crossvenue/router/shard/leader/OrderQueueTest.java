@@ -3,18 +3,22 @@ package io.crossvenue.router.shard.leader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.core.Time;
+import io.crossvenue.router.QueueLimits;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class OrderQueueTest implements Time {
+    private static final QueueLimits LIMITS = QueueLimits.DEFAULT;
+
+    private final List<Long> offeredAtNs = new ArrayList<>();
     private final List<Runnable> timers = new ArrayList<>();
     private final List<Integer> admitted = new ArrayList<>();
     private final List<Integer> shed = new ArrayList<>();
-    private final OrderQueue<Integer> queue = new OrderQueue<>(this, admitted::add, shed::add);
+    private final OrderQueue<Integer> queue = new OrderQueue<>(this, LIMITS, admitted::add, this::shed);
     private long nowNs;
-    private int offered;
+    private long longestToShedNs;
 
     @Test
     void anOrderGoesInAtOnceWhileThereIsTime() {
@@ -27,52 +31,114 @@ class OrderQueueTest implements Time {
 
     @Test
     void aBurstGoesInWholeAndInOrderWithTheSocketsReadBetweenSlices() {
+        settleIn();
         offer(1_000);
         assertThat(admitted).hasSize(OrderQueue.SLICE);
-        turn(20);
+        turn(10);
         assertThat(admitted).hasSize(2 * OrderQueue.SLICE);
 
-        IntStream.range(0, 40).forEach(each -> turn(20));
+        run(40, 20, 0);
 
         assertThat(admitted).hasSize(1_000).isSorted();
         assertThat(shed).isEmpty();
     }
 
     @Test
-    void aFloodIsShedQuicklyWhileTheThreadWorksAtItsFullPace() {
-        IntStream.range(0, 200).forEach(each -> {
-            offer(3 * OrderQueue.SLICE);
-            turn(10);
-        });
+    void aFloodIsShedAtOnceWhileTheThreadWorksAtItsFullPace() {
+        settleIn();
+        run(200, 10, 10 * OrderQueue.SLICE);
 
         assertThat(admitted).hasSize(201 * OrderQueue.SLICE);
-        assertThat(offered - admitted.size() - shed.size()).as("waiting").isLessThan(3 * 3 * OrderQueue.SLICE);
+        assertThat(waiting()).isBetween(1, LIMITS.inFlood());
+        assertThat(longestToShedNs).isZero();
+    }
+
+    @Test
+    void aFloodKeepsTheSlicesShort() {
+        offer(2 * LIMITS.backlog());
+        turn(30);
+
+        assertThat(admitted).hasSize(2 * OrderQueue.SLICE);
     }
 
     @Test
     void theQueueIsBoundedEvenIfNoTimePasses() {
-        offer(3 * OrderQueue.WAITING_MAX);
+        offer(3 * LIMITS.backlog());
 
-        assertThat(offered - admitted.size() - shed.size()).isEqualTo(OrderQueue.WAITING_MAX);
+        assertThat(waiting()).isEqualTo(LIMITS.backlog());
     }
 
     @Test
-    void onceAFloodHasPassedABurstMayWaitAgain() {
-        offer(1_000);
-        turn(1_001);
+    void aColdLeaderWithLongTurnsKeepsUpWithThePeak() {
+        run(100, 300, 200);
+
+        assertThat(shed).isEmpty();
+        assertThat(waiting()).isZero();
+    }
+
+    @Test
+    void aNewLeaderDrainsTheBacklogOfAnOutage() {
+        offer(5_000);
+        run(30, 100, 0);
+
+        assertThat(admitted).hasSize(5_000);
+    }
+
+    @Test
+    void aFastLeaderBearsAPauseAtItsOwnPace() {
+        settleIn();
+        run(1_100, 1, 20);
+        offer(8_000);
+
+        assertThat(shed).isEmpty();
+    }
+
+    @Test
+    void anOrderThatHasWaitedTooLongIsShed() {
+        offer(100);
+        turn(LIMITS.waitMaxMillis() + 1);
+
+        assertThat(shed).hasSize(100 - OrderQueue.SLICE);
+    }
+
+    @Test
+    void slowTurnsDoNotKeepAFloodAlive() {
+        settleIn();
+        run(100, 10, 10 * OrderQueue.SLICE);
+        run(10, 10, 0);
         int shedInFlood = shed.size();
-        turn(OrderQueue.CALM_NS / MILLIS);
 
+        run(100, 100, 67);
         offer(1_000);
-        IntStream.range(0, 40).forEach(each -> turn(20));
 
-        assertThat(shedInFlood).isEqualTo(1_000 - OrderQueue.SLICE);
-        assertThat(shed).hasSize(shedInFlood);
-        assertThat(admitted).hasSize(OrderQueue.SLICE + 1_000);
+        assertThat(shed).isNotEmpty().hasSize(shedInFlood);
+    }
+
+    private void settleIn() {
+        turn(OrderQueue.NEW_NS / MILLIS);
+    }
+
+    private void run(int turns, long millis, int ordersInEach) {
+        IntStream.range(0, turns).forEach(each -> {
+            offer(ordersInEach);
+            turn(millis);
+        });
+    }
+
+    private int waiting() {
+        return offeredAtNs.size() - admitted.size() - shed.size();
+    }
+
+    private void shed(int order) {
+        shed.add(order);
+        longestToShedNs = Math.max(longestToShedNs, nowNs - offeredAtNs.get(order));
     }
 
     private void offer(int orders) {
-        IntStream.range(0, orders).forEach(each -> queue.offer(offered++));
+        IntStream.range(0, orders).forEach(each -> {
+offeredAtNs.add(nowNs);
+queue.offer(offeredAtNs.size() - 1);
+});
     }
 
     /** One turn of the loop, which takes this long. */
