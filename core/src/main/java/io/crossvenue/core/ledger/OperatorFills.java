@@ -31,9 +31,12 @@ final class OperatorFills {
         this.trades = trades;
         draft = trades.draft();
         child = trades.child();
-        given = draft.fills.stream()
-                .filter(fill -> fill.childId().equals(child.id()) && trades.byHand(fill))
-                .toList();
+        // Without the first test, each page of a late answer would walk all of a large order's fills.
+        given = child.settledByHand()
+                ? draft.fills.stream()
+                        .filter(fill -> fill.childId().equals(child.id()) && trades.byHand(fill))
+                        .toList()
+                : List.of();
     }
 
     boolean isEmpty() {

@@ -70,7 +70,8 @@ public final class Bystander {
     private CompletableFuture<Long> submit(long dueNs) {
         String router = cluster.routers().get(sent % cluster.routers().size()).http();
         Map<String, Object> order = HttpDoor.order("by-" + sent++, Door.CONTRACT, "0.99", 1, "ioc");
-        return calls.start("POST", router + "/v1/orders", cluster.traders().get(0).key(), order)
+        return calls.start(
+                        "POST", router + "/v1/orders", cluster.traders().get(0).key(), order)
                 .handle((answer, failure) -> failure == null ? (Long) ((System.nanoTime() - dueNs) / 1_000) : null);
     }
 }

@@ -19,10 +19,13 @@ record HttpDoor(JsonCalls calls, String url, String key) implements Door {
     }
 
     String submit(String clientOrderId, String contract) {
-        return call("POST", "orders", order(clientOrderId, contract, LIMIT, 20, "gtc")).path("orderId").asText();
+        return call("POST", "orders", order(clientOrderId, contract, LIMIT, 20, "gtc"))
+                .path("orderId")
+                .asText();
     }
 
-    static Map<String, Object> order(String clientOrderId, String contract, String limit, int size, String timeInForce) {
+    static Map<String, Object> order(
+            String clientOrderId, String contract, String limit, int size, String timeInForce) {
         Map<String, Object> order = new HashMap<>(buy(contract, limit));
         order.putAll(Map.of("clientOrderId", clientOrderId, "size", size, "timeInForce", timeInForce));
         return order;

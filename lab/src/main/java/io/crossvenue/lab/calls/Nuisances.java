@@ -66,8 +66,8 @@ final class Nuisances {
     Supplier<String> deepenBooks() {
         List<?> asks = Collections.nCopies(FILLS / cluster.venues().size(), List.of("0.50", 1));
         cluster.venues()
-                .forEach(venue ->
-                        calls.call("PUT", venue.control() + "/book/" + SWEPT, null, Map.of("bids", List.of(), "asks", asks)));
+                .forEach(venue -> calls.call(
+                        "PUT", venue.control() + "/book/" + SWEPT, null, Map.of("bids", List.of(), "asks", asks)));
         idle();
         return () -> {
             Pace pace = new Pace(1);
@@ -77,7 +77,8 @@ final class Nuisances {
                 pace.awaitNext();
                 order = JsonCalls.await(call(SWEEPER, "GET", "orders/" + id, null));
             } while (pace.elapsedSec() < (order.path("filled").asInt() < FILLS ? SECONDS : SECONDS / 4));
-            return "%,d fills of one, read each second".formatted(order.path("filled").asInt());
+            return "%,d fills of one, read each second"
+                    .formatted(order.path("filled").asInt());
         };
     }
 
@@ -93,7 +94,9 @@ final class Nuisances {
         while (System.nanoTime() - startNs < SECONDS * 1_000_000_000L) {
             JsonNode page = JsonCalls.await(call(HOARDER, "GET", "orders?open=true&limit=1000" + cursor, null));
             listed += page.path("orders").size();
-            cursor = page.hasNonNull("nextCursor") ? "&cursor=" + page.path("nextCursor").asText() : "";
+            cursor = page.hasNonNull("nextCursor")
+                    ? "&cursor=" + page.path("nextCursor").asText()
+                    : "";
         }
         return "%,d orders a second".formatted(listed / SECONDS);
     }
@@ -115,7 +118,8 @@ final class Nuisances {
         return "%,d calls at %,.0f a second, %,d failed".formatted(count, count / pace.elapsedSec(), failed.get());
     }
 
-    private CompletableFuture<JsonNode> submit(int trader, String contract, String limit, int size, String timeInForce) {
+    private CompletableFuture<JsonNode> submit(
+            int trader, String contract, String limit, int size, String timeInForce) {
         return call(trader, "POST", "orders", HttpDoor.order("n-" + sent++, contract, limit, size, timeInForce));
     }
 

@@ -38,7 +38,7 @@ class TradingFloorTest implements Dialer {
                 .hasSize(3)
                 .startsWith(0)
                 .containsOnlyOnce(0);
-        assertThat(events()).containsExactly("submit", "retry", "retry", "ack", "report");
+        assertThat(events()).containsExactly("submit", "retry", "unavailable", "retry", "ack", "report");
     }
 
     @Test
@@ -61,7 +61,8 @@ class TradingFloorTest implements Dialer {
             step(() -> last().answer.unavailable("503"));
         }
 
-        assertThat(events()).containsExactly("submit", "retry", "retry", "refused");
+        assertThat(events())
+                .containsExactly("submit", "unavailable", "retry", "unavailable", "retry", "unavailable", "refused");
     }
 
     @Test

@@ -136,9 +136,9 @@ class OrderQueueTest implements Time {
 
     private void offer(int orders) {
         IntStream.range(0, orders).forEach(each -> {
-offeredAtNs.add(nowNs);
-queue.offer(offeredAtNs.size() - 1);
-});
+            offeredAtNs.add(nowNs);
+            queue.offer(offeredAtNs.size() - 1);
+        });
     }
 
     /** One turn of the loop, which takes this long. */
