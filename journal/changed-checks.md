@@ -23,6 +23,7 @@ The audit of a real run still compares such an order by size alone. The simulato
 | `FinishedOrdersTest` and `FillExportTest`, entering the history by time | Stricter on what is missed, under clocks that step. Looser on how much is read, which costs only time. |
 | `StandingStateTest`, queries after a logon | Was "at least one each, at once". Now exactly one for each child that the list leaves out. `AfterLogonTest` has the rest. |
 | `StandingStateTest`, expiries | Allows 5 ms for 3, and needs the venue's confirmations, as the pace now follows them. The venue's kill switch is still tested with none. |
+| `OrderQueueTest`, `ThrottleTest`, `QueryTimingTest` | Pin new rules with exact figures: a flood is told by the queue's length, and the throttle has a floor. A long turn may now admit more than one slice, so the burst's first turn is 10 ms for 20. A flood's wait for its refusal is now required to be 0. |
 | `SlicedTasksTest`, `LeaderDryRunTest` | Went with their mechanisms. `TimeBudgetTest` and `RehearsalTest` test what took their place. |
 
 ## As strict, or stricter
@@ -36,7 +37,8 @@ The audit of a real run still compares such an order by size alone. The simulato
 | 0.2.0 | 1.079 | 1.084 |
 | 0.3.0, before its last changes to planning | 1.074 | 1.071 |
 
-The gap of 0.013 is about one standard error of the difference, so these seeds neither show a loss nor rule one out.
+The gap of 0.013 is about one standard error of the difference, so 400 more seeds were played, after those changes.
+Splitting's mean surplus was 1.4815 cents under 0.2.0 and 1.4787 under 0.3.0, each with a standard error of 0.008. They show no loss.
 
 ## A test that depended on time
 `PullCommandTest` failed once, with a first child refused as `too-late` after 92 ms. A `deadline` venue's first child gets a window
