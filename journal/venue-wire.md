@@ -50,3 +50,6 @@ all its feeds together every 10 ms. A turn reads at most 64 KiB of a socket, so 
 no less, and add a hand-over.
 
 With 200,000 updates and 30 orders a second, a follower's shard thread went from 0.24 and 0.25 of a core to 0.15 and 0.15 (one run each).
+
+The leader could rest too. On `desk-peak` on one machine of 8 cores, reading every 3 ms took its thread only from 0.80 to 0.77 of a core. The p99
+was 64 ms both ways, and the share filled fell from 92.0% to 90.7% (one run each). So a leader reads each packet as it comes.
