@@ -27,6 +27,7 @@ public final class StandingTraffic {
     private final ReferencePrices prices;
     private double sinceStartMicros;
     private long count;
+    private long firstExpireAtMicros;
 
     public StandingTraffic(Scenario scenario, StandingOrders standing, String idPrefix) {
         this.scenario = scenario;
@@ -38,15 +39,25 @@ public final class StandingTraffic {
         prices = new ReferencePrices(scenario);
     }
 
-    /** The next order, at the latest prices. Call it once for each slot before the first replacement. */
+    /** A slot's first order. Call it once for each slot before the first replacement. */
     public PlannedOrder draw(long dueMicros) {
+        Double afterSec = standing.expireAfterSec();
+        if (count == 0 && afterSec != null) {
+            firstExpireAtMicros = (dueMicros / 1_000 + (long) (afterSec * 1e3)) * 1_000;
+        }
+        return draw(dueMicros, firstExpireAtMicros);
+    }
+
+    /** The next order, at the latest prices. With an expiry of 0 it is {@code gtc}. */
+    private PlannedOrder draw(long dueMicros, long expireAtMicros) {
         OrderFlow flow = scenario.orders();
         int trader = traders.sample(random);
         int contract = contracts.sample(random);
         Side side = Traffic.side(flow, random);
         long size = Traffic.size(flow, random);
         int limit = prices.limit(contract, side, Traffic.uniform(standing.reach(), random));
-        Terms terms = new Terms(side, Outcome.YES, size, limit, TimeInForce.GTC, 0, OrderOptions.NONE);
+        TimeInForce timeInForce = expireAtMicros == 0 ? TimeInForce.GTC : TimeInForce.GTD;
+        Terms terms = new Terms(side, Outcome.YES, size, limit, timeInForce, expireAtMicros, OrderOptions.NONE);
         String id = idPrefix + "s" + ++count;
         return new PlannedOrder(
                 dueMicros, trader, Scenario.contractName(contract), id, terms, 0, 0, false, false, false);
@@ -59,7 +70,7 @@ public final class StandingTraffic {
             return null;
         }
         prices.advanceTo((long) sinceStartMicros);
-        return new Replacement(random.nextInt(standing.orders()), draw(startMicros + (long) sinceStartMicros));
+        return new Replacement(random.nextInt(standing.orders()), draw(startMicros + (long) sinceStartMicros, 0));
     }
 
     /** When this order is due, the one in its slot is cancelled. */
