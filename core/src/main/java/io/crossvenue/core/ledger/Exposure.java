@@ -12,9 +12,27 @@ final class Exposure {
     /** By version: {@link Order#netYesSince} of those that have traded. */
     private final NavigableMap<Long, LongUnaryOperator> finished = new TreeMap<>();
 
+    private final Object owner;
     private int open;
     private long buying;
     private long selling;
+
+    Exposure(Object owner) {
+        this.owner = owner;
+    }
+
+    /** Itself if it is theirs, and otherwise a copy that is. */
+    Exposure ownedBy(Object user) {
+        if (user.equals(owner)) {
+            return this;
+        }
+        Exposure copy = new Exposure(user);
+        copy.finished.putAll(finished);
+        copy.open = open;
+        copy.buying = buying;
+        copy.selling = selling;
+        return copy;
+    }
 
     void add(Order order) {
         if (!order.isFinal()) {

@@ -7,7 +7,6 @@ import io.crossvenue.core.order.Side;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -28,8 +27,8 @@ public final class TraderOrders {
     /** Orders' numbers. Null until a stream first catches up. */
     private @Nullable SortedLongs byVersion;
 
-    /** By contract. Null until a position limit is first checked. */
-    private @Nullable Map<String, Exposure> exposures;
+    /** Null until a position limit is first checked. */
+    private @Nullable Exposures exposures;
 
     TraderOrders(OrderTable table) {
         this.table = table;
@@ -43,6 +42,7 @@ public final class TraderOrders {
         byNumber = new SortedLongs(other.byNumber);
         byKey = new KeyHashes(other.byKey);
         byCancel = new HashMap<>(other.byCancel);
+        exposures = other.exposures == null ? null : other.exposures.copy();
     }
 
     /** With numbers below this one, highest first. */
@@ -84,11 +84,11 @@ public final class TraderOrders {
     /** See {@link Exposure#most(Side, long)}. */
     long exposure(String contract, Side side, long throughVersion) {
         if (exposures == null) {
-            exposures = new HashMap<>();
-            all().forEach(order -> expose(null, order));
+            Exposures built = new Exposures();
+            all().forEach(order -> built.put(null, order));
+            exposures = built;
         }
-        Exposure exposure = Objects.requireNonNull(exposures).get(contract);
-        return exposure == null ? 0 : exposure.most(side, throughVersion);
+        return exposures.most(contract, side, throughVersion);
     }
 
     void put(@Nullable Order old, Order order) {
@@ -108,7 +108,9 @@ public final class TraderOrders {
             byVersion.remove(old == null ? SortedLongs.NONE : old.version());
             byVersion.put(order.version(), number);
         }
-        expose(old, order);
+        if (exposures != null) {
+            exposures.put(old, order);
+        }
     }
 
     void evict(EndedOrder ended) {
@@ -123,10 +125,7 @@ public final class TraderOrders {
             byVersion.remove(ended.version);
         }
         if (exposures != null) {
-            exposures.computeIfPresent(ended.contract, (contract, exposure) -> {
-                exposure.removeFinished(ended.version);
-                return exposure.isEmpty() ? null : exposure;
-            });
+            exposures.evict(ended);
         }
     }
 
@@ -139,19 +138,5 @@ public final class TraderOrders {
             byVersion = index;
         }
         return byVersion;
-    }
-
-    private void expose(@Nullable Order old, Order next) {
-        if (exposures == null) {
-            return;
-        }
-        Exposure exposure = exposures.computeIfAbsent(next.key().contract(), contract -> new Exposure());
-        if (old != null) {
-            exposure.remove(old);
-        }
-        exposure.add(next);
-        if (exposure.isEmpty()) {
-            exposures.remove(next.key().contract());
-        }
     }
 }

@@ -58,6 +58,7 @@ class OrderTableTest {
     void aCopyAndASnapshotSeeNothingThatFollows() {
         IntStream.range(0, 3_000).forEach(step -> step(50));
         List<Order> then = table.all();
+        PlainOrderTable.check(table, "t0", "C", 0); // Builds the indexes that a copy shares.
         OrderTable copy = new OrderTable(table);
         var frozen = table.frozen();
 
@@ -67,6 +68,7 @@ class OrderTableTest {
         assertThat(copy.all()).isEqualTo(then);
         assertThat(new OrderTable(frozen.get()).all()).isEqualTo(then);
         then.forEach(order -> assertThat(copy.byKey(order.key())).isEqualTo(order));
+        PlainOrderTable.check(copy, "t0", "C", 0);
         copy.evict(version);
         check();
     }
