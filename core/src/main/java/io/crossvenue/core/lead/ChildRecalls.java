@@ -34,8 +34,6 @@ final class ChildRecalls {
     /** How long free size waits for a child that an amendment has recalled. */
     static final long REGROUP_MICROS = 100_000;
 
-    private static final int NEAR = Dollars.ONE / 100;
-
     private final Proposals proposals;
     private final Liquidity liquidity;
     private final OrderScheduler scheduler;
@@ -185,22 +183,29 @@ final class ChildRecalls {
         return move(order, scheduler.workOf(order)) ? Review.MOVED : Review.PASSED_OVER;
     }
 
-    /** Whether one of the open order's children rests within a cent of its venue's best price, or it has size to place. */
-    boolean nearMarket(long number) {
-        Order order = proposals.order(number);
+    /** How far the open order's nearest child rests behind its venue's best price. It is 0 if the order has size to place. */
+    int distance(Order order) {
         Side side = order.terms().yesSide();
+        long nearest = order.free() > 0 ? 0 : Dollars.ONE;
         for (Child child : order.unsettledChildren()) {
             Book book = rests(child) ? liquidity.bookOf(order, child) : null;
-            Ladder queue = book == null ? null : book.side(side);
-            if (queue != null
-                    && (queue.depth() == 0
-                            || side.cost(queue.price(0)
-                                            - Liquidity.ownChild(order, child).price())
-                                    <= NEAR)) {
-                return true;
+            if (book != null) {
+                Ladder queue = book.side(side);
+                int price = Liquidity.ownChild(order, child).price();
+                nearest = Math.min(nearest, queue.depth() == 0 ? 0 : side.cost(queue.price(0) - price));
             }
         }
-        return order.free() > 0;
+        return (int) nearest;
+    }
+
+    /** Whether each of the order's open children is being cancelled at a venue that could take many more messages. */
+    boolean cancelledWithRoomToSpare(long number) {
+        Order order = proposals.ledger().orders().byNumber(number);
+        return order != null
+                && order.unsettledChildren().stream()
+                        .allMatch(child -> child.state().ended()
+                                || (comingBack(child)
+                                        && liquidity.gateway(child).hasRoomToSpare()));
     }
 
     void finished(Order order, OrderWork work) {

@@ -14,7 +14,11 @@ final class Decisions {
 
     private static final long MOVING_PATIENCE_NS = 100 * Time.MILLIS;
 
-    /** Kill switches and expiries. They have a pace of their own, so that no other job holds them up. */
+    /**
+     * Kill switches and expiries. They have a pace of their own, so that no other job holds them up. An order that waits can
+     * still fill, so they wait for a venue's answers only if it is short of messages. Otherwise the commits set their pace,
+     * and those slow down as the thread fills.
+     */
     final PacedJobs endings;
     /** Looks at orders that rest nowhere, and at all after a change of the desk, a halt or a broken feed. */
     final PacedJobs sweeps;
@@ -23,17 +27,17 @@ final class Decisions {
 
     private final Proposals proposals;
     private final HeldTime time;
-    private final Runnable entryWanted;
+    private final Leader.Listener listener;
     private final Set<Long> undecided = new LinkedHashSet<>();
     /** Immediate orders that would otherwise wait behind more than a turn's decisions. */
     private final Set<Long> overtaking = new LinkedHashSet<>();
 
     private boolean resuming;
 
-    Decisions(Proposals proposals, HeldTime time, int unfinishedMax, Runnable entryWanted) {
+    Decisions(Proposals proposals, HeldTime time, int unfinishedMax, Leader.Listener listener) {
         this.proposals = proposals;
         this.time = time;
-        this.entryWanted = entryWanted;
+        this.listener = listener;
         endings = new PacedJobs(time, this::attend, unfinishedMax, PATIENCE_NS);
         sweeps = new PacedJobs(time, this::attend, unfinishedMax, PATIENCE_NS);
         reviews = new PacedJobs(time, this::attend, unfinishedMax / 2, MOVING_PATIENCE_NS);
@@ -45,7 +49,7 @@ final class Decisions {
         if (late != null && late.terms().immediate()) {
             overtaking.add(order);
         }
-        entryWanted.run();
+        listener.entryWanted();
     }
 
     /** The order has just been decided for, so the changes that came of that need no further look. */
@@ -75,14 +79,23 @@ final class Decisions {
                 endings.decided(number, atRest, underWay);
                 sweeps.decided(number, atRest, underWay);
                 reviews.decided(number, atRest, underWay);
+                if (endings.counts(number)) {
+                    listener.whenCommitted(() -> releaseIfCancelled(number, routing));
+                }
             }
         }
         if (!undecided.isEmpty() && !resuming) {
             resuming = true;
             time.after(0, () -> {
                 resuming = false;
-                entryWanted.run();
+                listener.entryWanted();
             });
+        }
+    }
+
+    private void releaseIfCancelled(long number, Routing routing) {
+        if (routing.recalls.cancelledWithRoomToSpare(number)) {
+            endings.release(number);
         }
     }
 }

@@ -1,26 +1,21 @@
 package io.crossvenue.core.lead;
 
 import io.crossvenue.core.Time;
-import java.util.ArrayDeque;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
-import java.util.function.LongPredicate;
 
 /** Has orders looked at when they expire, with one timer for all, and at a pace if many expire together. Those that
- * are likeliest to fill meanwhile then go first. */
+ * are nearest the market then go first. */
 final class Expiries {
     /** The wall clock can jump, so a long wait is made of short ones, and an expired order is looked at until it ends. */
     private static final long STEP_MICROS = 5_000_000;
 
     private final Time time;
     private final PacedJobs jobs;
-    private final LongPredicate nearMarket;
-    /** Expired orders that are far from the market, while others are still to be found. */
-    private final Deque<Long> distant = new ArrayDeque<>();
+    private final NearestFirst expired;
 
     private final NavigableSet<Due> queue =
             new TreeSet<>(Comparator.comparingLong(Due::atMicros).thenComparingLong(Due::order));
@@ -32,10 +27,10 @@ final class Expiries {
 
     private record Due(long atMicros, long order) {}
 
-    Expiries(Time time, PacedJobs jobs, LongPredicate nearMarket) {
+    Expiries(Time time, PacedJobs jobs, NearestFirst expired) {
         this.time = time;
         this.jobs = jobs;
-        this.nearMarket = nearMarket;
+        this.expired = expired;
     }
 
     /** Until now no timer is set, and the clock is not read: a standby may not know the time. */
@@ -94,15 +89,13 @@ final class Expiries {
         Due first = queue.isEmpty() ? null : queue.first();
         if (first != null && first.atMicros <= now) {
             queue.remove(first);
-            if (nearMarket.test(first.order)) {
+            if (!expired.keep(first.order)) {
                 expire(first.order, now);
-            } else {
-                distant.add(first.order);
             }
             return true;
         }
-        if (!distant.isEmpty()) {
-            expire(distant.remove(), now);
+        if (!expired.isEmpty()) {
+            expire(expired.take(), now);
             return true;
         }
         expiring = false;

@@ -120,10 +120,11 @@ public final class Leader {
             listener.whenCommitted(send);
         });
         liquidity = new Liquidity(market, proposals, this::gateway, tactics, time);
-        decisions = new Decisions(proposals, time, tactics.unfinishedMax(), listener::entryWanted);
-        killSwitches = new KillSwitches(proposals, decisions.endings);
+        decisions = new Decisions(proposals, time, tactics.unfinishedMax(), listener);
         reconsidering = new OrderWalk<>(decisions.sweeps::run, List.of(this::openAfter), this::lookAgain);
         routing = new Routing(proposals, liquidity, tactics, time, listener::count, decisions);
+        killSwitches =
+                new KillSwitches(proposals, decisions.endings, new NearestFirst(proposals, routing.recalls::distance));
         corrections = new CorrectionHandler(
                 proposals,
                 routing.ends,
@@ -298,6 +299,7 @@ public final class Leader {
     public void reconsider() {
         ahead().desk().venues().forEach(venue -> gateway(venue.name()).revise(venue));
         restingOrders.watchBooks();
+        killSwitches.searchAgain();
         reconsidering.start();
     }
 

@@ -84,12 +84,17 @@ final class PacedJobs {
         }
         known.acted |= wasAtRest;
         if (!known.acted || !underWay) {
-            unfinished.remove(order);
-            if (state == State.WAITING && unfinished.size() <= unfinishedMax / 2) {
-                // By a timer, so that the thread reads its sockets first.
-                state = State.WORKING;
-                resumeAfter(0);
-            }
+            release(order);
+        }
+    }
+
+    /** The order holds up the jobs no longer. */
+    void release(long order) {
+        unfinished.remove(order);
+        if (state == State.WAITING && unfinished.size() <= unfinishedMax / 2) {
+            // By a timer, so that the thread reads its sockets first.
+            state = State.WORKING;
+            resumeAfter(0);
         }
     }
 

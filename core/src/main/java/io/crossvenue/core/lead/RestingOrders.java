@@ -28,7 +28,7 @@ final class RestingOrders {
         this.liquidity = liquidity;
         this.time = time;
         context = new ContractQueue.Context(proposals, liquidity, recalls, decisions, time, this::markChanged);
-        expiries = new Expiries(time, decisions.endings, recalls::nearMarket);
+        expiries = new Expiries(time, decisions.endings, new NearestFirst(proposals, recalls::distance));
     }
 
     /** Follows an order as it is made, amended and finished. */

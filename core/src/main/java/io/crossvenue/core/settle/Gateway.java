@@ -116,6 +116,11 @@ public final class Gateway {
         return poller.health.availability() == Availability.READY && !poller.scheduler.roomForChild();
     }
 
+    /** Whether the venue is ready, and most of its allowance of messages is unspent. */
+    public boolean hasRoomToSpare() {
+        return availability() == Availability.READY && poller.scheduler.roomToSpare();
+    }
+
     /** Whether the venue is much slower than it normally is, or allows too few messages to be relied on. */
     public boolean sick() {
         return poller.outcomes.slow() || poller.scheduler.throttled();

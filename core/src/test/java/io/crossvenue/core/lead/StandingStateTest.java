@@ -4,10 +4,12 @@ import static io.crossvenue.core.lead.ScriptedVenue.fill;
 import static io.crossvenue.core.lead.ScriptedVenue.restated;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crossvenue.core.Fees;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.desk.Limits;
+import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.ledger.PlainOrderTable;
 import io.crossvenue.core.market.Book;
@@ -60,6 +62,7 @@ class StandingStateTest {
                 if (step >= seed) {
                     long through = random.nextLong(shard.ledger.version() + 1);
                     PlainOrderTable.check(shard.ledger.orders(), "T", "C", through);
+                    PlainOrderTable.check(shard.leader.ahead().orders(), "T", "C", through);
                     shard.market.books("C").forEach(this::checkOwnSizes);
                     checkHealth();
                 }
@@ -68,30 +71,93 @@ class StandingStateTest {
     }
 
     @Test
-    void ordersThatExpireTogetherEndAsFastAsTheirVenueConfirms() {
+    void ordersThatExpireTogetherEndAsFastAsTheirCancelsCommit() {
         restMany(shard.time.wallMicros() + 2_200_000);
 
-        shard.waitMillis(100);
-        assertThat(stopped(Stop.EXPIRY)).isEqualTo(UNFINISHED_MAX);
-        shard.waitMillis(3);
-        assertThat(stopped(Stop.EXPIRY)).isEqualTo(UNFINISHED_MAX);
-        confirmCancels(5);
+        shard.logStalled = true;
+        shard.waitMillis(120);
+        assertThat(stopping()).isEqualTo(UNFINISHED_MAX);
+
+        shard.logStalled = false;
+        shard.waitMillis(4);
+        assertThat(stopped(Stop.EXPIRY)).isGreaterThan(4L * UNFINISHED_MAX);
+        confirmCancels(10);
         assertThat(stopped(Stop.EXPIRY)).isEqualTo(MANY);
     }
 
     @Test
-    void anExpiredOrderNearTheMarketGoesBeforeOlderOnesThatAreFarFromIt() {
+    void aVenueThatIsShortOfMessagesSetsThePaceByItsAnswers() {
+        shard = new TestShard(new VenueTerms("A", Finality.ORDERED, 100, 1_200, 0, Fees.FREE), Outcome.YES);
+        shard.change(new DeskChange.SetKill(new Kill(Kill.Scope.VENUE, "B"), true));
+        restMany(0);
+        assertThat(shard.a.orders).hasSize(MANY);
+
+        shard.change(new DeskChange.SetKill(new Kill(Kill.Scope.TRADER, "T"), true));
+        shard.waitMillis(10);
+        long first = stopped(Stop.KILL_SWITCH);
+        shard.waitMillis(3);
+        assertThat(stopped(Stop.KILL_SWITCH)).isEqualTo(first).isLessThan(MANY * 2 / 3);
+
+        confirmCancels(3);
+        assertThat(stopped(Stop.KILL_SWITCH)).isGreaterThan(first + UNFINISHED_MAX);
+    }
+
+    @Test
+    void expiredOrdersGoNearestTheMarketFirst() {
         long expireAtMicros = shard.time.wallMicros() + 2_200_000;
         restMany(expireAtMicros);
-        long near = shard.submit(new Terms(Side.BUY, Outcome.YES, 100, 4_900, TimeInForce.GTD, expireAtMicros));
-        report(shard.order(near), ChildState.WORKING, 0);
+        long nearer = rest(new Terms(Side.BUY, Outcome.YES, 100, 4_500, TimeInForce.GTD, expireAtMicros));
+        long nearest = rest(new Terms(Side.BUY, Outcome.YES, 100, 4_900, TimeInForce.GTD, expireAtMicros));
         shard.a.shows(true, 5_000, 10);
         shard.b.shows(true, 5_000, 10);
 
-        shard.waitMillis(110);
+        shard.logStalled = true;
+        shard.waitMillis(120);
 
-        assertThat(shard.order(near).stop()).isEqualTo(Stop.EXPIRY);
-        assertThat(stopped(Stop.EXPIRY)).isEqualTo(UNFINISHED_MAX);
+        assertThat(stopping()).isEqualTo(UNFINISHED_MAX);
+        assertThat(List.of(nearer, nearest)).allMatch(this::isStopping);
+    }
+
+    @Test
+    void anOrderThatWaitsToBeStoppedGoesNextWhenThePriceComesTowardsIt() {
+        for (Stop why : List.of(Stop.EXPIRY, Stop.KILL_SWITCH)) {
+            shard = new TestShard(Finality.ORDERED);
+            long expireAtMicros = shard.time.wallMicros() + (why == Stop.EXPIRY ? 2_200_000 : 60_000_000);
+            restMany(expireAtMicros);
+            long sell = rest(new Terms(Side.SELL, Outcome.YES, 100, 8_000, TimeInForce.GTD, expireAtMicros));
+            for (ScriptedVenue venue : List.of(shard.a, shard.b)) {
+                venue.shows(true, 5_000, 10);
+                venue.shows(false, 5_100, 10);
+            }
+            shard.logStalled = true;
+            shard.change(new DeskChange.SetKill(new Kill(Kill.Scope.TRADER, "T"), why == Stop.KILL_SWITCH));
+            shard.waitMillis(120);
+            assertThat(isStopping(sell)).isFalse();
+
+            for (ScriptedVenue venue : List.of(shard.a, shard.b)) {
+                venue.shows(false, 7_700, 10);
+                venue.shows(false, 5_100, 0);
+            }
+            shard.waitMillis(26);
+
+            assertThat(isStopping(sell)).isTrue();
+            assertThat(stopping()).isLessThan(MANY);
+        }
+    }
+
+    @Test
+    void aKillSwitchStopsAnOrderNearTheMarketBeforeMostOlderOnes() {
+        restMany(0);
+        long near = rest(new Terms(Side.BUY, Outcome.YES, 100, 4_900, TimeInForce.GTC, 0));
+        shard.a.shows(true, 5_000, 10);
+        shard.b.shows(true, 5_000, 10);
+
+        shard.logStalled = true;
+        shard.change(new DeskChange.SetKill(new Kill(Kill.Scope.TRADER, "T"), true));
+        shard.waitMillis(10);
+
+        assertThat(stopping()).isLessThan(MANY / 5);
+        assertThat(isStopping(near)).isTrue();
     }
 
     @Test
@@ -117,12 +183,13 @@ class StandingStateTest {
     }
 
     @Test
-    void aKillSwitchStopsOrdersAsFastAsTheyEndAndANewLeaderGoesOnWithIt() {
+    void aKillSwitchStopsOrdersAtAPaceAndANewLeaderGoesOnWithIt() {
         restMany(0);
 
+        shard.logStalled = true;
         shard.change(new DeskChange.SetKill(new Kill(Kill.Scope.TRADER, "T"), true));
         shard.waitMillis(10);
-        assertThat(stopped(Stop.KILL_SWITCH)).isEqualTo(UNFINISHED_MAX);
+        assertThat(stopping()).isEqualTo(UNFINISHED_MAX);
 
         shard.change(new DeskChange.SetKill(new Kill(Kill.Scope.TRADER, "T"), false));
         shard.newLeader();
@@ -212,8 +279,7 @@ class StandingStateTest {
         shard.change(new DeskChange.SetLimits("", Limits.UNSET));
         TimeInForce timeInForce = expireAtMicros == 0 ? TimeInForce.GTC : TimeInForce.GTD;
         for (int i = 0; i < MANY; i++) {
-            long order = shard.submit(new Terms(Side.BUY, Outcome.YES, 100, 4_000, timeInForce, expireAtMicros));
-            report(shard.order(order), ChildState.WORKING, 0);
+            rest(new Terms(Side.BUY, Outcome.YES, 100, 4_000, timeInForce, expireAtMicros));
             shard.waitMillis(1);
         }
         shard.waitMillis(1_100);
@@ -234,6 +300,23 @@ class StandingStateTest {
 
     private Command.Checked fresh() {
         return new Command.Checked(shard.ledger.version(), Holding.NONE);
+    }
+
+    private long rest(Terms terms) {
+        long number = shard.submit(terms);
+        report(shard.order(number), ChildState.WORKING, 0);
+        return number;
+    }
+
+    /** How many orders the leader has proposed to stop. */
+    private long stopping() {
+        return shard.leader.ahead().orders().all().stream()
+                .filter(order -> order.stop() != null)
+                .count();
+    }
+
+    private boolean isStopping(long number) {
+        return shard.leader.ahead().orders().byNumber(number).stop() != null;
     }
 
     private long stopped(Stop why) {

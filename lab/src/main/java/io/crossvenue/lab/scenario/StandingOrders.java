@@ -12,7 +12,12 @@ import org.jspecify.annotations.Nullable;
  * @param lifeSec the mean time until an order is cancelled and replaced
  * @param expireAfterSec if given, the first orders are {@code gtd}, and all expire this long after placing began
  */
-public record StandingOrders(int orders, double skew, List<BigDecimal> reach, double lifeSec, @Nullable Double expireAfterSec) {
+public record StandingOrders(
+        int orders,
+        double skew,
+        List<BigDecimal> reach,
+        double lifeSec,
+        @Nullable Double expireAfterSec) {
     public StandingOrders {
         Bounds.within("orders", orders, 0, 10_000_000);
         Bounds.within("skew", skew, 0, 10);
