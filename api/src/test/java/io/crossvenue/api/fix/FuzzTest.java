@@ -238,7 +238,7 @@ class FuzzTest {
         }
         Order order = pick(random, open);
         String id = order.key().clientOrderId();
-        if (!order.childrenSettled()) {
+        if (!order.unsettledChildren().isEmpty()) {
             long left = order.children().get(order.children().size() - 1).atRisk();
             long size = random.nextLong(left + 1);
             ChildState state = pick(random, List.of(ChildState.WORKING, ChildState.CANCELLED));

@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Reads what a {@link ByteWriter} wrote, or throws a {@link EncodingException}. */
+/** Reads what a {@link ByteWriter} wrote, or throws an {@link EncodingException}. */
 public final class ByteReader {
     private final byte[] bytes;
     private final @Nullable Map<Object, Object> shared;

@@ -102,10 +102,6 @@ public record Order(
         return status.isFinal();
     }
 
-    public boolean childrenSettled() {
-        return ChildList.allSettled(children);
-    }
-
     /** Oldest first. It costs nothing for the children that have settled. */
     public List<Child> unsettledChildren() {
         return ChildList.unsettled(children);

@@ -208,7 +208,7 @@ class LedgerTest {
         Order order = ledger.orders().byNumber(1);
         assertThat(order.filled()).isEqualTo(filled);
         assertThat(order.free()).isEqualTo(100 - filled);
-        assertThat(order.childrenSettled()).isTrue();
+        assertThat(order.unsettledChildren()).isEmpty();
         assertThat(ledger.alerts()).isEmpty();
     }
 }

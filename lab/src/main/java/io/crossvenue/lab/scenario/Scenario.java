@@ -132,10 +132,6 @@ public record Scenario(
                 .anyMatch(shares -> shares.share(Fault.BUST) > 0 || shares.share(Fault.PRICE_CORRECTION) > 0);
     }
 
-    public Scenario withSeed(long other) {
-        return ScenarioFile.of(source, List.of("seed=" + other));
-    }
-
     /** With other events, which {@code source} does not show. */
     public Scenario withEvents(List<ScenarioEvent> others) {
         return new Scenario(

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The whole cluster, as one API thread sees it. It finds each shard's leader, waits out a failover, and repeats what is
  * safe to repeat. Use it only on its loop, where its futures also complete. A future fails only with a {@link Refusal},
- * within five seconds, and every order in an answer is committed, and no older than any that was told before the call. See
+ * within five seconds (twice that for a change to a large order), and every order in an answer is committed, and no older than any that was told before the call. See
  * {@link PendingAnswer#abandon} for a caller who has gone.
  *
  * <p>A {@code viewer} sees only their own orders, unless they are an operator. The caller checks keys and roles.
@@ -82,7 +82,7 @@ public interface Front {
 
     /**
      * Follows a trader's orders through any failover. From {@link Cursor#START} it begins with the open orders and those
-     * that finished in the last few seconds; from another cursor, with every order that has changed since. An order may
+     * that have finished and are still in memory; from another cursor, with every order that has changed since. An order may
      * skip states, never goes back, and may trail an answer. Throws a {@link Refusal} for a cursor that does not fit this cluster.
      */
     Subscription stream(String trader, Cursor from, StreamListener listener);

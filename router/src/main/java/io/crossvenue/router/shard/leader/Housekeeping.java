@@ -55,8 +55,7 @@ public final class Housekeeping {
 
     private void evict() {
         long stored = Math.min(archive.safeThrough(), archive.storedThrough());
-        // What is stored is committed. Counting in the leader's ledger means that no slice waits for the last one's
-        // commit.
+        // What is stored is committed. The leader's ledger is counted, so no slice waits for the last to commit.
         OrderTable orders = term.leader.ahead().orders();
         int held = orders.finishedCount();
         long keptMicros = settings.keepInMemoryMillis() * 1_000 / (held > CROWD ? 4 : 1);
