@@ -5,9 +5,9 @@ package io.crossvenue.router;
  *
  * @param inFlood so many may wait in a flood
  * @param burst so many may always wait otherwise; more are a flood, unless the leader is fast or new
- * @param backlog so many may wait for a new leader, which inherits all that came while there was none
+ * @param backlog a leader's first so many orders may all wait, since it inherits all that came while there was none
  * @param waitMaxMillis an order that has waited longer is refused, while its front still listens
  */
 public record QueueLimits(int inFlood, int burst, int backlog, long waitMaxMillis) {
-    public static final QueueLimits DEFAULT = new QueueLimits(256, 1_500, 10_000, 3_000);
+    public static final QueueLimits DEFAULT = new QueueLimits(128, 1_500, 10_000, 3_000);
 }

@@ -58,7 +58,7 @@ final class Nuisances {
                 .toList();
         return () -> paced(10 * QUOTES, 10 * QUOTES * SECONDS, n -> {
             Map<String, String> change = Map.of("limit", n / QUOTES % 2 == 0 ? "0.03" : Door.LIMIT);
-            return call(quoter(n), "PATCH", "orders/" + ids.get(n % QUOTES), change);
+            return calls.send("PATCH", url(quoter(n), "orders/" + ids.get(n % QUOTES)), key(quoter(n)), change);
         });
     }
 
@@ -102,7 +102,7 @@ final class Nuisances {
     }
 
     /** With as many in flight at most as there are quotes, so the rate falls if the answers are slow. */
-    private static String paced(int perSec, int count, IntFunction<CompletableFuture<JsonNode>> call) {
+    private static String paced(int perSec, int count, IntFunction<CompletableFuture<?>> call) {
         Semaphore room = new Semaphore(QUOTES);
         AtomicInteger failed = new AtomicInteger();
         Pace pace = new Pace(perSec);
@@ -123,11 +123,18 @@ final class Nuisances {
         return call(trader, "POST", "orders", HttpDoor.order("n-" + sent++, contract, limit, size, timeInForce));
     }
 
-    /** The two heaviest traders use the leader's router, where they can do the most harm. */
     private CompletableFuture<JsonNode> call(int trader, String method, String path, @Nullable Object body) {
+        return calls.start(method, url(trader, path), key(trader), body);
+    }
+
+    /** The two heaviest traders use the leader's router, where they can do the most harm. */
+    private String url(int trader, String path) {
         int router = trader > QUOTERS ? leader : trader % cluster.routers().size();
-        String url = cluster.routers().get(router).http() + "/v1/" + path;
-        return calls.start(method, url, cluster.traders().get(trader).key(), body);
+        return cluster.routers().get(router).http() + "/v1/" + path;
+    }
+
+    private String key(int trader) {
+        return cluster.traders().get(trader).key();
     }
 
     private String contract(int n) {

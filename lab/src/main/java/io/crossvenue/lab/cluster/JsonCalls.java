@@ -49,6 +49,11 @@ public final class JsonCalls {
     }
 
     public CompletableFuture<JsonNode> start(String method, String url, @Nullable String key, @Nullable Object body) {
+        return send(method, url, key, body).thenApply(answer -> read(method + " " + url, answer));
+    }
+
+    /** Leaves the answer unparsed. */
+    public CompletableFuture<String> send(String method, String url, @Nullable String key, @Nullable Object body) {
         HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(url)).timeout(PATIENCE);
         if (key != null) {
             request.header("Authorization", "Bearer " + key);
@@ -69,7 +74,7 @@ public final class JsonCalls {
                         throw new UncheckedIOException(
                                 method + " " + url + " failed: " + cause, new IOException(cause));
                     }
-                    return read(method + " " + url, response);
+                    return bodyOf(method + " " + url, response);
                 });
     }
 
@@ -82,12 +87,16 @@ public final class JsonCalls {
         }
     }
 
-    private static JsonNode read(String call, HttpResponse<String> response) {
+    private static String bodyOf(String call, HttpResponse<String> response) {
         if (response.statusCode() / 100 != 2) {
             throw new IllegalStateException(call + " answered " + response.statusCode() + " " + response.body());
         }
+        return response.body();
+    }
+
+    private static JsonNode read(String call, String answer) {
         try {
-            return JSON.readTree(response.body());
+            return JSON.readTree(answer);
         } catch (JsonProcessingException e) {
             throw new IllegalStateException(call + " did not answer in JSON", e);
         }

@@ -12,7 +12,7 @@ import java.util.function.Consumer;
  *
  * <p>A flood is told from a stall by how many orders wait, not by how long: a cold or paused leader is slow, but its
  * queue grows only at the desk's usual pace. An order that finds the queue full is shed at once, and the queue is then
- * kept short until the flood has passed.
+ * cut and kept short until the flood has passed.
  */
 public final class OrderQueue<T> {
     static final int SLICE = 32;
@@ -20,9 +20,6 @@ public final class OrderQueue<T> {
 
     /** A flood has passed once no order has found the queue full for this long. */
     static final long CALM_NS = 1_000 * Time.MILLIS;
-
-    /** A leader is new for this long. */
-    static final long NEW_NS = 15_000 * Time.MILLIS;
 
     /** As many may wait as were let in during the last period of this length. */
     static final long PERIOD_NS = 500 * Time.MILLIS;
@@ -38,10 +35,10 @@ public final class OrderQueue<T> {
     private final Consumer<T> admit;
     private final Consumer<T> shed;
     private final Deque<Waiting<T>> waiting = new ArrayDeque<>();
-    private final long startNs;
     private int sliceLeft = SLICE;
     private long floodUntilNs;
     private long periodBeganNs;
+    private long offered;
     private int admitted;
     private int admittedLastPeriod;
 
@@ -52,9 +49,8 @@ public final class OrderQueue<T> {
         this.limits = limits;
         this.admit = admit;
         this.shed = shed;
-        startNs = time.nowNs();
-        floodUntilNs = startNs;
-        periodBeganNs = startNs;
+        floodUntilNs = time.nowNs();
+        periodBeganNs = floodUntilNs;
     }
 
     public void offer(T order) {
@@ -64,9 +60,13 @@ public final class OrderQueue<T> {
             admittedLastPeriod = admitted;
             admitted = 0;
         }
+        offered++;
         if (waiting.size() >= room(nowNs)) {
             floodUntilNs = nowNs + CALM_NS;
             shed.accept(order);
+            while (waiting.size() > limits.inFlood()) {
+                shed.accept(waiting.removeLast().order);
+            }
         } else {
             waiting.add(new Waiting<>(order, nowNs));
             drain();
@@ -77,7 +77,7 @@ public final class OrderQueue<T> {
         if (flooded(nowNs)) {
             return limits.inFlood();
         }
-        return nowNs - startNs < NEW_NS ? limits.backlog() : Math.max(limits.burst(), admittedLastPeriod);
+        return offered <= limits.backlog() ? limits.backlog() : Math.max(limits.burst(), admittedLastPeriod);
     }
 
     private boolean flooded(long nowNs) {

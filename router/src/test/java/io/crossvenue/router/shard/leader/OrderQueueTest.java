@@ -50,7 +50,7 @@ class OrderQueueTest implements Time {
 
         assertThat(admitted).hasSize(201 * OrderQueue.SLICE);
         assertThat(waiting()).isBetween(1, LIMITS.inFlood());
-        assertThat(longestToShedNs).isZero();
+        assertThat(longestToShedNs).isLessThanOrEqualTo(50 * MILLIS);
     }
 
     @Test
@@ -65,7 +65,7 @@ class OrderQueueTest implements Time {
     void theQueueIsBoundedEvenIfNoTimePasses() {
         offer(3 * LIMITS.backlog());
 
-        assertThat(waiting()).isEqualTo(LIMITS.backlog());
+        assertThat(waiting()).isEqualTo(LIMITS.inFlood());
     }
 
     @Test
@@ -82,6 +82,14 @@ class OrderQueueTest implements Time {
         run(30, 100, 0);
 
         assertThat(admitted).hasSize(5_000);
+    }
+
+    @Test
+    void aNewLeaderKeepsNoStandingQueue() {
+        offer(3_000);
+        run(400, 10, OrderQueue.SLICE);
+
+        assertThat(waiting()).isLessThanOrEqualTo(LIMITS.inFlood());
     }
 
     @Test
@@ -115,7 +123,9 @@ class OrderQueueTest implements Time {
     }
 
     private void settleIn() {
-        turn(OrderQueue.NEW_NS / MILLIS);
+        run(LIMITS.backlog() / OrderQueue.SLICE + 1, 16, OrderQueue.SLICE);
+        offeredAtNs.clear();
+        admitted.clear();
     }
 
     private void run(int turns, long millis, int ordersInEach) {
