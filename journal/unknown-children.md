@@ -66,6 +66,9 @@ tuning, the gain was smaller: 50.8 to 50.2 ms, and 0.292 to 0.289 queries, with 
 stuck at its floor. It now means that the order is older than the goal. So changed, over two tuning seeds and those two, p99 is 50.1 ms against 51.2, with 0.287
 queries a child against 0.291, 90.5% filled against 90.4%, and a surplus of 2.43 cents against 2.42. What remains is mostly a second round on a slow venue, which no query shortens.
 
+At first every child earned queries. A standing book's moves then bought 0.88 for each `ioc` order's child in one simulated run, nearly all
+needless. Other children now count only up to two for every three of those, which is just above the peak's own mix.
+
 On `slow-venues.yaml`, over 80 seeds, the mean `ioc` order filled 52.5% against 53.8% with the earlier timing. The standard error of each is 0.7, so
 a small loss there is possible and not shown. The median time to done was 2.0 s against 2.2.
 

@@ -118,7 +118,7 @@ final class StatusPoller {
         scheduler.childWritten(watch);
         health.sent();
         outcomes.written(watch);
-        pace.childSent();
+        pace.childSent(watch.parentAgeNs >= 0);
         boolean hurried = watch.parentAgeNs >= 0 && scheduler.roomToSpare();
         await(watch, queryTiming.firstAskNs(timing, hurried ? pace.spareNs(watch.parentAgeNs) : QueryTiming.NO_HURRY));
     }

@@ -29,6 +29,22 @@ class QueryTimingTest {
     }
 
     @Test
+    void aStandingBooksChildrenEarnNoMoreQueriesThanAFewOthersDo() {
+        assertThat(goalAfter(10)).isEqualTo(goalAfter(1)).isLessThan(goalAfter(0));
+    }
+
+    private static long goalAfter(int othersPerImmediateChild) {
+        QueryPace pace = new QueryPace();
+        for (int i = 0; i < 1_000; i++) {
+            pace.childSent(true);
+            for (int other = 0; other < othersPerImmediateChild; other++) {
+                pace.childSent(false);
+            }
+        }
+        return pace.spareNs(0);
+    }
+
+    @Test
     void aChildThatNobodyWaitsForIsAskedAboutLast() {
         assertThat(timing.firstAskNs(venue, QueryTiming.NO_HURRY)).isEqualTo(40 * MILLIS);
     }
