@@ -35,11 +35,18 @@ election. So nothing waits for a standby to be ready, and a cold start runs the 
 `StandbyTest` has a case for each of the first three. Every takeover in the simulator goes through a standby.
 
 ## Handing over
-`handover.yaml` stops the leader three times with SIGTERM. It ran with everything on one quiet machine of 8 cores, 60 s of warm-up and 40,000 book
-updates a second; about 23,000 of its orders still rested. Nothing was refused, and the longest gaps were 56 ms without an acknowledgement and
-66 ms without a child. That is one run, and it misses the target of 50 ms.
+`handover.yaml` stops the leader three times with SIGTERM; about 23,000 of its orders still rest by then. Everything shared one quiet machine of 8
+cores. Nothing was refused in any run, and the audits were clean. **The target of 50 ms is missed.**
 
-The successor led 5 to 9 ms after the old leader began to stop, and had its first logon 33 to 52 ms later. In a slower takeover with marks in the code,
+| Longest gap in ms, a run each | No acknowledgement | No child |
+|---|--:|--:|
+| 60 s of warm-up, and 40,000 book updates a second | 56 | 66 |
+| The same, with the two changes below | 59 | 59 |
+| Again. It had two more elections than stops, and the first figure is unexplained. | 1,114 | 57 |
+| The scenario as it is | 94 | 84 |
+| `standing-failover.yaml` (a kill, a pause and a stop), with that warm-up and feed | 172 | 253 |
+
+In the first run the successor led 5 to 9 ms after the old leader began to stop, and had its first logon 33 to 52 ms later. In a slower takeover with marks in the code,
 copying the ledger took 11 ms, watching 3,000 contracts' books 7 ms, starting threads to look up the venues 3 ms, and the first turn of the loop 26 ms.
 The second and third have since been taken off that path. The turns stayed at 15 to 50 ms for over half a second, probably while code was compiled.
 
