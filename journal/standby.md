@@ -42,9 +42,11 @@ cores. Nothing was refused in any run, and the audits were clean. **The target o
 |---|--:|--:|
 | 60 s of warm-up, and 40,000 book updates a second | 56 | 66 |
 | The same, with the two changes below | 59 | 59 |
-| Again. It had two more elections than stops, and the first figure is unexplained. | 1,114 | 57 |
+| Again. It had two needless elections, the first as the closing mass cancel began, which is probably its long gap. | 1,114 | 57 |
 | The scenario as it is | 94 | 84 |
 | `standing-failover.yaml` (a kill, a pause and a stop), with that warm-up and feed | 172 | 253 |
+
+The last four ran without `AlwaysPreTouch`, which was later found to lengthen pauses and was put back.
 
 In the first run the successor led 5 to 9 ms after the old leader began to stop, and had its first logon 33 to 52 ms later. In a slower takeover with marks in the code,
 copying the ledger took 11 ms, watching 3,000 contracts' books 7 ms, starting threads to look up the venues 3 ms, and the first turn of the loop 26 ms.
