@@ -209,7 +209,7 @@ public final class Cluster {
                 .orElse(-1);
     }
 
-    int leader() {
+    public int leader() {
         await(() -> leader(0) >= 0);
         return leader(0);
     }
@@ -220,13 +220,17 @@ public final class Cluster {
     }
 
     public Cluster commit(int entries) {
+        return commit(entries, 40);
+    }
+
+    public Cluster commit(int entries, int bytes) {
         for (int shard = 0; shard < referees.size(); shard++) {
             Referee referee = referees.get(shard);
             long goal = referee.count() + entries;
             long deadlineNs = world.nowNs() + PATIENCE.toNanos() + entries * 2_000_000L;
             while (referee.count() < goal) {
                 assertThat(world.nowNs()).as(this::describe).isLessThan(deadlineNs);
-                leaders(shard).forEach(ledger -> ledger.propose(40));
+                leaders(shard).forEach(ledger -> ledger.propose(bytes));
                 long before = referee.count();
                 world.runUntil(() -> referee.count() > before, Duration.ofMillis(20));
             }

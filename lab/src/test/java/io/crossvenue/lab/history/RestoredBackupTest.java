@@ -9,6 +9,7 @@ import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.lead.ShardHealth;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Note;
+import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.OrderOptions;
 import io.crossvenue.core.order.OrderRef;
@@ -145,6 +146,25 @@ class RestoredBackupTest {
 
         assertThat(routers.refusal(routers.leader().send(front -> front.submit(Routers.key("forgotten"), terms))))
                 .isEqualTo(Refusal.Kind.FORGOTTEN);
+    }
+
+    /** Traders keep ids, versions and cursors from the lost time, and no rate of changes may have reached the new ones. */
+    @Test
+    void numbersAndVersionsGoOnAboveAllThatTheLostTimeCouldHaveUsed() {
+        long first = routers.trade("kept", 1).version();
+        long firstAtMicros = routers.world.wallMicros();
+        backUp();
+        IntStream.range(0, 20).forEach(i -> routers.trade("forgotten" + i, 1));
+        Order forgotten = routers.trade("last", 1);
+        long lostMicros = routers.world.wallMicros() - firstAtMicros;
+
+        restore();
+        routers.ask(front -> front.change("ops", new DeskChange.SetKill(Kill.DESK, false)));
+        Order next = routers.trade("next", 1);
+
+        assertThat(next.number()).isGreaterThan(forgotten.number());
+        assertThat(next.version()).isGreaterThan(forgotten.version());
+        assertThat(next.version()).as("after a change every microsecond").isGreaterThan(first + lostMicros);
     }
 
     @Test

@@ -48,7 +48,7 @@ public final class Finished {
                 .toList();
     }
 
-    static List<PackedOrder> packed(List<Order> orders) {
+    public static List<PackedOrder> packed(List<Order> orders) {
         return orders.stream()
                 .map(order -> new PackedOrder(order, Codec.encode(order)))
                 .toList();

@@ -1,0 +1,117 @@
+package io.crossvenue.router.shard.reads;
+
+import static io.crossvenue.router.archive.Finished.version;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossvenue.core.desk.DeskVersion;
+import io.crossvenue.core.ledger.Ledger;
+import io.crossvenue.core.ledger.LedgerState;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderIds;
+import io.crossvenue.platform.Host;
+import io.crossvenue.router.archive.Finished;
+import io.crossvenue.router.archive.FinishedOrders;
+import io.crossvenue.router.archive.OrderStore;
+import io.crossvenue.router.call.Call;
+import io.crossvenue.router.call.CallEnvelope;
+import io.crossvenue.router.call.Caller;
+import io.crossvenue.router.call.LinkedFront;
+import io.crossvenue.router.call.MessageLink;
+import io.crossvenue.router.call.Notice;
+import io.crossvenue.virtual.DiskTables;
+import io.crossvenue.virtual.World;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+
+/** The archive has nine orders. The ledger has applied only six of them, and evicted three. */
+class OrderListsTest implements OrderLists.Stored, MessageLink<Notice> {
+    private static final long CALL = 1;
+
+    private final Host host = new World(1).machine("router").start();
+    private final OrderStore store = new OrderStore(new DiskTables(host.disk(), Path.of("/archive")));
+    private final List<Order> orders = Finished.range(1, 9);
+    private final List<Notice> told = new ArrayList<>();
+    private final OrderLists lists;
+
+    OrderListsTest() {
+        store.append(Finished.packed(orders));
+        LedgerState state = new LedgerState(
+                6,
+                version(6),
+                version(3),
+                orders.subList(3, 6),
+                List.of(),
+                List.of(),
+                List.of(),
+                0,
+                null,
+                null,
+                List.of(),
+                null,
+                null,
+                List.of(),
+                null);
+        Ledger ledger = new Ledger(new OrderIds("K7Q2M9XA", 0), state, order -> {});
+        lists = new OrderLists(host, new CommittedLedger(() -> ledger), new StreamFollowers(), this);
+    }
+
+    @Test
+    void aStreamIsNotToldTheEndOfAnOrderWhoseEarlierStatesItHasYetToHear() {
+        Call.Follow call = new Call.Follow("T0", 0);
+
+        lists.follow(caller(call), call);
+
+        assertThat(told)
+                .containsExactly(new Notice.Changes(CALL, List.of(orders.get(2), orders.get(5)), version(6), false));
+    }
+
+    @Test
+    void theHistoryEndsWhereTheLedgerDoes() {
+        Call.Finished call = new Call.Finished(0, 100, 0);
+
+        lists.finished(caller(call), call);
+
+        assertThat(told).containsExactly(new Notice.Many(CALL, orders.subList(0, 6)));
+    }
+
+    private Caller caller(Call query) {
+        Call read = new Call.Read(0, DeskVersion.NONE, query);
+        return new LinkedFront(this).caller(new CallEnvelope(CALL, "", DeskVersion.NONE, read));
+    }
+
+    @Override
+    public <T> void read(Caller caller, Function<FinishedOrders, T> read, Consumer<T> then) {
+        then.accept(read.apply(store));
+    }
+
+    @Override
+    public int router() {
+        return 0;
+    }
+
+    @Override
+    public boolean send(Notice notice) {
+        return told.add(notice);
+    }
+
+    @Override
+    public void send(Notice notice, byte[] encoded) {
+        send(notice);
+    }
+
+    @Override
+    public void sendLazily(Supplier<Notice> notice) {
+        send(notice.get());
+    }
+
+    @Override
+    public void flush() {}
+
+    @Override
+    public void close() {}
+}
