@@ -86,7 +86,6 @@ final class RequestGate implements Handler<RoutingContext> {
                 keyHash = watch.keyHash(request);
                 Front front = apiThread.front();
                 if (operation.access() != Operation.Access.RESCUER
-                        && front.ready()
                         && front.desk().revision() > 0
                         && front.desk().traderWithKeyHash(keyHash) == null
                         && !issuesWithRescueKey()) {
@@ -104,14 +103,14 @@ final class RequestGate implements Handler<RoutingContext> {
             }
         }
 
-        /** A router that is cut off can still count as ready, so only a leader can say that a key is wrong. */
+        /** A router that is cut off can still count as ready, so only a leader can say that a key is wrong. Asking outlasts an election. */
         @SuppressWarnings("FutureReturnValueIgnored")
         private void refuseUnknownKey() {
             apiThread
                     .front()
                     .confirmDesk()
                     .whenComplete((desk, failure) -> fail(
-                            failure == null && desk.traderWithKeyHash(keyHash) == null
+                            failure == null && apiThread.front().ready() && desk.traderWithKeyHash(keyHash) == null
                                     ? wrongKey()
                                     : new Problem(503, KEY_NOT_HEARD_OF)));
         }

@@ -35,19 +35,24 @@ final class StatusCalls {
     CompletableFuture<HttpAnswer> status(HttpCall call) {
         TlsProvider tls = local.tlsProvider();
         return replicas()
-                .thenApply(replicas -> HttpAnswer.ok(
-                        replicas,
-                        (out, shards) -> out.number("id", local.id())
-                                .flag("ready", whyNotReady(shards).isEmpty())
-                                .flag("serving", apiThread.front().ready())
-                                .time("time", apiThread.front().clockMicros())
-                                .text("tls", tls == null ? "off" : Words.of(tls))
-                                .list("shards", shards, HealthJson::replica)
-                                .list(
-                                        "routers",
-                                        local.urls().entrySet(),
-                                        (one, router) -> one.number("id", router.getKey())
-                                                .text("http", router.getValue()))));
+                .thenCombineAsync(
+                        allServe(allThreads),
+                        (replicas, allServe) -> HttpAnswer.ok(
+                                replicas,
+                                (out, shards) -> out.number("id", local.id())
+                                        .flag("ready", whyNotReady(shards).isEmpty())
+                                        .flag(
+                                                "serving",
+                                                allServe && apiThread.front().ready())
+                                        .time("time", apiThread.front().clockMicros())
+                                        .text("tls", tls == null ? "off" : Words.of(tls))
+                                        .list("shards", shards, HealthJson::replica)
+                                        .list(
+                                                "routers",
+                                                local.urls().entrySet(),
+                                                (one, router) -> one.number("id", router.getKey())
+                                                        .text("http", router.getValue()))),
+                        apiThread.loop());
     }
 
     CompletableFuture<HttpAnswer> ready(HttpCall call) {
