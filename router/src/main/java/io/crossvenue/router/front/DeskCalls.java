@@ -27,9 +27,9 @@ final class DeskCalls {
     private final int shards;
     private final Leaders leaders;
     private final Supplier<Desk> desk;
-    private int confirming;
+    private boolean confirming;
 
-    /** For those who asked while confirmations were under way, and so cannot rely on them. */
+    /** For those who asked while a confirmation was under way, and so cannot rely on it. */
     private @Nullable CompletableFuture<Desk> nextConfirmation;
 
     /** The way to the shards' leaders. */
@@ -101,10 +101,10 @@ final class DeskCalls {
     @SuppressWarnings("FutureReturnValueIgnored")
     private void confirmNext() {
         CompletableFuture<Desk> confirmed = nextConfirmation;
-        if (confirming == LeaderCalls.CONFIRMATIONS_MAX || confirmed == null) {
+        if (confirming || confirmed == null) {
             return;
         }
-        confirming++;
+        confirming = true;
         nextConfirmation = null;
         List<CompletableFuture<Notice.DeskAt>> answers = IntStream.range(0, shards)
                 .mapToObj(shard -> leaders.call(shard, "", new Call.ShowDesk()))
@@ -117,7 +117,7 @@ final class DeskCalls {
                         Kind.UNAVAILABLE,
                         "this router cannot tell whether the key is still valid: " + refusal.detail())));
         confirmed.whenComplete((current, failure) -> {
-            confirming--;
+            confirming = false;
             confirmNext();
         });
     }

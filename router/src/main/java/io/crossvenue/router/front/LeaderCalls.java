@@ -21,9 +21,6 @@ final class LeaderCalls {
     /** How long a call or a read waits for its answer. */
     static final long PATIENCE_NS = 4_000 * Time.MILLIS;
 
-    /** Of each kind, at once. With one, a read would first wait for the round trip of those that came before it. */
-    static final int CONFIRMATIONS_MAX = 4;
-
     static final long CHECK_NS = 50 * Time.MILLIS;
     static final int PENDING_MAX = 20_000;
 

@@ -43,7 +43,7 @@ final class ShardReads {
     private final Set<Query<?>> timed = new LinkedHashSet<>();
 
     private Set<Read> unconfirmed = new LinkedHashSet<>();
-    private int confirming;
+    private boolean confirming;
     private boolean checking;
 
     /** A stream's place on this shard. */
@@ -222,14 +222,14 @@ final class ShardReads {
         }
     }
 
-    /** Reads that begin while an index is on its way cannot rely on it, and need a later one. */
+    /** Reads that begin while an index is on its way cannot rely on it, and share the next. */
     private void confirmNext() {
-        if (confirming == LeaderCalls.CONFIRMATIONS_MAX || unconfirmed.isEmpty()) {
+        if (confirming || unconfirmed.isEmpty()) {
             return;
         }
         Set<Read> batch = unconfirmed;
         unconfirmed = new LinkedHashSet<>();
-        confirming++;
+        confirming = true;
         Futures.when(
                 leader.call("", new Call.ReadIndex(), Notice.Confirmed.class::cast),
                 index -> confirmed(batch, read -> {
@@ -241,7 +241,7 @@ final class ShardReads {
 
     private void confirmed(Set<Read> batch, Consumer<Read> then) {
         batch.stream().filter(read -> !read.over).forEach(then);
-        confirming--;
+        confirming = false;
         confirmNext();
     }
 
