@@ -32,6 +32,32 @@ failover or a hot contract fills the queue for a moment and should lose nothing.
 p99 of 2 to 2.6 s. The window matters because the load tries each refused order three times: over 98% of the 503s were
 given within 1 ms, which only a front can do.
 
+## Telling a flood from a stall
+Those age limits fed themselves. A cold leader's turn takes over 25 ms, so each turn shed an order and renewed the flood, and the fronts'
+windows fell to one. From cold on 8 cores, `desk-peak` was refused for 18 s, and at times got 38 orders a second through.
+
+Each figure is one run on 8 cores for everything, on a machine whose speed drifted. The flood is `flood.yaml`: 20,000 a second, against about 2,000 that fit. Times are p50 / p99 in ms.
+
+| Rule | Cold, at the peak | Flood: each 503 | Cancel | Normal again |
+|---|---|--:|--:|---|
+| By age, as above | 6,549 refused | Not recorded | | |
+| By count: 5,000 may join a long queue, and later ones are shed on arrival | `failover`: none refused | 53 / 797 | 71 / 3,002 | After 2 s; an election |
+| By rate: a flood is 100 ms with three times as many arriving as served, and then the age limit is 25 ms | Not run | 20 / 230 | 71 / 416 | At once |
+| By length, with 10,000 allowed for a leader's first 15 s | Not run | 14 / 168 | 272 / 1,408 | After 2 s; an election |
+| By length, with a leader's first 10,000 orders allowed, and the queue cut to 128 when it overflows (chosen) | None refused | 33 / 262 | 57 / 432 | After 1 s |
+
+A second flood under the chosen rule, on a heap that was not touched in advance, gave 64 / 648 and 55 / 2,289.
+
+The rule by rate did as well in the flood, or better. It was not chosen because a cold leader also serves under a third of what arrives, and its
+age limit is the one that renewed itself. Length needs no such guess: the peak takes over 2 s to queue 1,500 orders, and a flood 80 ms.
+An allowance by time failed after an election in the flood. The clients' connections kept 1.2 s of orders queued, with their cancels behind them.
+
+Two more things kept a flood alive. A front's window now stays at 32 or more. And 32 orders a turn is only 320 a second when turns take 100 ms,
+so a long turn is followed by a longer slice.
+
+No rule met the aims of 50 ms for a refusal and 250 for a cancel. Seven of the eight cores were busy on average, the load itself sent up to 180 ms late, and the
+API threads' profile is flat, with the largest share in sending. Separate machines have not been tried.
+
 ## Venue limits
 At 3,000 parents a second against six venues of 150 messages a second, every order was accepted, and the median `ioc`
 waited out its 3 s, looking for room every 5 ms. With refusal, 611 a second were taken and their median was 61 ms. Refusing
@@ -48,7 +74,6 @@ orders already waiting.
   9,000 a second showed a p99 of 6 s on routers that were keeping up.
 
 ## What is left
-At 33,000 a second there is still no election and memory stays flat, but the API threads fall behind, and orders whose
-outcome is in doubt pile up at the clients and in FIX sessions. A 503 says only that one attempt saved nothing, so each is
-repeated until it is taken, and they crowd out new orders for 30 s after the flood. Ending that needs a refusal that is
-final for the key, which means a replicated record of it, or a deadline on each submit. Neither was tried.
+Traders who never drop an order still outlast a flood. With `orders.dropAfterMs=null`, 300,000 orders made 970,000 repeats for "no answer", an acknowledgement took 24 / 50 s,
+and the audit found 10,318 orders that ended over 30 s after the traffic (`late-final`). A trader has four connections, and a repeat queues behind the attempt that it repeats.
+A 503 says only that one attempt saved nothing, so an order in doubt is repeated until it is taken, unless it has an `enterBy`.

@@ -57,6 +57,21 @@ change would need each front to keep every order's last state. It already has on
 and the front reads that. Encoding then left the profile, and a walk over all of an order's children came first (28%). With that gone too, at `c3966a1`, the bystander's
 p99 was 226 ms in a first run and 48 ms in a second, against 970 ms at `e997dd0`. The answers' JSON, up to 59 KB, remains.
 
+`crossvenue bystander` now repeats this and three other stresses. It found one more walk: each late report about a finished order went through all of its fills,
+in search of an operator's. On four crowded cores, the p99 beside 60,000 fills was 181 and 649 ms with that walk, and 37 ms without it.
+
+## What a read waits for
+On separate 4-core machines, `standing-book`'s books took 33 / 172 ms (p50 / p99), while an acknowledgement took 21 / 73. A book makes the same trip to the leader and a follower,
+for its key. It may also wait for the front's previous confirmation and for the leader's previous round, and then for its own replica's turn. No one method stood out in the profile.
+
+| Option | Book | List | Acknowledgement | Verdict |
+|---|--:|--:|--:|---|
+| One confirmation in flight on each front | 7.5 / 32 | 6.2 / 27 | 4.9 / 23 | Kept. |
+| Four (`288ac78`) | 8.5 / 36 | 8.4 / 31 | 7.3 / 30 | Closer to the acknowledgement, but no faster. |
+| Overlapping rounds at the leader | | | | Not built: MicroRaft lets a query join a round that began before it. |
+
+Those are one run each on one machine of 8 cores, with a fifth of the feed and no standing orders. Four may yet pay where the round trip is long.
+
 ## Holding back passing states
 At 1,800 `ioc` orders a second, a third of them over FIX, holding states for 20 ms cut the messages that traders' streams and sessions received from 3.0 to 2.2 a parent.
 The API threads' CPU did not move beyond noise (0.23 of a core on each router). The prototype gained 8% of all CPU at 6,000 a second, together with a shorter
