@@ -81,6 +81,10 @@ of order book one fill in pieces (39, then 32 of 71, then the other 39), because
 Campaign seed 921947 failed `not-final` when the answer to a submit, 3.4 s on its way, said `working` after the stream had said `paused`. That
 answer was true while its request was open, and the record gives that request's time for this reason. The audit now dates a read from its request.
 
+Seed 820126 of `slow-venues.yaml` left a settled order 17 contracts short for over 15 s. The pause between two tries was at least twice the
+round trip's 90th percentile, which held-up replies had taken to 2.9 s, against a median of 0.64 s. Two tries in a row went unanswered, and
+there was no time for a third. The pause now rests on the median. An answer to an earlier try still counts, so tries may overlap.
+
 ## Finding a bust whose report was lost
 
 | Option | Cost |

@@ -126,7 +126,8 @@ public final class StrayPoller {
                 return poll.fills.ask(queryId);
             });
         }
-        long leastNs = PAUSE_MIN_NS + 2 * poller.timing.roundTripNs(0.9);
+        // By the median: a few held-up replies must not put every try off while an order may show too few fills.
+        long leastNs = PAUSE_MIN_NS + 2 * poller.timing.roundTripNs(0.5);
         poll.alarm = time.after(Math.min(Math.max(leastNs, pauseNs), PAUSE_MAX_NS), () -> round(poll));
     }
 }

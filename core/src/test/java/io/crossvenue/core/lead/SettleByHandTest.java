@@ -158,6 +158,25 @@ class SettleByHandTest {
     }
 
     @Test
+    void aHeldUpReplyDoesNotPutOffTheQuestionsAboutASettledChild() {
+        shard.a.shows(true, 4_000, 10);
+        shard.b.drop();
+        for (int replyMillis : List.of(3_000, 20, 20, 20, 20)) {
+            shard.buy(TimeInForce.GTC);
+            shard.waitMillis(replyMillis);
+            shard.a.reports(WORKING, 0);
+        }
+        shard.settle(cutOff(), false);
+        String child = shard.a.child().childId();
+        shard.a.queried.clear();
+
+        shard.a.logOn();
+        shard.waitMillis(1_000);
+
+        assertThat(shard.a.queried).filteredOn(child::equals).hasSize(4);
+    }
+
+    @Test
     void anAnswerThatComesInPagesIsBookedOnceItIsWhole() {
         long order = cutOff();
         shard.settle(order, false, fill("mine", 60));
