@@ -153,7 +153,7 @@ stopped a router of `up` or `run` from restarting. Ports now stay below 16,384, 
 ## The `outside` module
 
 A check that cannot be repeated goes stale, so it was written again in Java, without reading the router's source:
-[36 promises](../docs/outside-check.md), each with a spoiled record that breaks it.
+36 [promises](../docs/outside-check.md), each with a spoiled record that breaks it.
 
 On separate machines, routers had 4 cores each, and the venues and the clients 8 each, with TLS everywhere. `load` sent the
 desk's peak beside the client, and its orders went through `audit`. Venues busted 0.3% of fills, except in the upgrade. The checks allowed 100 ms
@@ -231,12 +231,64 @@ These runs do not show:
 - Settling by hand, corrected prices, the desk's kill switch, a pull, a majority's restored backups, or adding shards and routers.
 - Paused routers, a full disk, or that a resting order steps aside for a taker.
 
+## The repeat for 0.3.0
+
+Reads and streams now come from each router's own replica, a standby takes over, and the formats and the archive are new. So the checker gained
+five promises: the terms in every copy of an order, `traded` after busts, no fill after expiry, FIX sums, and one story for an ExecID.
+A read must now also be as new as any FIX report before it. The first run below was judged by the old 36.
+
+The machines are as before. Their tunnels took up to a fifth of a router's CPU, so the times are rough. Each run was made once.
+The audits get the venues' records less the children of orders that the outside client was shown, which would otherwise be orphans to them.
+
+| Faults | What was played, by the load's seconds |
+|---|---|
+| Three | The same faults and load, but the earlier runs' timetable was not kept, so this one is new. Router 0 is cut from its peers at 18, router 1 unheard at 33 and router 2 deaf at 48, for 8 s each. For 10 s each: routers 0 and 1 cut from the venues at 63, router 2's slow disk at 80, router 0's fast clock at 95, router 1's slow one at 108. Power cuts of 4 s: router 1 at 123 with its disk, and at 143 with a copy from 123; router 2 at 165 with an empty one. Routers 0 and 1 lose power for 9 s at 190, and all for 4 s at 222. The load ends at 255. |
+| Ten | 1 shard. Every 20 s from 20, the routers in turn: three power cuts of 4 s, three partitions of 8 s, three power cuts and a partition. Two partitions are from everything, and two from the peers. The leader is paused for 3 s at 220 and for 8 s at 235. All lose power for 4 s at 255. |
+| Standing | `standing-book.yaml` with 50,000 orders, of which 41,000 were still open at second 50, when all lost power for 4 s. |
+| Handover | `handover.yaml`, with 24,000 to 25,500 of its 30,000 orders still open. The leader gets SIGTERM three times, 20 s apart. |
+
+| Faults | Commit | Seed | The client's orders: sent, entered | The load's: sent, refused in its timed part | Promises | Both audits |
+|---|---|--:|--:|--:|---|---|
+| Three | d832f9a | 733110 | 8,190, 5,542 | 170,594, 15,452 | All 36 held | Clean |
+| Ten | a811d31 | 166729 | 9,914, 7,327 | 201,265, 5,185 | 40 held, 1 untested | Clean |
+| Standing | 169feef | 480439 | 4,415, 2,755 | 142,022, 21,771 | 40 held, 1 untested | Clean |
+| Handover | 1af4da0 | 64763 | 3,422, 2,650 | 94,849, 0 | 39 held, 2 untested | Clean |
+| Three | 80fe366 | 289479 | 8,263, 5,984 | 170,296, 10,487 | All 41 held | Clean |
+| Ten | 1ce036e | 446994 | 9,874, 7,455 | 200,952, 3,498 | 40 held, 1 untested | Clean |
+
+Only Three has busts, and Handover has no outage, which leaves those promises untested. The Three run had failed its audit at da669df, with 2,233 `not-final`,
+7,769 `late-final` and 30 `correction-missed`, on routers at 97 to 100% of their cores. Its cause was never proven.
+
+"Normal" is that 95% of a second's `ioc` orders end within 500 ms, in that second and each later one until the next fault. It is counted from the fault's start. Gaps are of all shards together.
+
+| Fault | Run | Longest gap in acknowledgements; in children | Until normal | Target |
+|---|---|--:|--:|---|
+| Ten faults of one router, nine of them the leader's | Ten, a811d31 | 124 ms; 316 ms, and else 173 | 4 s once, and else 2 s at most | 250 ms and 3 s: missed once |
+| The same, all ten the leader's | Ten, 1ce036e | 106 ms; 240 ms | 3.2 s once, and else 2.3 s at most | The gap met; the 3 s missed once |
+| The leader paused | Ten, a811d31 | 106 ms; 196 ms | At once | |
+| | Ten, 1ce036e | 114 ms; 142 ms | 2 s at most | |
+| SIGTERM of the leader | Handover | 82 ms; 152 ms | 3 s | 50 ms: missed. None was refused. |
+| Any fault of a minority, or two routers cut from the venues | Three, 80fe366 | Under 90 ms; 582 ms | 3 s, and one more bad second after a return | |
+| No quorum for 9 s | Three, d832f9a; 80fe366 | 15.9 s; 16.1 s in acknowledgements | 29 s; 26 s | |
+| Power cut of all for 4 s | Three, d832f9a | 12.8 s in acknowledgements | Not in the 31 s that were left | 20 s: missed |
+| | Ten, a811d31 | 13.8 s; 14.2 s | 23 s | Missed |
+| | Three, 80fe366 | 11.2 s; 11.1 s | 19 s | Met |
+| | Ten, 1ce036e | 12.9 s; 12.9 s | 25 s | Missed |
+| The same beside a standing book | Standing | 17.2 s; 23.3 s | 44 s | 30 s: missed |
+
+Handover and the second Three ran while a router did not touch its heap at the start, which 1ce036e brought back. Standing came before the class archive and the new compiler options.
+
+| # | What happened | Since |
+|--:|---|---|
+| 12 | A router that started under load dropped its first connections with "Failed to register an accepted channel". | It accepts only once every API thread listens (4fe1a93). Not seen at 80fe366. |
+| 13 | A storm of reconnections logged bursts of "Result is already complete" from WebSocket upgrades. | Not seen at 80fe366. |
+| 14 | For 8 s after a router returned, 7 to 20% of `ioc` orders on all shards took over 500 ms, with no change of leader. When a shard was handed back to it, that shard was slow for 4 s. Its cold code is the likely cause. | One such second at 80fe366. |
+| 15 | An order for 80,424 reached its cap of 504 children, and the alert was logged three times in 23 ms. | Open. |
+
+These runs do not show five routers, an upgrade, or anything in the earlier list but a standing book and paused routers.
+
 ## Not fixed
 
-- **The Three run failed its audit at da669df.** It was played once, unchanged. The outside client's 36 promises held, and Five passed in full.
-  Of the load's 171,245 orders, 2,233 were `not-final`, 7,769 `late-final` and 30 `correction-missed`; five of those 30 were looked at, and
-  their busts were booked but unheard. Routers ran at 97 to 100% of their cores, and the median acknowledgement took 3.3 s, against 9 ms at 4b2032b.
-  The only change to the router's behaviour between them is to late corrections. Slower machines are a plausible cause, and unproven.
 - **A bust can be booked short.** Settle a child with no fills. The venue fills e1 for 30 and e2 for 20, and busts both. Deliver the bust of e2,
   then e1, the bust of e1, e2, and an answer without the busts: the order shows 20, and traded 0. e1's report adds only its excess over what is
   booked, 10, so its bust takes back 10. Of 1,400 orderings tried, 45 end wrong; an answer that repeats the busts heals them all.
@@ -246,6 +298,7 @@ These runs do not show:
   still took 20 to 40 s when the load stopped, 40 s after the cut. The routers' warm-up ran for 8 to 10 s of that, beside
   recovery; in `chaos.yaml` it ran for up to 24 s. The shares of the warm-up, TLS and the load itself were not separated.
   At 0cece4b a router ends its warm-up once it leads open orders, and the repeat's recovery was no faster.
+  For 0.3.0 it took [19 to 44 s](#the-repeat-for-030), and one run ended before it had recovered. Beside a standing book, the new leader gave 1.1 cores to its JIT compilers, 0.8 to the API and 0.4 to its shard.
 - A router that was behind honoured a revoked key for books, quotes, a new stream and an operator's lists. Mended at ed19e95;
   `CutOffRouterKeyTest` checks it on real routers.
 - Routers sometimes log a stack trace from Netty or Vert.x as connections come and go in a storm. No wrong answer came of it.
