@@ -18,6 +18,9 @@ public final class TimeBudget {
     /** Bounds a period where the clock cannot: in the simulator, work takes no time. */
     static final int STEPS_MAX = 250;
 
+    /** On a loop whose turns are long, the jobs get a quarter of the time that they waited, up to this many shares. */
+    static final int SHARES_MAX = 100;
+
     private final Loop loop;
     private final Map<Class<?>, Deque<BooleanSupplier>> jobsByKind = new HashMap<>();
     /** The kinds that have jobs. */
@@ -26,6 +29,7 @@ public final class TimeBudget {
     private long periodBeganNs;
     private long spentNs;
     private int steps;
+    private long shares = 1;
     private boolean busy;
 
     public TimeBudget(Loop loop) {
@@ -40,29 +44,31 @@ public final class TimeBudget {
         }
         jobs.add(step);
         if (!busy) {
-            work();
+            work(1);
         }
     }
 
-    private void work() {
+    private void work(long sharesOfNewPeriod) {
         busy = true;
         long nowNs = loop.nowNs();
-        if (steps == 0 || (nowNs - periodBeganNs >= PERIOD_NS && spentNs < SHARE_NS)) {
+        if (steps == 0 || (nowNs - periodBeganNs >= PERIOD_NS && spentNs < shares * SHARE_NS)) {
+            shares = sharesOfNewPeriod;
             periodBeganNs = nowNs;
             spentNs = 0;
             steps = 0;
         }
-        while (!turns.isEmpty() && steps < STEPS_MAX && spentNs < SHARE_NS) {
+        while (!turns.isEmpty() && steps < shares * STEPS_MAX && spentNs < shares * SHARE_NS) {
             step(turns.remove());
             long beforeNs = nowNs;
             nowNs = loop.nowNs();
             spentNs += nowNs - beforeNs;
             steps++;
         }
-        busy = !turns.isEmpty() || spentNs >= SHARE_NS;
+        busy = !turns.isEmpty() || spentNs >= shares * SHARE_NS;
         if (busy) {
             // A timer, unlike a task, lets the loop read its sockets first.
-            loop.schedule(Math.max(0, periodBeganNs + PERIOD_NS - nowNs), this::nextPeriod);
+            long leftNs = nowNs;
+            loop.schedule(Math.max(0, periodBeganNs + PERIOD_NS - nowNs), () -> nextPeriod(leftNs));
         }
     }
 
@@ -79,8 +85,9 @@ public final class TimeBudget {
         }
     }
 
-    private void nextPeriod() {
+    /** A fixed share for each turn would be next to nothing on an overloaded loop, and expiries would fall seconds behind. */
+    private void nextPeriod(long leftNs) {
         steps = 0;
-        work();
+        work(Math.max(1, Math.min(SHARES_MAX, (loop.nowNs() - leftNs) / 4 / SHARE_NS)));
     }
 }

@@ -14,6 +14,7 @@ class TimeBudgetTest implements Loop {
     private final Deque<Runnable> timers = new ArrayDeque<>();
     private final List<String> steps = new ArrayList<>();
     private long nowNs;
+    private long lateNs;
 
     @Test
     void aSmallJobRunsAtOnceAndSetsNoTimer() {
@@ -59,6 +60,26 @@ class TimeBudgetTest implements Loop {
     }
 
     @Test
+    void onALoopWithLongTurnsTheJobsStillGetTheirPartOfTheTimeUpToABound() {
+        inSlices(job("expiry", 10_000, TimeBudget.SHARE_NS));
+        steps.clear();
+
+        lateNs = 80 * TimeBudget.SHARE_NS;
+        timers.remove().run();
+        assertThat(steps).hasSize(20);
+
+        steps.clear();
+        lateNs = 10_000 * TimeBudget.SHARE_NS;
+        timers.remove().run();
+        assertThat(steps).hasSize(TimeBudget.SHARES_MAX);
+
+        steps.clear();
+        lateNs = 0;
+        timers.remove().run();
+        assertThat(steps).hasSize(1);
+    }
+
+    @Test
     void stepsThatTakeNoTimeAreCounted() {
         inSlices(job("a", 3 * TimeBudget.STEPS_MAX, 0));
         assertThat(steps).hasSize(TimeBudget.STEPS_MAX);
@@ -97,7 +118,7 @@ class TimeBudgetTest implements Loop {
     public Timer schedule(long delayNs, Runnable task) {
         long dueNs = nowNs + delayNs;
         timers.add(() -> {
-            nowNs = dueNs;
+            nowNs = dueNs + lateNs;
             task.run();
         });
         return () -> {};
