@@ -26,8 +26,6 @@ class PullCommandTest {
         ApiDescription api = routers.get(0);
         terminal.json("buy C0 100 0.40 --tif gtc");
         terminal.await("list --json", "\"state\":\"working\"");
-        // A cold venue may have refused a first child as too late, so there can be more than one by now.
-        int children = terminal.json("list").at("/orders/0/children").size();
         api.call(404, operator, "getPull", "");
         api.call(403, CLUSTER.key(0), "pullChildren", "");
         assertThat(terminal.refused("admin pull 0")).contains("admin kill desk");
@@ -52,6 +50,9 @@ class PullCommandTest {
         }
         terminal.await("admin health", "Kill switches that are on");
         terminal.await("list", "cancelled");
-        assertThat(terminal.json("list").at("/orders/0/children")).hasSize(children);
+        // A cold venue may have refused a first child as too late.
+        assertThat(terminal.json("list").at("/orders/0/children"))
+                .filteredOn(child -> !child.path("reason").asText().equals("too-late"))
+                .hasSize(1);
     }
 }

@@ -55,12 +55,13 @@ class CorrectionChecksTest {
 
     @Test
     void onlyTakingBackAnOperatorsFillExcusesASecondCorrectionForOneOfTheVenues() {
-        assertThat(violations(replaced(1))).isEmpty();
-        assertThat(violations(replaced(0))).singleElement().asString().contains("correction-invented");
+        assertThat(violations(replaced(3, 1))).isEmpty();
+        assertThat(violations(replaced(5, 3))).singleElement().asString().contains("correction-invented");
+        assertThat(violations(replaced(3, 0))).singleElement().asString().contains("correction-invented");
     }
 
-    /** An operator books 60 as one fill. The venue had two, and the trader hears of three corrections. */
-    private static RunRecords replaced(int unconfirmed) {
+    /** An operator books 60 as one fill. The venue had two, and the trader hears of these corrections. */
+    private static RunRecords replaced(int corrections, int unconfirmed) {
         return RunRecords.oneGoodOrder()
                 .order(20, "S", 100)
                 .child(22, "alder", "S-1", 100)
@@ -70,8 +71,8 @@ class CorrectionChecksTest {
                 .client(
                         900,
                         "report",
-                        "'orderId':'S','status':'cancelled','filled':60,'corrections':3,'byHand':true,'unconfirmed':"
-                                + unconfirmed);
+                        "'orderId':'S','status':'cancelled','filled':60,'byHand':true,'corrections':%d,'unconfirmed':%d"
+                                .formatted(corrections, unconfirmed));
     }
 
     @Test

@@ -50,7 +50,11 @@ class OrderQueueTest implements Time {
 
         assertThat(admitted).hasSize(201 * OrderQueue.SLICE);
         assertThat(waiting()).isBetween(1, LIMITS.inFlood());
-        assertThat(longestToShedNs).isLessThanOrEqualTo(50 * MILLIS);
+        assertThat(longestToShedNs).as("in the cut that begins the flood").isLessThanOrEqualTo(50 * MILLIS);
+
+        longestToShedNs = 0;
+        run(200, 10, 10 * OrderQueue.SLICE);
+        assertThat(longestToShedNs).isZero();
     }
 
     @Test
@@ -63,9 +67,13 @@ class OrderQueueTest implements Time {
 
     @Test
     void theQueueIsBoundedEvenIfNoTimePasses() {
-        offer(3 * LIMITS.backlog());
+        offer(LIMITS.backlog());
+        assertThat(shed).isEmpty();
 
-        assertThat(waiting()).isEqualTo(LIMITS.inFlood());
+        for (int more = 0; more < 2 * LIMITS.backlog(); more++) {
+            offer(1);
+            assertThat(waiting()).isEqualTo(LIMITS.inFlood());
+        }
     }
 
     @Test
