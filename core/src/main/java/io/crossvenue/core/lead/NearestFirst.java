@@ -22,7 +22,7 @@ final class NearestFirst {
     /** An order this near may fill at any moment, and should not wait for others to be found. */
     private static final int NEAR = Dollars.ONE / 100;
 
-    private static final int REFRESHED_PER_TAKE = 3;
+    private static final int REFRESHED_PER_TAKE = 2;
 
     private final Proposals proposals;
     private final ToIntFunction<Order> distance;

@@ -7,6 +7,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
 /**
@@ -15,6 +16,7 @@ import java.util.function.LongConsumer;
  */
 final class PacedJobs {
     private final Time time;
+    private final Consumer<BooleanSupplier> slices;
     private final LongConsumer attend;
     private final int unfinishedMax;
     private final long patienceNs;
@@ -43,8 +45,9 @@ final class PacedJobs {
     }
 
     /** An order stops counting after {@code patienceNs}, so a slow venue can slow the jobs only so much. */
-    PacedJobs(Time time, LongConsumer attend, int unfinishedMax, long patienceNs) {
+    PacedJobs(Time time, Consumer<BooleanSupplier> slices, LongConsumer attend, int unfinishedMax, long patienceNs) {
         this.time = time;
+        this.slices = slices;
         this.attend = attend;
         this.unfinishedMax = unfinishedMax;
         this.patienceNs = patienceNs;
@@ -104,7 +107,7 @@ final class PacedJobs {
 
     private void resume() {
         state = State.WORKING;
-        time.inSlices(this::step);
+        slices.accept(this::step);
     }
 
     private void resumeAfter(long delayNs) {

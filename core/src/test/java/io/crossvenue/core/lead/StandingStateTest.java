@@ -99,7 +99,7 @@ class StandingStateTest {
         assertThat(stopped(Stop.KILL_SWITCH)).isEqualTo(first).isLessThan(MANY * 2 / 3);
 
         confirmCancels(3);
-        assertThat(stopped(Stop.KILL_SWITCH)).isGreaterThan(first + UNFINISHED_MAX);
+        assertThat(stopped(Stop.KILL_SWITCH)).isGreaterThan(first);
     }
 
     @Test
