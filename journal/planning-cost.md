@@ -60,6 +60,4 @@ Single runs on real processes, with one router, sharing four cores with the venu
 | Kill switch, 30,000 | 38 ms | 6.3 s |
 | Expiry, 50,000 | 26 ms | 9.2 s |
 
-**A price that falls through 20,000 orders still misses 50 ms.** With the four cores to itself, a run in which 19,600 small orders filled
-had a p99 of 146 ms in those five seconds, and 3 to 12 ms otherwise. It had hardly more children than a quiet run would, so nearly all filled where
-they rested. Pacing moves does not touch that: the venues' reports probably need a budget of their own. That run was not profiled.
+That pace proved too slow, and a falling price still missed 50 ms. [large-jobs.md](large-jobs.md) has what followed.

@@ -40,5 +40,15 @@ The standard errors are about 0.005 for `fillShare`, 0.02 for surplus and 0.009 
 fill, too near the 2% that we allow. The chosen one gives up 1.1%, and costs under a millisecond. The rules for keeping a place had
 seemed to lower the peak's fills, and on these seeds they do not.
 
+The rule had been chosen on those seeds, so it was checked on 93101 to 93108, with the same settings:
+
+| | p99, ms | `fillShare` | `surplusCents` | `restingFillShare` |
+|---|--:|--:|--:|--:|
+| 0.2.0 | 68.4 | 0.853 | 2.203 | 0.831 |
+| The chosen rule | 58.3 | 0.838 | 2.181 | 0.826 |
+| The change, with its standard error | -14% | -1.7 ± 0.4% | -1.0 ± 0.4% | -0.6 ± 0.5% |
+
+That is within the 2%, by less than one standard error.
+
 A displaced order now sleeps until a taker on its venue has passed, or for its 250 ms. An order that rests behind the desk's other
 side sleeps until that side has moved, with one timer for each side of a contract.

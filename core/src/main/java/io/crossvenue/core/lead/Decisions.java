@@ -35,7 +35,7 @@ final class Decisions {
     private final HeldTime time;
     private final Leader.Listener listener;
     private final Set<Long> undecided = new LinkedHashSet<>();
-    /** Immediate orders that would otherwise wait behind more than a turn's decisions. */
+    /** Immediate, killed and expired orders that would otherwise wait behind more than a turn's decisions. */
     private final Set<Long> overtaking = new LinkedHashSet<>();
 
     private boolean resuming;
@@ -52,7 +52,7 @@ final class Decisions {
     void attend(long order) {
         undecided.add(order);
         Order late = undecided.size() > PER_TURN ? proposals.ledger().orders().byNumber(order) : null;
-        if (late != null && late.terms().immediate()) {
+        if (late != null && (late.terms().immediate() || endings.counts(order))) {
             overtaking.add(order);
         }
         listener.entryWanted();

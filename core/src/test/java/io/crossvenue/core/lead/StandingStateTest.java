@@ -198,6 +198,24 @@ class StandingStateTest {
     }
 
     @Test
+    void anExpiredOrderDoesNotWaitBehindABacklogOfDecisions() {
+        restMany(0);
+        long expiring =
+                rest(new Terms(Side.BUY, Outcome.YES, 100, 4_000, TimeInForce.GTD, shard.time.wallMicros() + 5_000));
+        shard.ledger
+                .orders()
+                .open()
+                .limit(MANY)
+                .toList()
+                .forEach(order -> shard.leader.propose(new Command.StopOrder(order.number(), Stop.TRADER, "T")));
+        shard.time.advance(6, () -> {});
+
+        shard.leader.decide();
+
+        assertThat(isStopping(expiring)).isTrue();
+    }
+
+    @Test
     void anExpiryFollowsAClockThatHasJumped() {
         shard.submit(new Terms(Side.BUY, Outcome.YES, 1, 4_000, TimeInForce.GTD, shard.time.wallMicros() + 60_000_000));
 

@@ -11,6 +11,7 @@ import io.crossvenue.platform.Loop;
 import io.crossvenue.platform.Network;
 import io.crossvenue.router.RouterSettings;
 import io.crossvenue.router.clock.ClusterClock;
+import io.crossvenue.router.venues.MeteredNetwork;
 import io.crossvenue.router.venues.SeverableNetwork;
 import java.util.Map;
 import java.util.Objects;
@@ -65,20 +66,22 @@ public record RouterContext(
     /** Opens connections for a shard's order session at a venue. */
     public Function<OrderSession.Listener, OrderSession> dialer(
             Loop loop, int shard, RouterSettings.VenueEndpoint venue, String logonName) {
-        return listener -> venue.adapter().openOrders(access(loop, venue, logonName), shard, listener);
+        return listener -> venue.adapter()
+                .openOrders(
+                        new VenueAccess(
+                                venue.address(), loop, new MeteredNetwork(networkTo(venue), loop::nowNs), logonName),
+                        shard,
+                        listener);
     }
 
     public Function<FeedSession.Listener, FeedSession> feedDialer(Loop loop, RouterSettings.VenueEndpoint venue) {
-        return listener -> venue.adapter().openFeed(access(loop, venue, ""), listener);
+        return listener ->
+                venue.adapter().openFeed(new VenueAccess(venue.address(), loop, networkTo(venue), ""), listener);
     }
 
-    private VenueAccess access(Loop loop, RouterSettings.VenueEndpoint venue, String logonName) {
-        return new VenueAccess(
-                venue.address(),
-                loop,
-                new SeverableNetwork(
-                        Objects.requireNonNull(venueNetworks.get(venue.terms().name())), venuesCut::get),
-                logonName);
+    private Network networkTo(RouterSettings.VenueEndpoint venue) {
+        return new SeverableNetwork(
+                Objects.requireNonNull(venueNetworks.get(venue.terms().name())), venuesCut::get);
     }
 
     /** Asks another shard's leader, from any thread. The answer comes on any thread, and is null if there is none. */

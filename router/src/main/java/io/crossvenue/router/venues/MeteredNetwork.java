@@ -1,0 +1,161 @@
+package io.crossvenue.router.venues;
+
+import io.crossvenue.platform.Address;
+import io.crossvenue.platform.Connection;
+import io.crossvenue.platform.Loop;
+import io.crossvenue.platform.Network;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Objects;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A network whose outgoing connections stop handing over bytes once they have had their part of a loop's turn. A price
+ * that falls through thousands of resting children brings their fills all at once, and a new order needs several turns.
+ * The part is one of time, so a long message that is still incomplete holds up nothing.
+ */
+public record MeteredNetwork(Network real, LongSupplier nowNs) implements Network {
+    /** About fifteen FIX reports. */
+    static final int PIECE_BYTES = 4 << 10;
+
+    /** After this long no further piece is begun. */
+    static final long TURN_NS = 300_000;
+
+    /** A child's answers are several times its own length. They are not timed, so they keep up with any rate of orders. */
+    static final int BYTES_PER_BYTE_SENT = 8;
+
+    @Override
+    public Listener listen(Loop loop, Address address, Supplier<Connection.Handler> handlers) {
+        return real.listen(loop, address, handlers);
+    }
+
+    @Override
+    public void connect(Loop loop, Address address, Connection.Handler handler) {
+        real.connect(loop, address, new Metered(loop, handler, nowNs));
+    }
+
+    private static final class Metered implements Connection, Connection.Handler {
+        private final Loop loop;
+        private final Connection.Handler handler;
+        private final LongSupplier nowNs;
+        /** The socket is not read while there is any. */
+        private final Deque<ByteBuffer> held = new ArrayDeque<>();
+
+        private @Nullable Connection socket;
+        private long sentSinceTurn;
+        private boolean paused;
+        private boolean turnDue;
+        private boolean closedHere;
+
+        Metered(Loop loop, Connection.Handler handler, LongSupplier nowNs) {
+            this.nowNs = nowNs;
+            this.loop = loop;
+            this.handler = handler;
+        }
+
+        @Override
+        public void opened(Connection opened) {
+            socket = opened;
+            handler.opened(this);
+        }
+
+        @Override
+        public void received(ByteBuffer bytes) {
+            if (held.isEmpty()) {
+                handOver(bytes);
+            }
+            if (bytes.hasRemaining() && !closedHere) {
+                held.add(ByteBuffer.allocate(bytes.remaining()).put(bytes).flip());
+                goOn();
+            }
+            bytes.position(bytes.limit());
+        }
+
+        /** What came before the close is heard first, since a venue's last reports may be in it. */
+        @Override
+        public void closed(String why) {
+            while (!held.isEmpty()) {
+                handler.received(held.remove());
+            }
+            handler.closed(why);
+        }
+
+        @Override
+        public void send(ByteBuffer bytes) {
+            sentSinceTurn += bytes.remaining();
+            socket().send(bytes);
+        }
+
+        @Override
+        public void close() {
+            closedHere = true;
+            held.clear();
+            socket().close();
+        }
+
+        @Override
+        public void flush() {
+            socket().flush();
+        }
+
+        @Override
+        public long backlogBytes() {
+            return socket().backlogBytes();
+        }
+
+        @Override
+        public void pauseReading(boolean pause) {
+            paused = pause;
+            goOn();
+        }
+
+        @Override
+        public void moveTo(Loop other, Connection.Handler next) {
+            throw new UnsupportedOperationException("a connection to a venue stays on its loop");
+        }
+
+        private void goOn() {
+            if (closedHere) {
+                return;
+            }
+            socket().pauseReading(paused || !held.isEmpty());
+            if (!paused && !held.isEmpty() && !turnDue) {
+                turnDue = true;
+                // A timer, unlike a task, lets the loop read its other sockets first.
+                loop.schedule(0, this::nextTurn);
+            }
+        }
+
+        private void nextTurn() {
+            turnDue = false;
+            ByteBuffer first = held.peek();
+            if (first != null) {
+                handOver(first);
+                held.removeIf(bytes -> !bytes.hasRemaining());
+                goOn();
+            }
+        }
+
+        private void handOver(ByteBuffer bytes) {
+            long beganNs = nowNs.getAsLong();
+            long mostBytes = PIECE_BYTES + BYTES_PER_BYTE_SENT * sentSinceTurn;
+            sentSinceTurn = 0;
+            while (bytes.hasRemaining() && !paused && !closedHere) {
+                ByteBuffer piece = bytes.slice(bytes.position(), (int) Math.min(mostBytes, bytes.remaining()));
+                bytes.position(bytes.position() + piece.remaining());
+                handler.received(piece);
+                if (!bytes.hasRemaining() || nowNs.getAsLong() - beganNs >= TURN_NS) {
+                    return;
+                }
+                mostBytes = PIECE_BYTES;
+            }
+        }
+
+        private Connection socket() {
+            return Objects.requireNonNull(socket);
+        }
+    }
+}
