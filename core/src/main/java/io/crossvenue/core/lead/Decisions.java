@@ -3,6 +3,7 @@ package io.crossvenue.core.lead;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.order.Order;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 
@@ -35,9 +36,15 @@ final class Decisions {
     private final HeldTime time;
     private final Leader.Listener listener;
     private final Set<Long> undecided = new LinkedHashSet<>();
-    /** Immediate, killed and expired orders that would otherwise wait behind more than a turn's decisions. */
-    private final Set<Long> overtaking = new LinkedHashSet<>();
 
+    // Those of them that would otherwise wait behind more than a turn's decisions, and should not.
+    private final Set<Long> killedOrExpired = new LinkedHashSet<>();
+    private final Set<Long> stopped = new LinkedHashSet<>();
+    private final Set<Long> immediate = new LinkedHashSet<>();
+    /** They take turns, so that a flood in one starves no other. */
+    private final List<Set<Long>> queues = List.of(killedOrExpired, stopped, immediate, undecided);
+
+    private int lastQueue;
     private boolean resuming;
 
     Decisions(Proposals proposals, HeldTime time, int unfinishedMax, Leader.Listener listener) {
@@ -52,25 +59,29 @@ final class Decisions {
     void attend(long order) {
         undecided.add(order);
         Order late = undecided.size() > PER_TURN ? proposals.ledger().orders().byNumber(order) : null;
-        if (late != null && (late.terms().immediate() || endings.counts(order))) {
-            overtaking.add(order);
+        if (late != null && endings.counts(order)) {
+            killedOrExpired.add(order);
+        } else if (late != null && late.terms().immediate()) {
+            immediate.add(order);
+        } else if (late != null && late.stop() != null && !late.isFinal()) {
+            stopped.add(order);
         }
         listener.entryWanted();
     }
 
     /** The order has just been decided for, so the changes that came of that need no further look. */
     void made(long order) {
-        undecided.remove(order);
-        if (!overtaking.isEmpty()) {
-            overtaking.remove(order);
+        for (int i = 0; i < queues.size(); i++) {
+            if (!queues.get(i).isEmpty()) {
+                queues.get(i).remove(order);
+            }
         }
     }
 
     /** Leaves any beyond a turn's bound to a later turn. */
     void make(Routing routing) {
         for (int made = 0; made < PER_TURN && !undecided.isEmpty(); made++) {
-            long number =
-                    (overtaking.isEmpty() ? undecided : overtaking).iterator().next();
+            long number = next();
             boolean paced = endings.counts(number) || sweeps.counts(number) || reviews.counts(number);
             boolean atRest = paced && !routing.underWay(number);
             time.hold();
@@ -97,6 +108,14 @@ final class Decisions {
                 listener.entryWanted();
             });
         }
+    }
+
+    /** There must be an undecided order. */
+    private long next() {
+        do {
+            lastQueue = (lastQueue + 1) % queues.size();
+        } while (queues.get(lastQueue).isEmpty());
+        return queues.get(lastQueue).iterator().next();
     }
 
     /** The thread's budget for large jobs is one slice in a turn, which is too little for these once turns are long. */

@@ -79,9 +79,9 @@ class StandingStateTest {
         assertThat(stopping()).isEqualTo(UNFINISHED_MAX);
 
         shard.logStalled = false;
-        shard.waitMillis(4);
+        shard.waitMillis(1);
         assertThat(stopped(Stop.EXPIRY)).isGreaterThan(4L * UNFINISHED_MAX);
-        confirmCancels(10);
+        confirmCancels(4);
         assertThat(stopped(Stop.EXPIRY)).isEqualTo(MANY);
     }
 
@@ -99,7 +99,7 @@ class StandingStateTest {
         assertThat(stopped(Stop.KILL_SWITCH)).isEqualTo(first).isLessThan(MANY * 2 / 3);
 
         confirmCancels(3);
-        assertThat(stopped(Stop.KILL_SWITCH)).isGreaterThan(first);
+        assertThat(stopped(Stop.KILL_SWITCH)).isEqualTo(first + UNFINISHED_MAX);
     }
 
     @Test
@@ -213,6 +213,33 @@ class StandingStateTest {
         shard.leader.decide();
 
         assertThat(isStopping(expiring)).isTrue();
+    }
+
+    @Test
+    void aTradersCancelDoesNotWaitBehindABacklogOfDecisions() {
+        restMany(0);
+        List<Order> backlog = shard.ledger.orders().open().toList();
+        long cancelled = rest(new Terms(Side.BUY, Outcome.YES, 100, 4_000, TimeInForce.GTC, 0));
+        backlog.forEach(order -> shard.leader.amend(order, new Amendment("a" + order.number(), 200, 0), fresh(), "T"));
+        shard.leader.propose(new Command.StopOrder(cancelled, Stop.TRADER, "T"));
+
+        shard.leader.decide();
+
+        assertThat(isCancelling(shard.order(cancelled))).isTrue();
+    }
+
+    @Test
+    void aBacklogGoesOnThoughMoreOrdersOvertakeItThanATurnDecides() {
+        restMany(0);
+        List<Order> orders = shard.ledger.orders().open().toList();
+        orders.forEach(order -> shard.leader.propose(new Command.StopOrder(order.number(), Stop.TRADER, "T")));
+
+        shard.leader.decide();
+
+        // The first came while the queue was short, so it overtakes nothing.
+        assertThat(isCancelling(orders.get(0))).isTrue();
+        assertThat(isCancelling(orders.get(Decisions.PER_TURN))).isTrue();
+        assertThat(isCancelling(orders.get(MANY - 1))).isFalse();
     }
 
     @Test
@@ -331,6 +358,11 @@ class StandingStateTest {
         return shard.leader.ahead().orders().all().stream()
                 .filter(order -> order.stop() != null)
                 .count();
+    }
+
+    private boolean isCancelling(Order order) {
+        Child child = order.children().get(0);
+        return shard.leader.gateway(child.venue()).cancelling(child.id());
     }
 
     private boolean isStopping(long number) {
