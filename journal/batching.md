@@ -28,7 +28,7 @@ On real processes, everything shared one quiet machine of 8 cores (`order-path.y
 | 8,000, two shards | 39; 70, 316; 628 | Not run: it is the last column | 7.8; 16.9, 71.5; 565 |
 
 At 8,000 the machine was nearly full, so "none" batched by queueing, and the figures swing. Two variants there were no better: the gap without naps
-gave 15; 32, 184; 609, and a 3 ms gap with 1 ms naps 15; 33, 147; 586. **20,000 a second was not measured:** it did not fit on these cores.
+gave 15; 32, 184; 609, and a 3 ms gap with 1 ms naps 15; 33, 147; 586. 20,000 a second did not fit on these cores: [throughput.md](throughput.md#batching-at-20000-a-second) has it on 32.
 
 In a profile at 8,000, the shards' threads spent about a fifth of their time on sockets, naps and waking workers, which is 45 to 50 µs a parent, and the
 log's threads took 44 µs more. Both follow the number of entries, not of orders.

@@ -23,6 +23,7 @@ public record Jvms(String mainClass, List<String> routerOptions, List<String> ot
     public static final List<String> FRUGAL =
             List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-Xms128m", "-Xmn64m", "-Xmx1g");
 
+    private static final int SHARE_MIN = 4;
     private static final String COLLECTOR = "-XX:\\+Use\\w+GC";
 
     public static Jvms frugal(String mainClass) {
@@ -31,7 +32,14 @@ public record Jvms(String mainClass, List<String> routerOptions, List<String> ot
 
     List<String> router(int id, int routers, Path scratch, Path config) {
         List<String> arguments = List.of("--config", config.toString(), "--id", Integer.toString(id));
-        return command("router", cores(routers, id), routerOptions, scratch, arguments);
+        List<String> options = new ArrayList<>();
+        int all = Runtime.getRuntime().availableProcessors();
+        if (routerCores == 0 && all > SHARE_MIN) {
+            // Routers that share a machine must not each size their threads for all of it.
+            options.add("-XX:ActiveProcessorCount=" + Math.max(SHARE_MIN, all / routers));
+        }
+        options.addAll(routerOptions);
+        return command("router", cores(routers, id), options, scratch, arguments);
     }
 
     /** A venue or a load. */

@@ -32,7 +32,7 @@ import org.slf4j.LoggerFactory;
 public final class RouterProcess implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(RouterProcess.class);
     private static final int API_THREADS_MAX = 4;
-    private static final int CORES_FOR_AN_API_THREAD = 6;
+    private static final int CORES_FOR_AN_API_THREAD = 2;
     private static final long SECOND_NS = TimeUnit.SECONDS.toNanos(1);
     private static final long REPLAY_PATIENCE_NS = 5 * SECOND_NS;
     private static final long POLL_NS = TimeUnit.MILLISECONDS.toNanos(10);
@@ -138,9 +138,9 @@ public final class RouterProcess implements AutoCloseable {
         }
     }
 
-    /** Few, because each wakes for every batch of every shard. Two share a storm or a flood. */
+    /** Few, because each wakes for every batch of every shard. But two cannot serve 18,000 traders who reconnect. */
     private static int apiThreads(int cores) {
-        return cores < 4 ? 1 : Math.max(2, Math.min(API_THREADS_MAX, cores / CORES_FOR_AN_API_THREAD));
+        return Math.max(1, Math.min(API_THREADS_MAX, cores / CORES_FOR_AN_API_THREAD));
     }
 
     private OrderStore openStore(Path folder) {
