@@ -59,6 +59,8 @@ p99 was 226 ms in a first run and 48 ms in a second, against 970 ms at `e997dd0`
 
 `crossvenue bystander` now repeats this and three other stresses. It found one more walk: each late report about a finished order went through all of its fills,
 in search of an operator's. On four crowded cores, the p99 beside 60,000 fills was 181 and 649 ms with that walk, and 37 ms without it.
+On a quiet machine of 8 cores, one run gave p99s of 34 ms beside the amendments, 46 beside the fills, 11 beside orders under a position limit and 8 beside lists.
+With a heap that was not touched in advance, the first two were 60 and 61 ms, and collections took up to 45.
 
 ## What a read waits for
 On separate 4-core machines, `standing-book`'s books took 33 / 172 ms (p50 / p99), while an acknowledgement took 21 / 73. A book makes the same trip to the leader and a follower,

@@ -24,19 +24,26 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class FloodTest {
-    private static final int FLOOD = 7_000;
-
     private final Routers routers = Routers.trading(1);
 
     @Test
     void aFloodIsPartlyRefusedWhileACancelOvertakesItAndTradingThenGoesOn() {
+        flood(12_000, Refusal.Kind.UNAVAILABLE);
+    }
+
+    @Test
+    void aNewLeadersBacklogIsRefusedOnlyForItsTradersRate() {
+        flood(7_000, Refusal.Kind.TOO_FAST);
+    }
+
+    private void flood(int orders, Refusal.Kind refusal) {
         Terms low = new Terms(Side.BUY, Outcome.YES, 1, 1_000, TimeInForce.GTC, 0);
         routers.ask(front -> front.submit(key("resting"), low));
         routers.runFor(100);
         List<CompletableFuture<Front.Accepted>> flood = new ArrayList<>();
 
         Front.Accepted cancel = routers.result(routers.leader().send(front -> {
-            for (int i = 0; i < FLOOD; i++) {
+            for (int i = 0; i < orders; i++) {
                 flood.add(front.submit(key("flood" + i), buy(1)));
             }
             return front.cancel(ANN, new OrderRef.ByKey(key("resting")));
@@ -47,19 +54,17 @@ class FloodTest {
                 .filter(answer -> !answer.isCompletedExceptionally())
                 .map(answer -> answer.join().order())
                 .toList();
-        assertThat(taken).hasSizeBetween(1, FLOOD - 1);
+        assertThat(taken).hasSizeBetween(1, orders - 1);
         assertThat(taken)
                 .filteredOn(order -> order.version() > cancel.order().version())
                 .hasSizeGreaterThan(taken.size() / 2);
-        Map<Refusal.Kind, List<Integer>> refused = IntStream.range(0, FLOOD)
+        Map<Refusal.Kind, List<Integer>> refused = IntStream.range(0, orders)
                 .filter(i -> flood.get(i).isCompletedExceptionally())
                 .boxed()
                 .collect(Collectors.groupingBy(i -> flood.get(i)
                         .handle((none, thrown) -> ((Refusal) thrown).kind())
                         .join()));
-        // Some that the queue lets in are over the trader's rate, and one that waits for the archive may be an early
-        // one.
-        assertThat(refused).containsOnlyKeys(Refusal.Kind.UNAVAILABLE, Refusal.Kind.TOO_FAST);
+        assertThat(refused).containsOnlyKeys(refusal);
         refused.values()
                 .forEach(some -> assertThatThrownBy(() -> routers.order("flood" + some.get(0)))
                         .cause()
