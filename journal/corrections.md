@@ -85,6 +85,9 @@ Seed 820126 of `slow-venues.yaml` left a settled order 17 contracts short for ov
 round trip's 90th percentile, which held-up replies had taken to 2.9 s, against a median of 0.64 s. Two tries in a row went unanswered, and
 there was no time for a third. The pause now rests on the median. An answer to an earlier try still counts, so tries may overlap.
 
+Seed 820714 then showed a dozen such children's cancels taking all of a shard's 15 messages a second, since cancels go before queries. One child
+had 23 cancels and one query in 17 s, and only an answer could end the cancels. A child now gets no further cancel until its query has left.
+
 ## Finding a bust whose report was lost
 
 | Option | Cost |

@@ -152,6 +152,10 @@ final class MessageScheduler {
         pump();
     }
 
+    boolean waitsToAskAside(Object subject) {
+        return asides.containsKey(subject);
+    }
+
     void forgetPage() {
         page = null;
     }

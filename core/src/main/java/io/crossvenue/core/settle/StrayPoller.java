@@ -107,10 +107,11 @@ public final class StrayPoller {
     private void restart(Poll poll) {
         poll.sinceNs = time.nowNs();
         poll.alarm.cancel();
-        round(poll);
+        round(poll, true);
     }
 
-    private void round(Poll poll) {
+    /** Cancels go first and could take all of a venue's messages, so none is repeated while the last query waits to leave. */
+    private void round(Poll poll, boolean first) {
         VenueOrder venueOrder = poll.venueOrder;
         if (!poll.owner.stillWanted()) {
             polls.remove(venueOrder.childId());
@@ -118,7 +119,7 @@ public final class StrayPoller {
         }
         VenueConnection session = poller.session();
         long pauseNs = (time.nowNs() - poll.sinceNs) / PAUSE_DIVISOR;
-        if (session != null) {
+        if (session != null && (first || !poller.scheduler.waitsToAskAside(venueOrder))) {
             poller.scheduler.cancelStray(venueOrder.childId(), () -> session.cancel(venueOrder));
             poller.askAside(venueOrder, queryId -> {
                 poll.firstQueryId = Math.min(poll.firstQueryId, queryId);
@@ -128,6 +129,6 @@ public final class StrayPoller {
         }
         // By the median: a few held-up replies must not put every try off while an order may show too few fills.
         long leastNs = PAUSE_MIN_NS + 2 * poller.timing.roundTripNs(0.5);
-        poll.alarm = time.after(Math.min(Math.max(leastNs, pauseNs), PAUSE_MAX_NS), () -> round(poll));
+        poll.alarm = time.after(Math.min(Math.max(leastNs, pauseNs), PAUSE_MAX_NS), () -> round(poll, false));
     }
 }

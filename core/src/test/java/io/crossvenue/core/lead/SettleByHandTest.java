@@ -7,8 +7,11 @@ import static io.crossvenue.core.order.ChildState.WORKING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import io.crossvenue.core.Fees;
 import io.crossvenue.core.Refusal;
+import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Finality;
+import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.order.Correction;
 import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.Fill;
@@ -22,6 +25,7 @@ import io.crossvenue.core.order.Status;
 import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TimeInForce;
+import io.crossvenue.core.venue.VenueOrder;
 import io.crossvenue.core.venue.VenueReport;
 import io.crossvenue.core.venue.VenueReport.About;
 import java.util.List;
@@ -174,6 +178,26 @@ class SettleByHandTest {
         shard.waitMillis(1_000);
 
         assertThat(shard.a.queried).filteredOn(child::equals).hasSize(4);
+    }
+
+    @Test
+    void settledChildrensCancelsLeaveRoomForTheQuestionsAboutThem() {
+        shard.b.drop();
+        for (int i = 0; i < 10; i++) {
+            shard.settle(cutOff(), false);
+            shard.a.logOn();
+        }
+        shard.a.drop();
+        shard.change(new DeskChange.PutVenues(List.of(new VenueTerms("A", Finality.NONE, 100, 10, 0, Fees.FREE))));
+        shard.a.logOn();
+        shard.waitMillis(2_000);
+        shard.a.queried.clear();
+
+        shard.waitMillis(4_000);
+
+        assertThat(shard.a.orders).hasSize(10);
+        assertThat(shard.a.queried)
+                .containsAll(shard.a.orders.stream().map(VenueOrder::childId).toList());
     }
 
     @Test
