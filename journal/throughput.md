@@ -65,10 +65,11 @@ reasons, so a gain in the whole p99 is not shown.
 
 ## API threads
 
-A router has one for every two cores, up to four, because two did not hold `ten-desks` on a machine of 8 cores. But three routers that shared 8 cores, at 6,000 a second,
-gave 40 / 129 and 812 µs with four each, and 17 / 52 and 697 with two, on another such machine. So the lab tells each router its share of the cores.
+A router has one for every two cores, up to four, because two did not hold `ten-desks` on a machine of 8 cores. Three routers that shared 8 cores, at 6,000 a second,
+gave 15 / 53 and 728 µs with four each, and 17 / 52 and 697 with two. On a second machine four gave 40 / 129 and 812, which we first blamed on the threads. More threads cost
+some CPU, so the lab tells each router its share of the cores.
 
-In both runs the venues used only the quick compiler, and cost 255 µs a parent where they had cost 170 to 200. `rival/compare` gives them the optimising one.
+In these runs the venues used only the quick compiler, and cost 240 to 260 µs a parent where they had cost 170 to 200. `rival/compare` gives them the optimising one.
 
 ## Batching at 20,000 a second
 
