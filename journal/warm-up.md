@@ -96,11 +96,11 @@ A router with an empty log, on four cores of a busy machine, until its status sa
 |---|--:|--:|---|
 | As it was | 2.1 to 2.3 | 5.4 | It loads 7,700 classes, spread over a dozen libraries. |
 | Without touching the heap | 2.2 | 4.9 | No gain. |
-| A class-data archive | 1.3 to 1.5 | 3.6 | Not adopted. |
+| A class-data archive | 1.3 to 1.5 | 3.6 | [Adopted later](compiling.md#the-class-archive). |
 
 The archive fits one build's jars and one JVM, is 42 MB, and is written by a run that ends in good order, which takes 4 s longer. On JDK 17
-nothing makes or renews it by itself, so each upgrade would gain a step, and the installed folder a file that must be written there. It remains
-the largest gain to be had.
+nothing makes or renews it by itself, so each upgrade would gain a step, and the installed folder a file that must be written there. So it
+waited until the launcher could make it.
 
 What was adopted: only the `router` command's options are read; a snapshot comes when the log is twice its size, where the prototype's outage
 spent 4.8 s replaying; and the traders' ports open after the replay. With the whole lab on four cores, where a start is bound by the processors, that last

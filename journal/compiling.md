@@ -1,0 +1,90 @@
+# Compiling, and the class archive
+
+## The problem
+With the whole lab on eight cores, the peak alone takes about five of them, and cold JVMs wanted the rest for a minute. `failover.yaml` refused
+3,172 orders in its cold start, and had a p99 of 405 ms. After `outage.yaml`'s kill the first acknowledgement took 16 s, and trading was never normal again.
+In a restarted router's first 6 s, the optimising compiler (C2) took 2.8 s of processor time, the quick one (C1) 1.4 s, and the router's own work about 4.
+
+All figures here are from three virtual machines of eight cores, and their audits were clean except where this says otherwise. Their neighbours made them differ, and drift: the
+load's own processor time for an order ran from 560 µs on the quickest to 930 on the slowest. Each row is one run, so small differences mean nothing.
+
+## What showed the way
+With C1 alone, everywhere, the outage ended in 6.1 s and was normal in 9, where C2 in the routers took 10.2 s and never recovered. So C1's plain code carries
+the peak. What does not is the profiling code that runs until C2 is done, on cores that C2 also wants. C2 is still needed for several times the peak.
+
+HotSpot has a tier that only counts calls. It uses it while C2's queue is long, and moves a method on when it next reports and the queue is short.
+We made "long" mean not empty, and the reports rare. Methods then reach the profiling tier a few at a time, the hottest first.
+
+## Options
+Two kills in 25 s, after a cold start. Venues and load run C1 alone, except in the first row. "Compilers" is their µs for an order, in the routers.
+
+| Routers | Machine | p99, ms | Refused | Compilers |
+|---|---|--:|--:|--:|
+| As they were | slow | 41,664 | 5,887 | 2,735 |
+| As they were | middle; quick | 184; 127 | 0 | 1,939; 1,979 |
+| C1 alone | middle | 137 | 0 | 381 |
+| Traps for unseen branches again | quick | 132 | 0 | 2,018 |
+| Ten times C2's thresholds | quick | 136 | 0 | 1,141, and 880 more in profiling code |
+| No branch or cast profiles | middle | 190 | 0 | 2,009 |
+| Two compilers, and the counting tier sooner | middle | 219 | 0 | 2,543 |
+| That, with little inlining and few loop passes | middle | 151 | 0 | 1,789 |
+| The counting tier, reporting every 2^15 calls | middle | 185 | 0 | 1,606 |
+| That, with compilers at nice 10 and an untouched heap | middle | 138 | 0 | 1,538 |
+| The same with the class archive, at 2^17 | middle | 110 | 0 | 1,461 |
+
+- **Keeping rare branches** does not add to C2's work, so it stays.
+- **Nicing C2 alone** did about as well as nicing both compilers, and would need a program run from outside, with thread numbers.
+- **A rehearsal of 400 orders,** against 1,500, saved no compiling that we could see (1,870 against 1,654 µs), and its run was worse: 146 ms against 82. It stays as it was.
+- **Excluding cold packages from C2** was not run. An excluded method still passes through the profiling tier, and rare reports choose without a list to keep.
+
+How often a method reports trades a failure's cost against how soon full speed comes:
+
+| Calls between reports | Two kills, middle machine: p99 | `order-path.yaml` at 5,000/s, from 25 s on: routers' µs an order | `desk-peak.yaml`, quick machine: p50, p99 |
+|---|--:|--:|--:|
+| The JVM's own ways | 184 | 608 | 16, 57 |
+| 2^14 | 190, 209 | 633 to 637 | 16, 58 |
+| 2^15 | | 691 | 17, 57 |
+| **2^17** | 110, 123 | 675, 686 | 17, 58; 18, 60 |
+
+The runs also differ in whether the heap was touched and how the venues were compiled. We chose 2^17. Its price is about 12% more processor time for an order
+in the first minute at 5,000/s. We expect that to go as the compiling ends, and did not run long enough to see it. From cold at that rate, it refused half to two thirds as many.
+
+**Venues run C1 alone.** At the peak they cost the same, since their time goes in system calls. At 5,000 orders/s they cost 237 µs an order against 175. With their
+C2 niced but otherwise as it was, a cold start still refused 1,870. The load would cost a third more without C2, so it has the routers' options.
+
+## What failed
+**Not touching the heap at the start** saves each restart up to 2 s of processor time on these machines, and was adopted for a quarter of an hour. But first touches
+then fall inside the collector's pauses: 20 to 40 ms for a minute, and up to 207 for the first. The order path's p99 was 49 ms, against 22 with the heap touched.
+Touching a third of it later, with large arrays on a thread of their own, did not shorten the pauses (p99 82 ms).
+
+## The class archive
+It takes a lone router's start [from 2.2 to 1.4 s](warm-up.md#starting), and the main thread's time around a restart fell by about a third to a half. The objection was that nothing renews it on JDK 17.
+
+| Who makes it | Outcome |
+|---|---|
+| The build | It fits only the builder's JDK and paths. |
+| A real router, as it exits or on command | A killed router makes none, and a running one stops for seconds. |
+| The launcher, before a router starts | A restart after the JDK had been upgraded would wait 15 s. |
+| **The launcher, a minute after a start that had none** | Chosen. `ClassTour` loads the classes, by trading with a router of its own. |
+
+There is no key to keep: the launcher has the JVM verify the archive's checksum, jars and JDK. A damaged archive is passed over, and made again.
+
+## Two faults in the timelines
+- The HTTP port accepted traders as soon as its first thread listened. That thread took the whole waiting crowd, and the second started up to 5 s later.
+  The API is now built while the log replays, and accepts only when all of it listens.
+- A follower whose turn came while it synced the old leader's last entries waited a whole beat, 50 ms, and a router seven seconds old won instead.
+
+## Results
+With the options chosen, on eight cores. Times are in ms unless marked.
+
+| | Before | Quick machine | The other two, by then both slow |
+|---|---|---|---|
+| `desk-peak.yaml` from cold: refused; p99 | 0; 68 | 0; 58 | 0; 108 and 202, at 2^15 |
+| `failover.yaml`: refused; p99; gaps | 3,172; 405; 143, 251 | 0; 76; 52, 73 | 0; 408 and 604; up to 163, 240 |
+| `outage.yaml`: first acknowledgement; normal | 16 s; never | 6.1 s, twice; 12 and 13 s | 8.7 to 9.5 s; not in the 25 s left |
+
+`failover.yaml` meets its targets only where the cores are not shared. `outage.yaml` misses both of its own, which are set for twelve cores; we did not run it on twelve.
+With the heap untouched it took 5.1 to 7.4 s, and 8 to 12 s to normal, on the quick machine. With C1 alone it took 6.1 and 9. After a restart the API's threads are now the largest cost.
+
+On the slowest machine, two outages failed their audits with `fill-after-expiry`: the leader's turns lasted over 200 ms, and it sent new orders while expiries waited.
+Since expiries have had [slices of their own](time-budget.md), two outages as badly behind have passed.
