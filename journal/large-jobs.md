@@ -20,7 +20,7 @@ expired orders had filled three seconds or more after their expiry.
 | Until its cancel is committed, if the venue has messages to spare. Sorted once by distance from the market. | 10 s | 355 | 42 to 68 |
 | That, with the order following prices | over 15 s | 349 | 33 to 73 |
 | **That, outside the thread's budget for large jobs** | 9 s | 103 | 58 to 86 |
-| The same with one router | 4.7 s | 0 | 20 to 42 |
+| The same with one router, on two other seeds | 4.7 s, 7.5 s | 0, 7 | 20 to 42, 27 to 86 |
 
 In the first two rows the jump in prices came 10 s after the expiry, in the third 6 s after, and in the fourth 4 s after.
 
@@ -30,7 +30,10 @@ In the first two rows the jump in prices came 10 s after the expiry, in the thir
 - **That first made it slower.** We had thought that large jobs get half of the thread. They get half a millisecond in each turn, which was
   13% of a leader that was 55% busy. These jobs have a window of their own, so they now have 2 ms of each turn.
 
-A kill switch on 30,000 orders took 3.6 s with three routers and the second row's pace, with a p99 of 34 to 73 ms in each second.
+A kill switch on 30,000 orders took a little over 4 s with three routers, with a p99 of 33 to 57 ms in each second.
+
+**Immediate orders once had strict priority** in a backlog of decisions, so a saturated leader could send new children while an expiry waited.
+Expiries and kills, other stopped orders, immediate orders and the whole backlog now take turns.
 
 **Late fills are fewer, not gone.** One venue held 30% of the children, so its limit alone needs five seconds. Only acting before the expiry
 can do better: giving the venue the expiry, or withdrawing children early when many are about to fall due. Neither is built.
@@ -49,11 +52,14 @@ from each venue, and a new order needs several turns.
 | Three routers: 64 KB a turn | 212 | 351 | 3 s |
 | 4 KB a turn, with a profiler starting | 137 | 268 | 4 s |
 | 2 KB at a time, within the budget for large jobs | 84 | 162 | 4 s |
+| 4 KB a turn, another seed | 174 | 438 | 5 s |
+| **Pieces of 4 KB for 0.3 ms a turn,** that seed | 43 | 101 | 3 s |
 
 The budget would cap all reports at a part of the thread, while new orders went on making more. A fixed count of bytes would hold reports up behind a long
 page of a list, which costs nothing until it is complete. So the bound is one of time, and what is sent to a venue earns eight times its length untimed.
 
-It has a price. An order that is sent to the flooded venue hears its answer behind the flood, which took up to two seconds with three routers.
+It has a price. An order that is sent to the flooded venue hears its answer behind the flood, which took up to 0.7 s with three routers, and 4 s with a fixed 4 KB.
+At 5,000 orders a second with one router, the p99 to done was 27 ms with the bound and 46 ms without, so it shows no cost there.
 
 ## A new leader's position sums
 
