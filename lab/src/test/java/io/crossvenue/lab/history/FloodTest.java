@@ -29,6 +29,7 @@ class FloodTest {
     @Test
     void aFloodIsPartlyRefusedWhileACancelOvertakesItAndTradingThenGoesOn() {
         flood(12_000, Refusal.Kind.UNAVAILABLE);
+        flood(7_000, Refusal.Kind.UNAVAILABLE); // The leader is no longer new.
     }
 
     @Test
@@ -37,16 +38,18 @@ class FloodTest {
     }
 
     private void flood(int orders, Refusal.Kind refusal) {
+        String resting = "resting" + orders;
+        String prefix = "flood" + orders + "-";
         Terms low = new Terms(Side.BUY, Outcome.YES, 1, 1_000, TimeInForce.GTC, 0);
-        routers.ask(front -> front.submit(key("resting"), low));
+        routers.ask(front -> front.submit(key(resting), low));
         routers.runFor(100);
         List<CompletableFuture<Front.Accepted>> flood = new ArrayList<>();
 
         Front.Accepted cancel = routers.result(routers.leader().send(front -> {
             for (int i = 0; i < orders; i++) {
-                flood.add(front.submit(key("flood" + i), buy(1)));
+                flood.add(front.submit(key(prefix + i), buy(1)));
             }
-            return front.cancel(ANN, new OrderRef.ByKey(key("resting")));
+            return front.cancel(ANN, new OrderRef.ByKey(key(resting)));
         }));
         routers.await(() -> flood.stream().allMatch(CompletableFuture::isDone));
 
@@ -66,12 +69,12 @@ class FloodTest {
                         .join()));
         assertThat(refused).containsOnlyKeys(refusal);
         refused.values()
-                .forEach(some -> assertThatThrownBy(() -> routers.order("flood" + some.get(0)))
+                .forEach(some -> assertThatThrownBy(() -> routers.order(prefix + some.get(0)))
                         .cause()
                         .hasFieldOrPropertyWithValue("kind", Refusal.Kind.NOT_FOUND));
 
         routers.runFor(3_000);
-        assertThat(routers.order("resting").status()).isEqualTo(Status.CANCELLED);
-        assertThat(routers.trade("later", 1).status()).isEqualTo(Status.FILLED);
+        assertThat(routers.order(resting).status()).isEqualTo(Status.CANCELLED);
+        assertThat(routers.trade("later" + orders, 1).status()).isEqualTo(Status.FILLED);
     }
 }
