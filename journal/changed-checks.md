@@ -44,3 +44,24 @@ Splitting's mean surplus was 1.4815 cents under 0.2.0 and 1.4787 under 0.3.0, ea
 `PullCommandTest` failed once, with a first child refused as `too-late` after 92 ms. A `deadline` venue's first child gets a window
 from a guessed round trip: 65 ms and twice a commit, as in 0.2.0. A venue that has just started can take longer on a busy machine. It then refuses the
 child for good, and the router rightly sends another. The test expected one child in all. It now expects none after the one that rests.
+
+## The second review
+Tests that changed after the first review were compared in the same way, and so were that review's own two changes.
+None of 0.2.0's scenario files has changed.
+
+| Check | What had changed | Verdict |
+|---|---|---|
+| `PullCommandTest` | It allowed any children before the one that rests. | Weaker, and mended: there is exactly one child besides those refused as `too-late`. |
+| `correction-invented` | The allowance for `unconfirmed`, above. | As narrow as seed 700506 allows. The router's own ids earn it, so its cap of one for each venue fill matters, and now has a test. |
+| `OrderQueueTest`, a flood | A refusal could wait 50 ms, where it could not wait at all. | Weaker, and mended: only the cut that begins a flood may. |
+| `OrderQueueTest`, the bound | The queue is now cut when it fills, so the test no longer showed where that is. | Weaker, and mended: nothing is shed up to the bound, and the next order brings the cut. |
+| `FloodTest` | It needed 12,000 orders to be shed, for 7,000, because a new leader takes those as a backlog. | Weaker, and mended: a leader that is no longer new must shed 7,000. Each case now allows one kind of refusal, where it allowed two. |
+| `StandingStateTest`, expiries | It allowed 14 ms for 5. | Weaker, and mended: 5 ms again. They take 3. |
+| `StandingStateTest`, the pace of stops | The first 128 are counted while the log is stalled, no longer while the venue is silent. | Different by design, with the same exact figure. A new test keeps the old rule for a venue that is short of messages. |
+| `StandingStateTest`, queries after a logon | As above. | Stricter on which children are asked about, and how often. It gives them 50 ms, and no longer counts them as waiting; `AfterLogonTest` shows that nothing is freed meanwhile. |
+| The campaign's bursts | A flooded queue holds 40, where it held 10. | A different draw. With 10, seeds 817001 to 817400 pass, and 19 of them stall in a burst. |
+| `FuzzTest`, `LedgerTest`, `OrderTableTest`, `ThrottleTest`, `TimeBudgetTest`, `TradingFloorTest` | Another method for the same condition, figures above a new floor, or more assertions. | As strict, or stricter. |
+
+A leader is new until it has been offered 10,000 orders. On a quiet desk that can be hours, and until then a flood is shed only once 10,000 wait.
+
+`flood.yaml` is new, and its traders drop what they cannot send in 100 ms. Its clean audit says nothing of traders who never do: [that run fails](overload.md).
