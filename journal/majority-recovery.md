@@ -41,6 +41,7 @@ because the routers failed them.
 |---|---|
 | A restored folder had the old seat at a new address, so peers kept dialling the old one. | A folder records its addresses, and takes a new seat when its own has changed. |
 | An empty machine took the number from a router that was running. | Peers refuse it while the holder has a link. The price is up to 2.5 s of waiting when a machine is replaced straight after it falls silent. |
+| A peer that had just restarted had no link from the holder yet, so it admitted the empty machine, and the others followed (seed 901028). When that machine went and another log was damaged, two of three disks were behind, and the shard waited for an operator. | A new process presumes that the holder runs until it has linked, a dial to it has failed, or 3 s have passed. Letting any peer's refusal stop the empty machine was passed over: a peer that still hears a half-dead machine would block its replacement. |
 | The router that lost the number was turned away for good. | It takes it back once peers have reported the other gone for 10 s. We passed over doing so only if the other had never voted, which leaves a longer mistake to an operator. |
 | A superseded router halted. | It recovers in its process. The simulator's referee no longer excuses that halt. |
 

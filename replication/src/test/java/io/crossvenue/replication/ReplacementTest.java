@@ -110,6 +110,26 @@ class ReplacementTest {
         assertThat(cluster.count(ReplicationEvent.PEER_MOVED)).isZero();
     }
 
+    /** The holder is paused, so that the empty machine is the first to dial the new process. */
+    @Test
+    void aPeerThatHasJustRestartedDoesNotTakeTheHolderForGone() {
+        var holder = cluster.warm().host(1);
+        Machine working = cluster.machine(1);
+        cluster.host(2).kill();
+        cluster.replaceMachine(1);
+        Cluster.Run mistake = cluster.startOn(1, cluster.machine(1));
+
+        holder.pause();
+        cluster.start(2);
+        cluster.world.runFor(Duration.ofMillis(200));
+        holder.resume();
+
+        assertThat(cluster.warm().count(ReplicationEvent.PEER_MOVED)).isZero();
+        assertThat(mistake.replication.unidentifiedStatus().waitingFor())
+                .contains("router 1 is already running at " + working.name());
+        cluster.commit(20).awaitReady();
+    }
+
     @Test
     void peersThatStillHearTheOldMachineFollowThoseThatAdmittedTheNew() {
         cluster.warm().world.partition(cluster.machine(1), cluster.machine(2));

@@ -10,7 +10,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -20,6 +22,8 @@ import org.slf4j.LoggerFactory;
 final class Directory {
     private static final Logger LOG = LoggerFactory.getLogger(Directory.class);
     private static final List<String> WILDCARDS = List.of("0.0.0.0", "::", "[::]");
+    /** Long enough for a running router to give up its link to this one's last process, and dial again. */
+    private static final long DIAL_IN_NS = TimeUnit.SECONDS.toNanos(3);
 
     private final Host host;
     private final Loop clock;
@@ -28,11 +32,15 @@ final class Directory {
     private final Map<Integer, Identity.Replacement> replacements = new TreeMap<>();
     private final Map<Integer, LinkFailure> troubles = new TreeMap<>();
     private final Map<Integer, Integer> presences = new TreeMap<>();
+    /** The routers that have linked to this process, or that it has failed to reach. */
+    private final Set<Integer> accountedFor = new TreeSet<>();
+
     private final SeatContest contest = new SeatContest();
     private final Map<Integer, String> loggedRefusals = new TreeMap<>();
     private final Map<Integer, String> toldIdentities = new TreeMap<>();
     private final Set<Integer> cutFrom = ConcurrentHashMap.newKeySet();
     private @Nullable Identity identity;
+    private long identifiedAtNs;
     private long highestOwnSeat;
     private boolean learned;
     private boolean admitted;
@@ -48,6 +56,7 @@ final class Directory {
     synchronized void identify(Identity own) {
         own.replacements().forEach(other -> replacements.putIfAbsent(other.router(), other));
         identity = own;
+        identifiedAtNs = clock.nowNs();
     }
 
     void isolate(boolean cutOff) {
@@ -108,7 +117,7 @@ final class Directory {
             String why = "router " + from + LinkFailure.REPLACED + addressOf(from);
             return new HelloReply(why, "", List.copyOf(replacements.values()), holderAbsent);
         } else if (elsewhere
-                && !holderAbsent
+                && (!holderAbsent || mayYetDialIn(from))
                 && !hello.admitted()
                 && (hello.identity().isEmpty() || hello.seat() > seatOf(from))) {
             // A machine that is started under the wrong number must not put out a router that works.
@@ -148,11 +157,15 @@ final class Directory {
 
     synchronized void lost(int router, String why) {
         troubles.put(router, new LinkFailure(LinkFailure.Kind.UNREACHABLE, why));
+        accountedFor.add(router);
     }
 
     /** A presence link from the router has opened (1) or closed (-1). */
     synchronized void countPresence(int router, int change) {
         presences.merge(router, change, Integer::sum);
+        if (change > 0) {
+            accountedFor.add(router);
+        }
     }
 
     synchronized boolean wasReplaced() {
@@ -166,6 +179,11 @@ final class Directory {
     synchronized String describe(int router) {
         return "router " + router + " at " + addressOf(router) + " ("
                 + troubleWith(router).text() + ")";
+    }
+
+    /** A process that has just started has no links, which says nothing about who is running. */
+    private boolean mayYetDialIn(int router) {
+        return !accountedFor.contains(router) && clock.nowNs() - identifiedAtNs < DIAL_IN_NS;
     }
 
     /** An empty disk takes the identity that half of the other routers have told it, or all that are not empty too. */
