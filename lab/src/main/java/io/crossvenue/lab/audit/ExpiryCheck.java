@@ -11,6 +11,7 @@ import java.util.TreeSet;
 /**
  * Compares fills with their orders' expiry. A child outlives that time while no leader reaches its venue, so a late fill is
  * a violation only if the same shard went on sending new orders to that venue, and had not asked it to cancel the child.
+ * No cancel can stop an immediate child that is held up on its way, so there a query that overtook it counts instead.
  */
 final class ExpiryCheck {
     private static final long SECOND_MICROS = 1_000_000;
@@ -29,7 +30,7 @@ final class ExpiryCheck {
         }
     }
 
-    private record LateFill(Route route, String child, long expireAt, long t) {}
+    private record LateFill(Route route, String child, long expireAt, long t, long overtakenAt) {}
 
     ExpiryCheck(long slackMicros) {
         this.slackMicros = slackMicros;
@@ -48,13 +49,17 @@ final class ExpiryCheck {
                         .add(child.order.t / SECOND_MICROS);
             }
             if (submit.expireAt != 0) {
-                long cancelledAt = cancelledAt(parent, child);
+                long cancelledAt = firstRequestAt(parent, child, Line.Kind.CANCEL);
                 child.fills.stream()
                         .mapToLong(fill -> fill.t)
                         .filter(t -> t > submit.expireAt + slackMicros && t < cancelledAt)
                         .max()
-                        .ifPresent(t ->
-                                late.add(new LateFill(Route.of(submit, child), child.toString(), submit.expireAt, t)));
+                        .ifPresent(t -> late.add(new LateFill(
+                                Route.of(submit, child),
+                                child.toString(),
+                                submit.expireAt,
+                                t,
+                                overtakenAt(parent, child))));
             }
         }
     }
@@ -63,9 +68,10 @@ final class ExpiryCheck {
     void check(Violations violations) {
         for (LateFill fill : late) {
             long expiredSecond = (fill.expireAt + slackMicros) / SECOND_MICROS;
+            long untilSecond = Math.max(expiredSecond, Math.min(fill.t, fill.overtakenAt) / SECOND_MICROS);
             int served = secondsServed
                     .getOrDefault(fill.route, new TreeSet<>())
-                    .subSet(expiredSecond, false, fill.t / SECOND_MICROS, false)
+                    .subSet(expiredSecond, false, untilSecond, false)
                     .size();
             if (served >= SECONDS_SERVED_MIN) {
                 violations.add(
@@ -75,9 +81,15 @@ final class ExpiryCheck {
         }
     }
 
-    private static long cancelledAt(Parent parent, Child child) {
+    /** When the venue was first asked about an immediate child that it had yet to read. */
+    private static long overtakenAt(Parent parent, Child child) {
+        long askedAt = firstRequestAt(parent, child, Line.Kind.QUERY);
+        return child.order.ioc && askedAt < child.order.t ? askedAt : Long.MAX_VALUE;
+    }
+
+    private static long firstRequestAt(Parent parent, Child child, Line.Kind kind) {
         return parent.requests.stream()
-                .filter(request -> request.kind == Line.Kind.CANCEL && request.id.equals(child.order.id))
+                .filter(request -> request.kind == kind && request.id.equals(child.order.id))
                 .mapToLong(request -> request.t)
                 .min()
                 .orElse(Long.MAX_VALUE);

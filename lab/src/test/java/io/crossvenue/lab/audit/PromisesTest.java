@@ -53,10 +53,15 @@ class PromisesTest {
 
     /** L expires at 1 s and fills on birch at 6 s. Meanwhile a new order reaches this venue each second. */
     private static RunRecords filledAfterExpiry(String served) {
+        return filledAfterExpiry(served, 22, "ioc");
+    }
+
+    private static RunRecords filledAfterExpiry(String served, long arrivalMs, String timeInForce) {
+        String terms = "'contract':'C0','side':'buy','size':5,'price':'0.50','timeInForce':'" + timeInForce + "'";
         RunRecords records = oneGoodOrder()
                 .submit(20, "L", 5, "'timeInForce':'gtd','expireAt':1000000")
                 .ack(21, "L", "L")
-                .child(22, "birch", "L-1", 5)
+                .venue(arrivalMs, "birch", "order", "L-1", terms)
                 .fill(6_000, "birch", "L-1", 5, "0.50", "0")
                 .done(6_000, "birch", "L-1", "filled")
                 .report(6_001, "L", "filled", 5);
@@ -78,9 +83,23 @@ class PromisesTest {
                 .isEmpty();
     }
 
+    /** The venue is first asked about L's child at the given time. */
+    private static RunRecords askedAbout(long askedMs, long arrivalMs, String timeInForce) {
+        return filledAfterExpiry("birch", arrivalMs, timeInForce).venue(askedMs, "birch", "query", "L-1", "");
+    }
+
+    @Test
+    void aFillAfterExpiryIsExcusedIfAnImmediateChildWasHeldUpOnItsWay() {
+        assertThat(kinds(askedAbout(900, 5_999, "ioc"), Audit.Options.STRICT)).isEmpty();
+    }
+
     static Stream<Arguments> brokenRuns() {
         return Stream.of(
                 arguments("fill-after-expiry", filledAfterExpiry("birch")),
+                arguments("fill-after-expiry", filledAfterExpiry("birch", 5_999, "ioc")),
+                arguments("fill-after-expiry", askedAbout(5_998, 5_999, "ioc")),
+                arguments("fill-after-expiry", askedAbout(900, 22, "ioc")),
+                arguments("fill-after-expiry", askedAbout(900, 5_999, "gtc")),
                 arguments("desk-crossed", bidAndOffer(39, "0.50")),
                 arguments("vacuous", new RunRecords().order(1, "L", 5).report(3, "L", "cancelled", 0)),
                 arguments(
