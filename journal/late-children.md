@@ -22,5 +22,7 @@ No cancel was sent, because the router cancels only resting children.
 | Correct the check. | Chosen. It took a missing cancel for neglect where no cancel could have worked. |
 
 The check counts the seconds in which the shard served that venue after the expiry. For an immediate child, the count now ends at the first query that
-reached the venue before the child did. A child that is sent late, one that the venue already had, and any resting child are judged as before.
+reached the venue before the child did. One that the venue already had, and any resting child, are judged as before.
+A review found that this also excused a child which a stalled leader wrote after the expiry. So venues now record each child's TransactTime, and only a child
+that left in time is excused. A delay in the router's own socket buffer still is.
 [The promises](../docs/promises.md#what-is-promised) now state the limit.

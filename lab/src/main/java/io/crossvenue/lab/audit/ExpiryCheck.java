@@ -59,7 +59,7 @@ final class ExpiryCheck {
                                 child.toString(),
                                 submit.expireAt,
                                 t,
-                                overtakenAt(parent, child))));
+                                overtakenAt(parent, child, submit.expireAt))));
             }
         }
     }
@@ -81,10 +81,11 @@ final class ExpiryCheck {
         }
     }
 
-    /** When the venue was first asked about an immediate child that it had yet to read. */
-    private static long overtakenAt(Parent parent, Child child) {
+    /** When the venue was first asked about an immediate child that had left before the expiry, and that it had yet to read. */
+    private long overtakenAt(Parent parent, Child child, long expireAt) {
+        boolean leftInTime = child.order.began != Line.NEVER && child.order.began <= expireAt + slackMicros;
         long askedAt = firstRequestAt(parent, child, Line.Kind.QUERY);
-        return child.order.ioc && askedAt < child.order.t ? askedAt : Long.MAX_VALUE;
+        return child.order.ioc && leftInTime && askedAt < child.order.t ? askedAt : Long.MAX_VALUE;
     }
 
     private static long firstRequestAt(Parent parent, Child child, Line.Kind kind) {

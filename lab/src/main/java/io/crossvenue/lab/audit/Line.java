@@ -44,7 +44,7 @@ final class Line {
     long price;
 
     long fee;
-    /** When a report's request began, or when a submit left. */
+    /** When a report's request began, or when a submit or a child left. */
     long began = NEVER;
 
     long expireAt;

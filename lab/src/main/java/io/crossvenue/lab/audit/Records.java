@@ -146,6 +146,7 @@ final class Records {
         child.buy = fields.oneOf("side", SIDES).equals("buy");
         child.size = fields.whole("size", 1);
         child.ioc = fields.text("timeInForce").matches("ioc|fok");
+        child.began = fields.wholeOr("sent", Line.NEVER);
         child.price = child.ioc ? 0 : fields.money("price");
         return child;
     }

@@ -53,11 +53,12 @@ class PromisesTest {
 
     /** L expires at 1 s and fills on birch at 6 s. Meanwhile a new order reaches this venue each second. */
     private static RunRecords filledAfterExpiry(String served) {
-        return filledAfterExpiry(served, 22, "ioc");
+        return filledAfterExpiry(served, 22, "ioc", 22);
     }
 
-    private static RunRecords filledAfterExpiry(String served, long arrivalMs, String timeInForce) {
-        String terms = "'contract':'C0','side':'buy','size':5,'price':'0.50','timeInForce':'" + timeInForce + "'";
+    private static RunRecords filledAfterExpiry(String served, long arrivalMs, String timeInForce, long sentMs) {
+        String terms = "'sent':" + sentMs * 1_000
+                + ",'contract':'C0','side':'buy','size':5,'price':'0.50','timeInForce':'" + timeInForce + "'";
         RunRecords records = oneGoodOrder()
                 .submit(20, "L", 5, "'timeInForce':'gtd','expireAt':1000000")
                 .ack(21, "L", "L")
@@ -85,7 +86,7 @@ class PromisesTest {
 
     /** The venue is first asked about L's child at the given time. */
     private static RunRecords askedAbout(long askedMs, long arrivalMs, String timeInForce) {
-        return filledAfterExpiry("birch", arrivalMs, timeInForce).venue(askedMs, "birch", "query", "L-1", "");
+        return filledAfterExpiry("birch", arrivalMs, timeInForce, 22).venue(askedMs, "birch", "query", "L-1", "");
     }
 
     @Test
@@ -96,7 +97,10 @@ class PromisesTest {
     static Stream<Arguments> brokenRuns() {
         return Stream.of(
                 arguments("fill-after-expiry", filledAfterExpiry("birch")),
-                arguments("fill-after-expiry", filledAfterExpiry("birch", 5_999, "ioc")),
+                arguments("fill-after-expiry", filledAfterExpiry("birch", 5_999, "ioc", 22)),
+                arguments(
+                        "fill-after-expiry",
+                        filledAfterExpiry("birch", 5_999, "ioc", 5_998).venue(900, "birch", "query", "L-1", "")),
                 arguments("fill-after-expiry", askedAbout(5_998, 5_999, "ioc")),
                 arguments("fill-after-expiry", askedAbout(900, 22, "ioc")),
                 arguments("fill-after-expiry", askedAbout(900, 5_999, "gtc")),

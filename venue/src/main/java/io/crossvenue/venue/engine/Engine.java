@@ -110,9 +110,9 @@ public final class Engine {
     }
 
     /** Records a new-order message that has just been read. One of enter, reject and lose must follow. */
-    public VenueChild see(String session, long connection, Request.NewOrder order) {
+    public VenueChild see(String session, long connection, Request.NewOrder order, long sentMicros) {
         VenueChild child = new VenueChild(++lastArrival, session, connection, order, context.contract(order.symbol()));
-        recorder.order(child);
+        recorder.order(child, sentMicros);
         return child;
     }
 

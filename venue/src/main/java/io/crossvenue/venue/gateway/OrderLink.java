@@ -3,6 +3,7 @@ package io.crossvenue.venue.gateway;
 import io.crossvenue.fix.FixConnection;
 import io.crossvenue.fix.FixFields;
 import io.crossvenue.fix.FixSettings;
+import io.crossvenue.fix.Tag;
 import io.crossvenue.venue.engine.EngineReport;
 import io.crossvenue.venue.runtime.Context;
 import io.crossvenue.venue.runtime.DelayLine;
@@ -57,7 +58,8 @@ final class OrderLink implements FixConnection.Listener {
     @Override
     public void message(FixFields message) {
         if (session != null) {
-            toEngine(session, gateway.requests.read(this, session.name, RequestCodec.read(message)));
+            long sentMicros = message.has(Tag.TRANSACT_TIME) ? message.micros(Tag.TRANSACT_TIME) : 0;
+            toEngine(session, gateway.requests.read(this, session.name, RequestCodec.read(message), sentMicros));
         }
     }
 

@@ -30,9 +30,9 @@ final class RequestPath {
     }
 
     /** Takes a request off the socket, and returns what to do once it has traveled. */
-    Runnable read(OrderLink link, String session, Request request) {
+    Runnable read(OrderLink link, String session, Request request, long sentMicros) {
         if (request instanceof Request.NewOrder order) {
-            VenueChild child = engine.see(session, link.number, order);
+            VenueChild child = engine.see(session, link.number, order, sentMicros);
             return () -> arrive(link, child);
         }
         if (request instanceof Request.Cancel cancel) {

@@ -58,7 +58,8 @@ public final class Recorder {
         line("start", () -> json.writeNumberField("version", RecordFormat.VERSION));
     }
 
-    public void order(VenueChild child) {
+    /** Notes a new order. {@code sentMicros} is by its sender's clock, or 0 if it did not say. */
+    public void order(VenueChild child, long sentMicros) {
         Request.NewOrder order = child.order();
         if (unanswered.size() == UNANSWERED_MAX) {
             unanswered.remove(unanswered.iterator().next());
@@ -70,6 +71,9 @@ public final class Recorder {
             json.writeStringField("price", RecordFormat.dollars(order.price(), 4));
             json.writeNumberField("size", order.size());
             json.writeStringField("timeInForce", order.immediate() ? "ioc" : "gtc");
+            if (sentMicros != 0) {
+                json.writeNumberField("sent", sentMicros);
+            }
             json.writeStringField("session", child.session());
         });
     }
