@@ -35,8 +35,21 @@ A kill switch on 30,000 orders took a little over 4 s with three routers, with a
 **Immediate orders once had strict priority** in a backlog of decisions, so a saturated leader could send new children while an expiry waited.
 Expiries and kills, other stopped orders, immediate orders and the whole backlog now take turns.
 
-**Late fills are fewer, not gone.** One venue held 30% of the children, so its limit alone needs five seconds. Only acting before the expiry
-can do better: giving the venue the expiry, or withdrawing children early when many are about to fall due. Neither is built.
+## Withdrawing before the expiry
+
+No pace cures the late fills: one venue held 30% of the children, so its limit alone needs five seconds. Giving venues the expiry would need
+their support. So the leader works out four times a second when each cancel would go at an assumed rate, and withdraws those that would be over a second late.
+Expiries that are spread out build no such queue. The hold `expiring` is in the ledger, so a new leader carries on from it.
+
+| Assumed rate, three routers | Cancels after the expiry | Late fills | A bystander's p99 acknowledgement, ms |
+|---|--:|--:|--:|
+| 3,000 a second | not counted | 0 | 116 |
+| The same, another seed | 12,800, over 4 s | 1 | 146 |
+| **2,000 a second,** a third seed | 2,100, in the first second | 0 | 71 |
+
+The second run withdrew only about 2,600 a second, so it fell behind. We did not find out why that is half the pace of cancels at expiry.
+The price is that most of such a book stops working many seconds early, and other traders share the leader with the job for longer: their
+immediate orders took about 110 ms at the median meanwhile, against 22 ms afterwards.
 
 ## A price that falls through 20,000 orders
 

@@ -43,6 +43,7 @@ const HOLDS = {
   "not-listed": "no venue that it may use knows this contract's symbol",
   "no-venue": "its venues are out of reach, or switched off",
   "venues-halted": "its venues are halted",
+  expiring: "withdrawn ahead of its expiry, when too many orders expire to cancel at once",
   "venues-rejecting": "its venues keep rejecting its children",
   "below-min-size": "its venues rest nothing this small",
   "no-price": "no price is both within its limit and short of the other side",

@@ -8,6 +8,7 @@ import io.crossvenue.core.market.Ladder;
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildState;
+import io.crossvenue.core.order.Hold;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Terms;
@@ -113,7 +114,7 @@ final class ChildRecalls {
         boolean leaving = false;
         for (Child child : order.unsettledChildren()) {
             if (rests(child) && !comingBack(child)) {
-                if (order.stop() != null) {
+                if (order.stop() != null || order.hold() == Hold.EXPIRING) {
                     liquidity.gateway(child).cancel(child.id());
                 } else if (resting.outlawed(order, child)) {
                     recall(order, child, resting.throughMarket(order, child) ? "backs away from the other side" : "");
@@ -168,6 +169,7 @@ final class ChildRecalls {
         }
         if (order.stop() != null
                 || order.amending() != null
+                || order.hold() == Hold.EXPIRING
                 || order.atChildCap()
                 || held(order)
                 || terms.options().postOnly()) {

@@ -1,11 +1,12 @@
 package io.crossvenue.core.lead;
 
 import io.crossvenue.core.Time;
-import java.util.Comparator;
+import io.crossvenue.core.order.Order;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.function.ToIntFunction;
 
 /** Has orders looked at when they expire, with one timer for all, and at a pace if many expire together. Those that
  * are nearest the market then go first. */
@@ -16,50 +17,77 @@ final class Expiries {
     private final Time time;
     private final PacedJobs jobs;
     private final NearestFirst expired;
+    private final EarlyWithdrawals early;
 
-    private final NavigableSet<Due> queue =
-            new TreeSet<>(Comparator.comparingLong(Due::atMicros).thenComparingLong(Due::order));
+    private final NavigableSet<Due> queue = new TreeSet<>();
+    /** Orders that were withdrawn early, or have had a look since they expired. They wait for those that still rest. */
+    private final NavigableSet<Due> unhurried = new TreeSet<>();
+
     private final Map<Long, Due> byOrder = new HashMap<>();
     private Time.Alarm alarm = Time.Alarm.NONE;
     private long alarmNs = OrderWork.NEVER;
     private boolean expiring;
     private boolean started;
 
-    private record Due(long atMicros, long order) {}
+    record Due(long atMicros, long order) implements Comparable<Due> {
+        @Override
+        public int compareTo(Due other) {
+            return atMicros == other.atMicros
+                    ? Long.compare(order, other.order)
+                    : Long.compare(atMicros, other.atMicros);
+        }
+    }
 
-    Expiries(Time time, PacedJobs jobs, NearestFirst expired) {
+    Expiries(Proposals proposals, Time time, PacedJobs jobs, ToIntFunction<Order> distance, int shards) {
         this.time = time;
         this.jobs = jobs;
-        this.expired = expired;
+        expired = new NearestFirst(proposals, distance);
+        early = new EarlyWithdrawals(proposals, time, jobs, distance, shards, queue);
     }
 
     /** Until now no timer is set, and the clock is not read: a standby may not know the time. */
     void start() {
         started = true;
-        if (!queue.isEmpty()) {
-            wakeBy(queue.first().atMicros);
-        }
+        wakeForFirst();
+        early.watch();
     }
 
     /** A time of 0 never comes. */
     void add(long order, long expireAtMicros) {
         if (expireAtMicros != 0) {
-            enqueue(new Due(expireAtMicros, order));
+            enqueue(queue, new Due(expireAtMicros, order));
             if (started) {
                 wakeBy(expireAtMicros);
+                early.watch();
             }
         }
     }
 
     void remove(long order) {
         Due due = byOrder.remove(order);
-        if (due != null) {
-            queue.remove(due);
+        if (due != null && !queue.remove(due)) {
+            unhurried.remove(due);
         }
     }
 
-    private void enqueue(Due due) {
-        queue.add(due);
+    void withdrawn(long order) {
+        Due due = byOrder.get(order);
+        if (due != null && queue.remove(due)) {
+            unhurried.add(due);
+        }
+    }
+
+    private void wakeForFirst() {
+        if (!queue.isEmpty()) {
+            wakeBy(queue.first().atMicros);
+        }
+        if (!unhurried.isEmpty()) {
+            wakeBy(unhurried.first().atMicros);
+        }
+    }
+
+    private void enqueue(NavigableSet<Due> into, Due due) {
+        into.add(due);
         byOrder.put(due.order, due);
     }
 
@@ -79,7 +107,7 @@ final class Expiries {
 
     private void expire(long order, long wallMicros) {
         if (byOrder.containsKey(order)) {
-            enqueue(new Due(wallMicros + STEP_MICROS, order));
+            enqueue(unhurried, new Due(wallMicros + STEP_MICROS, order));
             jobs.attend(order);
         }
     }
@@ -98,10 +126,14 @@ final class Expiries {
             expire(expired.take(), now);
             return true;
         }
-        expiring = false;
-        if (first != null) {
-            wakeBy(first.atMicros);
+        Due idle = unhurried.isEmpty() ? null : unhurried.first();
+        if (idle != null && idle.atMicros <= now) {
+            unhurried.remove(idle);
+            expire(idle.order, now);
+            return true;
         }
+        expiring = false;
+        wakeForFirst();
         return false;
     }
 }

@@ -75,7 +75,8 @@ final class Holds {
     }
 
     private boolean show(Order order, @Nullable Hold why) {
-        return proposals.order(order.number()).hold() != why
-                && proposals.propose(new Command.MarkHeld(order.number(), why));
+        Order latest = proposals.order(order.number());
+        boolean staysWithdrawn = latest.hold() == Hold.EXPIRING && latest.stop() == null;
+        return !staysWithdrawn && latest.hold() != why && proposals.propose(new Command.MarkHeld(order.number(), why));
     }
 }

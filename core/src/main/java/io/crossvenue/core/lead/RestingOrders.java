@@ -1,6 +1,7 @@
 package io.crossvenue.core.lead;
 
 import io.crossvenue.core.Time;
+import io.crossvenue.core.order.Hold;
 import io.crossvenue.core.order.Order;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -24,11 +25,17 @@ final class RestingOrders {
     private final Set<ContractQueue> changed = new LinkedHashSet<>();
     private boolean started;
 
-    RestingOrders(Proposals proposals, Liquidity liquidity, ChildRecalls recalls, Decisions decisions, Time time) {
+    RestingOrders(
+            Proposals proposals,
+            Liquidity liquidity,
+            ChildRecalls recalls,
+            Decisions decisions,
+            Time time,
+            int shards) {
         this.liquidity = liquidity;
         this.time = time;
         context = new ContractQueue.Context(proposals, liquidity, recalls, decisions, time, this::markChanged);
-        expiries = new Expiries(time, decisions.endings, new NearestFirst(proposals, recalls::distance));
+        expiries = new Expiries(proposals, time, decisions.endings, recalls::distance, shards);
     }
 
     /** Follows an order as it is made, amended and finished. */
@@ -46,6 +53,9 @@ final class RestingOrders {
             expiries.add(order.number(), order.terms().expireAtMicros());
         } else if (place == null) {
             expiries.remove(order.number());
+        }
+        if (order.hold() == Hold.EXPIRING) {
+            expiries.withdrawn(order.number());
         }
         String contract = order.key().contract();
         ContractQueue queue = contracts.computeIfAbsent(contract, this::open);

@@ -160,7 +160,8 @@ final class Routing {
 
     private void tend(Order order, OrderWork work) {
         markUnanswered(order, work);
-        boolean routes = order.stop() == null && order.amending() == null && order.free() > 0;
+        boolean routes =
+                order.stop() == null && order.amending() == null && order.hold() != Hold.EXPIRING && order.free() > 0;
         boolean inTime = work.arrival != null || work.timeLeftNs(order.terms(), time.nowNs()) > 0;
         aside.endWaits(order, work, !routes || !inTime);
         if (!order.terms().immediate()) {

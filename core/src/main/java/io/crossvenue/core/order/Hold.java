@@ -1,6 +1,6 @@
 package io.crossvenue.core.order;
 
-/** Why an open order cannot work. It goes on by itself when the cause ends, unless that is {@link #CHILD_CAP}. */
+/** Why an open order cannot work. It goes on by itself when the cause ends, unless that is {@link #CHILD_CAP} or {@link #EXPIRING}. */
 public enum Hold {
     /** No venue that the order may use knows the contract's symbol. */
     NOT_LISTED,
@@ -20,5 +20,7 @@ public enum Hold {
     /** One of its children rests on a venue that has halted, where it can neither trade nor be cancelled. */
     ON_HALTED_VENUE,
     /** As {@link #ON_HALTED_VENUE}, for an order that has been stopped. */
-    CANCEL_AWAITS_HALTED_VENUE
+    CANCEL_AWAITS_HALTED_VENUE,
+    /** It is withdrawn until it expires, because more orders expire then than could be cancelled in time. */
+    EXPIRING
 }

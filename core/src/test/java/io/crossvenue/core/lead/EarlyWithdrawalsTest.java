@@ -1,0 +1,109 @@
+package io.crossvenue.core.lead;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossvenue.core.desk.Finality;
+import io.crossvenue.core.order.Amendment;
+import io.crossvenue.core.order.Child;
+import io.crossvenue.core.order.ChildState;
+import io.crossvenue.core.order.Hold;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.Outcome;
+import io.crossvenue.core.order.Side;
+import io.crossvenue.core.order.Status;
+import io.crossvenue.core.order.Stop;
+import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.order.TimeInForce;
+import io.crossvenue.core.venue.VenueReport;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A leader counts on cancelling 2,000 orders in the second after their expiry, and withdraws the others before it. */
+class EarlyWithdrawalsTest {
+    private static final long SECOND = 1_000_000;
+
+    private final TestShard shard = new TestShard(Finality.ORDERED);
+    private final long expiry = shard.time.wallMicros() + 20 * SECOND;
+
+    @Test
+    void theSurplusIsWithdrawnFarthestFirstAndStaysSoUnderANewLeader() {
+        List<Long> near = rest(900, 4_800, expiry);
+        List<Long> far = rest(1_200, 3_000, expiry);
+        near.addAll(rest(900, 4_800, expiry));
+        List<Long> others = rest(5, 1_000, expiry - SECOND / 10);
+        others.addAll(rest(5, 1_000, expiry + 10 * SECOND));
+        shard.a.shows(true, 5_000, 10);
+        shard.b.shows(true, 5_000, 10);
+
+        runUntil(expiry - 2 * SECOND);
+        assertThat(withdrawn()).isEmpty();
+
+        runUntil(expiry - SECOND / 5);
+        List<Long> withdrawn = withdrawn();
+        assertThat(withdrawn).hasSizeBetween(1_000, 1_020).isSubsetOf(far);
+        assertThat(near).allMatch(number -> shard.order(number).free() == 0);
+        assertThat(others).allMatch(number -> shard.order(number).free() == 0);
+
+        shard.newLeader();
+        shard.amend(withdrawn.get(0), new Amendment("larger", 200, 0));
+        runUntil(expiry - SECOND / 50);
+        assertThat(withdrawn()).isEqualTo(withdrawn);
+        assertThat(withdrawn.stream().map(shard::order)).allSatisfy(order -> {
+            assertThat(order.status()).isEqualTo(Status.PAUSED);
+            assertThat(order.stop()).isNull();
+            assertThat(order.children()).singleElement().matches(Child::settled);
+        });
+
+        runUntil(expiry + SECOND);
+        assertThat(far.stream().map(shard::order))
+                .allMatch(order -> order.isFinal() && order.stop() == Stop.EXPIRY && order.hold() == null);
+    }
+
+    @Test
+    void asManyOrdersWhoseExpiriesAreSpreadOutRestToTheEnd() {
+        for (int part = 0; part < 4; part++) {
+            rest(1_000, 3_000, expiry + part * SECOND / 2);
+        }
+        for (int part = 0; part < 4; part++) {
+            runUntil(expiry + part * SECOND / 2 - SECOND / 50);
+            assertThat(withdrawn()).isEmpty();
+        }
+    }
+
+    private List<Long> rest(int count, int limit, long expireAtMicros) {
+        List<Long> numbers = new ArrayList<>();
+        for (int i = 0; i < count; i++) {
+            long number = shard.submit(new Terms(Side.BUY, Outcome.YES, 100, limit, TimeInForce.GTD, expireAtMicros));
+            report(shard.order(number).children().get(0), ChildState.WORKING);
+            numbers.add(number);
+            shard.waitMillis(2);
+        }
+        return numbers;
+    }
+
+    /** The venues confirm each cancel meanwhile. */
+    private void runUntil(long wallMicros) {
+        while (shard.time.wallMicros() < wallMicros) {
+            shard.waitMillis(10);
+            shard.ledger.orders().open().flatMap(order -> order.unsettledChildren().stream()).toList().stream()
+                    .filter(child -> shard.leader.gateway(child.venue()).cancelling(child.id()))
+                    .forEach(child -> report(child, ChildState.CANCELLED));
+        }
+    }
+
+    private void report(Child child, ChildState state) {
+        ScriptedVenue venue = child.venue().equals("A") ? shard.a : shard.b;
+        venue.says(new VenueReport.Found(
+                child.id(), venue.now(), 0, venue.now(), state, 0, List.of(), VenueReport.Trouble.NONE, ""));
+    }
+
+    private List<Long> withdrawn() {
+        return shard.ledger
+                .orders()
+                .open()
+                .filter(order -> order.hold() == Hold.EXPIRING)
+                .map(Order::number)
+                .toList();
+    }
+}
