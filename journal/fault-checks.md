@@ -242,7 +242,7 @@ The audits get the venues' records less the children of orders that the outside 
 
 | Faults | What was played, by the load's seconds |
 |---|---|
-| Three | The same faults and load, but the earlier runs' timetable was not kept, so this one is new. Router 0 is cut from its peers at 18, router 1 unheard at 33 and router 2 deaf at 48, for 8 s each. For 10 s each: routers 0 and 1 cut from the venues at 63, router 2's slow disk at 80, router 0's fast clock at 95, router 1's slow one at 108. Power cuts of 4 s: router 1 at 123 with its disk, and at 143 with a copy from 123; router 2 at 165 with an empty one. Routers 0 and 1 lose power for 9 s at 190, and all for 4 s at 222. The load ends at 255. |
+| Three | The same faults and load. The earlier runs' timetable was not kept, so this one was rebuilt from their list of faults. Router 0 is cut from its peers at 18, router 1 unheard at 33 and router 2 deaf at 48, for 8 s each. For 10 s each: routers 0 and 1 cut from the venues at 63, router 2's slow disk at 80, router 0's fast clock at 95, router 1's slow one at 108. Power cuts of 4 s: router 1 at 123 with its disk, and at 143 with a copy from 123; router 2 at 165 with an empty one. Routers 0 and 1 lose power for 9 s at 190, and all for 4 s at 222. The load ends at 255. |
 | Ten | 1 shard. Every 20 s from 20, the routers in turn: three power cuts of 4 s, three partitions of 8 s, three power cuts and a partition. Two partitions are from everything, and two from the peers. The leader is paused for 3 s at 220 and for 8 s at 235. All lose power for 4 s at 255. |
 | Standing | `standing-book.yaml` with 50,000 orders, of which 41,000 were still open at second 50, when all lost power for 4 s. |
 | Handover | `handover.yaml`, with 24,000 to 25,500 of its 30,000 orders still open. The leader gets SIGTERM three times, 20 s apart. |
@@ -287,6 +287,47 @@ Handover and the second Three ran while a router did not touch its heap at the s
 
 These runs do not show five routers, an upgrade, or anything in the earlier list but a standing book and paused routers.
 
+## The last code of 0.3.0
+
+Three, Ten and Standing were played again on the same machines, by [the timetables above](#the-repeat-for-030), with fresh seeds.
+Every run that was started is listed. Two failed because of the set-up, and each was then played once more, at the later commit.
+Handover was not repeated, and Ten was not played at 29823c7.
+
+| Faults | Commit | Seed | The client's orders: sent, entered | The load's: sent, refused in its timed part | Promises | Both audits |
+|---|---|--:|--:|--:|---|---|
+| Three | 0ff7ed3 | 375745 | 8,301, 5,944 | 170,212, 12,528 | 40 held, and `MAJORITY_TIME` **broke** 230 times | Clean |
+| Ten | 0ff7ed3 | 969588 | 9,684, 7,553 | 200,506, 3,374 | 40 held, 1 untested | Clean |
+| Standing | 0ff7ed3 | 218080 | 4,400, 3,131 | 50,000, and no timed part | 40 held, 1 untested | **Failed**: 48,951 `not-final` |
+| Three | 29823c7 | 966299 | 8,326, 6,114 | 170,739, 12,256 | All 41 held | Clean |
+| Standing | 29823c7 | 766834 | 4,388, 3,042 | 141,815, 10,039 | 40 held, 1 untested | Clean |
+
+- **In the first Three, two routers' clocks were wrong.** Measured afterwards, routers 0 and 1 were about 105 and 125 ms ahead of the client, and the
+  check allows 100. An order's `createdAt` led its first answer by up to 95 ms through the run, and by up to 108.5 ms while router 0's clock was 10 minutes
+  fast, which made router 1's the median. All 230 fell in seconds 90 to 110, and the 10 minutes never showed. The two clocks were set right before Ten.
+  They gained up to 2 ms a minute, and all were within 21 ms before the second Three, which was judged with the same 100 ms.
+- **In the first Standing, the load never started.** It had 25 s until its `--start-at`, placed its last standing order under a second too late, and quit,
+  49 s before the power cut. So nobody cancelled its orders. The run shows the client's promises through a cut beside 46,736 open orders, and nothing about the peak.
+  The second gave the load 40 s. Its cut was still at the load's second 50, with 40,542 orders open.
+
+| Fault | Run | Longest gap in acknowledgements; in children | Until normal | Target |
+|---|---|--:|--:|---|
+| Ten faults of one router, nine of them the leader's | Ten | 154 ms; 246 ms | 2 s at most | 250 ms and 3 s: met |
+| The leader paused | Ten | 145 ms; 228 ms | 2.5 s at most | |
+| Any fault of a minority, or two routers cut from the venues | Three, 0ff7ed3 | Under 90 ms; 573 ms | 3 s, and five more bad seconds after a return | |
+| | Three, 29823c7 | Under 90 ms; 570 ms | 4 s, and three more bad seconds after a return | |
+| No quorum for 9 s | Three, 0ff7ed3 | 18.8 s; 21.6 s | 29 s | |
+| | Three, 29823c7 | 19.1 s; 20.1 s | 29 s | |
+| Power cut of all for 4 s | Three, 0ff7ed3 | 13.5 s; 13.5 s | Not in the 31 s that were left | 20 s: missed |
+| | Three, 29823c7 | 13.8 s; 15.0 s | Not in the 31 s that were left | Missed |
+| | Ten | 12.7 s; 13.1 s | 22 s | Missed |
+| The same beside a standing book | Standing, 29823c7 | 14.1 s, and soon 4.4 s more; 20.3 s | 27 s | 30 s: met |
+
+Both Three runs came back from their two outages more slowly than the one at 80fe366. After the cut of all, each router's machine was at times
+under 7% idle. Whether the code or the machines made the difference was not found out.
+
+The client's FIX engine logged "Logon state is not valid for message (MsgType=8)" three times in these runs, and twice at a811d31. No FIX promise broke.
+The client drops connections on purpose, which may be the cause; it was not looked into.
+
 ## Not fixed
 
 - **A bust can be booked short.** Settle a child with no fills. The venue fills e1 for 30 and e2 for 20, and busts both. Deliver the bust of e2,
@@ -298,7 +339,7 @@ These runs do not show five routers, an upgrade, or anything in the earlier list
   still took 20 to 40 s when the load stopped, 40 s after the cut. The routers' warm-up ran for 8 to 10 s of that, beside
   recovery; in `chaos.yaml` it ran for up to 24 s. The shares of the warm-up, TLS and the load itself were not separated.
   At 0cece4b a router ends its warm-up once it leads open orders, and the repeat's recovery was no faster.
-  For 0.3.0 it took [19 to 44 s](#the-repeat-for-030), and one run ended before it had recovered. Beside a standing book, the new leader gave 1.1 cores to its JIT compilers, 0.8 to the API and 0.4 to its shard.
+  For 0.3.0 it took [19 to 44 s](#the-repeat-for-030), and three runs ended before they had recovered, two of them on [its last code](#the-last-code-of-030). Beside a standing book, the new leader gave 1.1 cores to its JIT compilers, 0.8 to the API and 0.4 to its shard.
 - A router that was behind honoured a revoked key for books, quotes, a new stream and an operator's lists. Mended at ed19e95;
   `CutOffRouterKeyTest` checks it on real routers.
 - Routers sometimes log a stack trace from Netty or Vert.x as connections come and go in a storm. No wrong answer came of it.
