@@ -2,7 +2,7 @@
 
 ## The problem
 Shards share no log and no thread, so capacity should grow with routers. What they do share is the venues, the fronts'
-links to every replica, and the hash that spreads contracts. The figures are in [docs/scale.md](../docs/scale.md).
+links to every replica, and the hash that spreads contracts. These runs are of 0.1.0, without TLS. `docs/scale.md` at `e997dd0` has their tables and plots.
 
 ## What was tried
 | Trial | Result |
