@@ -25,7 +25,7 @@ final class LateReport {
         boolean explained = child.settledByHand()
                 ? report.filled() <= Math.max(booked, child.intent().size())
                 : booked > child.filled() && report.filled() <= booked;
-        contradiction = told || explained ? "" : Ledger.contradiction(draft.old, report);
+        contradiction = told || explained ? "" : ReportMerge.contradiction(draft.old, report);
         foundLive = known != null && !told && report.state() == ChildState.WORKING;
 
         long itemised =

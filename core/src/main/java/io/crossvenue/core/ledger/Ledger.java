@@ -5,16 +5,12 @@ import io.crossvenue.core.Refusal;
 import io.crossvenue.core.Refusal.Kind;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
-import io.crossvenue.core.desk.DeskChanges;
 import io.crossvenue.core.desk.DeskStaging;
-import io.crossvenue.core.desk.Kill;
-import io.crossvenue.core.desk.Revision;
 import io.crossvenue.core.format.RequestFormat;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildList;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.GrowingList;
-import io.crossvenue.core.order.Holding;
 import io.crossvenue.core.order.Intent;
 import io.crossvenue.core.order.Note;
 import io.crossvenue.core.order.Order;
@@ -41,9 +37,6 @@ import org.jspecify.annotations.Nullable;
 public final class Ledger {
     private static final int ALERTS_MAX = 100;
 
-    /** A slice of a sweep looks at no more orders than this, however few of them its switch covers. */
-    private static final int SWEEP_VISITS_MAX = 4_000;
-
     private final OrderIds ids;
     private final Listener listener;
     private final OrderTable orders;
@@ -51,11 +44,10 @@ public final class Ledger {
     private final FixSessions sessions;
     private final OrderFences fences;
     private final Map<String, Note> halts = new LinkedHashMap<>();
+    private final DeskRevisions revisions;
+    private final KillSweeper sweeper;
+    private final LateNews late;
     private List<Note> alerts;
-    private FollowUps followUps;
-    private KillSweeps kills;
-    private Desk desk;
-    private DeskStaging staging;
     private long lastNumber;
     private long version;
     private long evictedThrough;
@@ -102,17 +94,16 @@ public final class Ledger {
 
     private Ledger(OrderIds ids, LedgerState state, Desk desk, OrderTable orders, Listener listener) {
         this.ids = ids;
-        this.desk = desk;
-        staging = Objects.requireNonNullElse(state.staging(), DeskStaging.NONE);
+        revisions = new DeskRevisions(this, desk, Objects.requireNonNullElse(state.staging(), DeskStaging.NONE));
         this.listener = listener;
         sessions = new FixSessions(state.sessions());
         fences = new OrderFences(state.fences());
         this.orders = orders;
-        kills = Objects.requireNonNullElse(state.kills(), KillSweeps.NONE);
+        sweeper = new KillSweeper(this, Objects.requireNonNullElse(state.kills(), KillSweeps.NONE));
         history = new HistoryIntegrity(this, Objects.requireNonNullElse(state.history(), HistoryState.NONE));
         state.halts().forEach(halt -> halts.put(halt.by(), halt));
         alerts = state.alerts();
-        followUps = Objects.requireNonNullElse(state.followUps(), FollowUps.NONE);
+        late = new LateNews(this, listener, Objects.requireNonNullElse(state.followUps(), FollowUps.NONE));
         lastNumber = state.lastNumber();
         version = state.version();
         evictedThrough = state.evictedThrough();
@@ -121,7 +112,7 @@ public final class Ledger {
 
     /** The state as it is now. This call is quick, and leaves the work to whichever thread asks the supplier. */
     public Supplier<LedgerState> frozenState() {
-        LedgerState rest = state(desk.whole(), staging);
+        LedgerState rest = state(desk().whole(), staging());
         Supplier<List<Order>> held = orders.frozen();
         return () -> rest.with(held.get());
     }
@@ -145,14 +136,14 @@ public final class Ledger {
                 staged,
                 sessions.all(),
                 history.state(),
-                followUps,
+                followUps(),
                 fences.all(),
-                kills);
+                kills());
     }
 
     /** Quick, because it shares the orders and copies only arrays of numbers. */
     public Ledger copy(Listener other) {
-        return new Ledger(ids, state(null, staging), desk, new OrderTable(orders), other);
+        return new Ledger(ids, state(null, staging()), desk(), new OrderTable(orders), other);
     }
 
     public OrderIds ids() {
@@ -168,16 +159,16 @@ public final class Ledger {
     }
 
     public Desk desk() {
-        return desk;
+        return revisions.desk();
     }
 
     public DeskStaging staging() {
-        return staging;
+        return revisions.staging();
     }
 
     /** Differs after any command that has begun to change an order or the desk. */
     public long progress() {
-        return lastNumber + version + desk.version().hash();
+        return lastNumber + version + desk().version().hash();
     }
 
     public HistoryIntegrity history() {
@@ -210,11 +201,11 @@ public final class Ledger {
     }
 
     public KillSweeps kills() {
-        return kills;
+        return sweeper.state();
     }
 
     public FollowUps followUps() {
-        return followUps;
+        return late.followUps();
     }
 
     /** Newest last. */
@@ -229,7 +220,7 @@ public final class Ledger {
     }
 
     public boolean mayRouteTo(String venue) {
-        return !halts.containsKey(venue) && !desk.venueKilled(venue);
+        return !halts.containsKey(venue) && !desk().venueKilled(venue);
     }
 
     /** Returns whether anything changed, or throws a {@link Refusal}. */
@@ -264,41 +255,33 @@ public final class Ledger {
             return amend(draft(amend.order(), atMicros), amend);
         } else if (command instanceof Command.EnactAmendment enact) {
             OrderDraft draft = draft(enact.order(), atMicros);
-            return Interventions.enact(desk, draft) && save(draft);
+            return Interventions.enact(desk(), draft) && save(draft);
         } else if (command instanceof Command.Settle settle) {
             OrderDraft draft = draft(settle.order(), atMicros);
             alert(Interventions.settle(draft, settle));
             return save(draft);
         } else if (command instanceof Command.SettleByHand byHand) {
-            return settle(draft(byHand.settle().order(), atMicros), byHand);
+            return late.settle(byHand, atMicros);
         } else if (command instanceof Command.Correct correct) {
-            return correct(correct, atMicros);
+            return late.correct(correct, atMicros);
         } else if (command instanceof Command.StageOrder stage) {
-            followUps = followUps.withSlice(stage.slice());
-            return true;
+            return late.stage(stage.slice());
         } else if (command instanceof Command.StrayNotFound absent) {
-            Stray stray = followUps.strays().get(absent.childId());
-            return stray != null && follow(absent.childId(), stray.resting(false));
+            return late.notFound(absent.childId());
         } else if (command instanceof Command.ForgetStray forget) {
-            return follow(forget.childId(), null);
+            return late.follow(forget.childId(), null);
         } else if (command instanceof Command.CorrectionsRead read) {
-            boolean moves = read.cursor() != followUps.correctionCursor(read.venue());
-            followUps = moves ? followUps.withCursor(read.venue(), read.cursor()) : followUps;
-            return moves;
+            return late.read(read.venue(), read.cursor());
         } else if (command instanceof Command.Resume resume) {
             OrderDraft draft = draft(resume.order(), atMicros);
-            Interventions.resume(desk, draft, resume.by());
+            Interventions.resume(desk(), draft, resume.by());
             return save(draft);
         } else if (command instanceof Command.Revise revise) {
-            return revise(revise.revision(), atMicros);
+            return revisions.revise(revise.revision(), atMicros);
         } else if (command instanceof Command.StageDesk stage) {
-            DeskStaging before = staging;
-            staging = staging.plus(stage.token(), stage.index(), stage.slice());
-            return !staging.equals(before);
+            return revisions.stage(stage);
         } else if (command instanceof Command.AdoptDesk adopt) {
-            Desk whole = Desk.of(staging.joined(adopt.token(), adopt.slices()));
-            staging = DeskStaging.NONE;
-            return replaceDesk(whole, whole.past().after(whole.past().lastSharedWith(desk.past())), atMicros);
+            return revisions.adopt(adopt, atMicros);
         } else if (command instanceof Command.AdvanceClock advance) {
             return advanceClock(advance.toMicros());
         } else if (command instanceof Command.FenceOrder fence) {
@@ -311,11 +294,9 @@ public final class Ledger {
         } else if (command instanceof Command.OfHistory step) {
             return history.apply(step, atMicros);
         } else if (command instanceof Command.SliceKills) {
-            boolean changes = !kills.sliced();
-            kills = new KillSweeps(true, kills.sweeps());
-            return changes;
+            return sweeper.slice();
         } else if (command instanceof Command.SweepKills sweep) {
-            return kills.pending() && sweep(sweep.orders(), atMicros);
+            return sweeper.sweep(sweep.orders(), atMicros);
         } else if (command instanceof Command.SkipTo skip) {
             return skipTo(skip.count());
         } else if (command instanceof Command.Contradicted word) {
@@ -327,22 +308,23 @@ public final class Ledger {
         return true;
     }
 
-    /** How the report goes against what is known of its child. Empty if it does not. */
-    static String contradiction(Order order, Command.Report report) {
-        OrderDraft draft = new OrderDraft(order, 0, 0);
-        ReportMerge merge = new ReportMerge(draft, draft.child(report.childId()), report);
-        merge.apply();
-        return merge.contradiction();
-    }
-
     private boolean advanceClock(long toMicros) {
         boolean moves = toMicros > clockMicros;
         clockMicros = Math.max(clockMicros, toMicros);
         return moves;
     }
 
-    void stopAll(String by, long atMicros) {
-        orders.open().toList().forEach(order -> stop(draft(order.number(), atMicros), Stop.KILL_SWITCH, by));
+    KillSweeper sweeper() {
+        return sweeper;
+    }
+
+    boolean stop(Order order, Stop why, String by, long atMicros) {
+        OrderDraft draft = draft(order.number(), atMicros);
+        return Interventions.stop(draft, why, by) && save(draft);
+    }
+
+    void liftHalt(String venue) {
+        halts.remove(venue);
     }
 
     void rulesChanged() {
@@ -376,14 +358,14 @@ public final class Ledger {
         put(new Order(
                 ids.of(number),
                 number,
-                SharedNames.of(desk, key),
+                SharedNames.of(desk(), key),
                 terms,
                 terms,
                 List.of(),
                 null,
                 null,
                 false,
-                desk.limitsOf(key.trader()).childrenCap(),
+                desk().limitsOf(key.trader()).childrenCap(),
                 Status.WORKING,
                 List.of(),
                 List.of(),
@@ -403,7 +385,7 @@ public final class Ledger {
     private boolean route(OrderDraft draft, Intent intent) {
         RiskCheck.intent(this, draft.old, intent, draft.atMicros);
         String id = OrderIds.child(draft.old.id(), draft.children.size() + 1);
-        Intent kept = intent.resting() ? SharedNames.of(desk, draft.old.key().contract(), intent) : intent;
+        Intent kept = intent.resting() ? SharedNames.of(desk(), draft.old.key().contract(), intent) : intent;
         draft.children = ChildList.plus(
                 draft.children, new Child(id, kept, ChildState.PENDING, 0, 0, draft.atMicros, 0, 0, 0, ""));
         Order order = draft.build();
@@ -423,62 +405,12 @@ public final class Ledger {
                 : halt(child.venue(), child.id(), merge.contradiction(), draft.atMicros);
     }
 
-    private boolean settle(OrderDraft draft, Command.SettleByHand command) {
-        alert(HandSettlement.apply(desk, draft, command));
-        Order order = draft.build();
-        put(order);
-        Child child = Objects.requireNonNull(order.child(command.settle().childId()));
-        return follow(child.id(), Stray.settled(draft.old, child, draft.atMicros));
-    }
-
-    private boolean correct(Command.Correct command, long atMicros) {
-        Command.Report report = command.report();
-        Order staged = followUps.staged().get(OrderIds.parentOf(report.childId()));
-        Order given = command.archived() == null ? staged : command.archived();
-        Order archived = orders.byNumber(report.order()) == null ? given : null;
-        if (archived != null) {
-            // A newer version may have been evicted since the archive was read, and its corrections would be lost.
-            requireFresh(new Command.Checked(command.through(), Holding.NONE));
-        }
-        OrderDraft draft =
-                archived == null ? draft(report.order(), atMicros) : new OrderDraft(archived, atMicros, version + 1);
-        Child child = draft.child(report.childId());
-        LateReport late = new LateReport(draft, report, followUps.strays().get(child.id()), command.keepsWords());
-        if (!late.contradiction.isEmpty()) {
-            halt(child.venue(), child.id(), late.contradiction, atMicros);
-        } else if (late.foundLive) {
-            alert(new Note(
-                    atMicros, child.venue(), child.id() + ": was settled by hand, but is live; it is being cancelled"));
-        }
-        boolean corrected = draft.learned() && save(draft);
-        followUps = staged == null ? followUps : followUps.withoutStaged(staged.id());
-        return follow(child.id(), late.stray) || corrected || staged != null;
-    }
-
-    /** Returns whether that is news. */
-    private boolean follow(String childId, @Nullable Stray stray) {
-        if (Objects.equals(stray, followUps.strays().get(childId))) {
-            return false;
-        }
-        followUps = stray == null ? followUps.withoutStray(childId) : followUps.with(stray);
-        if (stray == null) {
-            listener.strayEnded(childId);
-        } else {
-            listener.strayed(stray);
-        }
-        return true;
-    }
-
-    private boolean halt(String venue, String childId, String how, long atMicros) {
+    boolean halt(String venue, String childId, String how, long atMicros) {
         Note alert = new Note(atMicros, venue, childId + ": " + venue + " " + how);
         halts.putIfAbsent(venue, alert);
         alert(alert);
         listener.rulesChanged();
         return true;
-    }
-
-    private boolean stop(OrderDraft draft, Stop why, String by) {
-        return Interventions.stop(draft, why, by) && save(draft);
     }
 
     private boolean amend(OrderDraft draft, Command.Amend amend) {
@@ -490,88 +422,14 @@ public final class Ledger {
         return save(draft);
     }
 
-    private boolean revise(Revision revision, long atMicros) {
-        if (revision.number() != desk.revision() + 1) {
-            return false;
-        }
-        if (!(revision.change() instanceof DeskChange.Staged staged)) {
-            return replaceDesk(desk.after(revision), List.of(revision), atMicros);
-        }
-        Revision whole = revision.with(staging.joined(revision.token(), staged.slices()));
-        Desk next = desk.after(whole);
-        staging = DeskStaging.NONE;
-        return replaceDesk(next, List.of(whole), atMicros);
-    }
-
-    /** @param news the revisions that the old desk lacks: at least one, and abridged if a whole desk is adopted */
-    private boolean replaceDesk(Desk next, List<Revision> news, long atMicros) {
-        Desk before = desk;
-        desk = next;
-        String by = news.get(news.size() - 1).by();
-        for (Revision revision : news) {
-            history.revised(before, revision);
-            if (revision.change() instanceof DeskChange.SetKill set
-                    && !set.on()
-                    && set.kill().scope() == Kill.Scope.VENUE) {
-                halts.remove(set.kill().name());
-            }
-            if (ids.shard() == 0) {
-                DeskChanges.each(revision.change(), DeskChange.Repaired.class)
-                        .forEach(repair -> alert(new Note(atMicros, revision.by(), repair.note())));
-            }
-        }
-        // No order is entered under a switch that is on, and none loses its stop, so only a new switch has work to do.
-        List<Kill> thrown = next.kills().stream()
-                .filter(kill ->
-                        kill.scope() != Kill.Scope.VENUE && !before.kills().contains(kill))
-                .toList();
-        if (kills.sliced()) {
-            thrown.forEach(kill -> kills = kills.plus(kill, by, lastNumber));
-        } else if (!thrown.isEmpty()) {
-            for (Order order : orders.open()
-                    .filter(order -> desk.killOf(order.key()) != null)
-                    .toList()) {
-                stop(draft(order.number(), atMicros), Stop.KILL_SWITCH, by);
-            }
-        }
-        for (Order order : Relisting.displaced(orders, before, next, news.get(news.size() - 1))) {
-            stop(draft(order.number(), atMicros), Stop.RELISTED, by);
-        }
-        listener.rulesChanged();
-        return true;
-    }
-
-    private boolean sweep(int most, long atMicros) {
-        KillSweeps.Sweep sweep = kills.sweeps().get(0);
-        TraderOrders theirs = sweep.kill().scope() == Kill.Scope.TRADER
-                ? orders.indexesOf(sweep.kill().name())
-                : null;
-        long number = sweep.after();
-        for (int visits = 0, stops = 0; number < sweep.through(); visits++) {
-            Order next = theirs == null ? orders.openAfter(number) : orders.byNumber(theirs.openAbove(number));
-            if (next == null || next.number() > sweep.through()) {
-                number = sweep.through();
-            } else if (visits == SWEEP_VISITS_MAX || stops >= most) {
-                break;
-            } else {
-                number = next.number();
-                stops += sweep.kill().covers(next.key()) && stop(draft(number, atMicros), Stop.KILL_SWITCH, sweep.by())
-                        ? 1
-                        : 0;
-            }
-        }
-        kills = kills.advanced(number);
-        return true;
-    }
-
     /** An order evicted since the archive was asked would be in neither place, and its repeat would trade again. */
-    private void requireFresh(Command.Checked checked) {
+    void requireFresh(Command.Checked checked) {
         if (checked.through() < evictedThrough) {
             throw new Refusal(Kind.UNAVAILABLE, "the check for a repeat is out of date");
         }
     }
 
-    private OrderDraft draft(long number, long atMicros) {
+    OrderDraft draft(long number, long atMicros) {
         Order order = orders.byNumber(number);
         if (order == null) {
             throw new Refusal(Kind.NOT_FOUND, "unknown order");
@@ -579,16 +437,16 @@ public final class Ledger {
         return new OrderDraft(order, atMicros, version + 1);
     }
 
-    private boolean save(OrderDraft draft) {
+    boolean save(OrderDraft draft) {
         put(draft.build());
-        List<Note> raised = TradeAlerts.of(draft, desk, alerts);
+        List<Note> raised = TradeAlerts.of(draft, desk(), alerts);
         if (!raised.isEmpty()) {
             raised.forEach(this::alert);
         }
         return true;
     }
 
-    private void put(Order order) {
+    void put(Order order) {
         version = order.version();
         byte[] bytes = orders.put(order);
         history.changed(order);

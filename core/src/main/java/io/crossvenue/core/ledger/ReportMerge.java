@@ -5,6 +5,7 @@ import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.Fill;
+import io.crossvenue.core.order.Order;
 import java.util.List;
 
 /**
@@ -23,6 +24,14 @@ final class ReportMerge {
         this.child = child;
         this.report = report;
         itemised = child.itemised();
+    }
+
+    /** How the report goes against what is known of its child. Empty if it does not. */
+    static String contradiction(Order order, Command.Report report) {
+        OrderDraft draft = new OrderDraft(order, 0, 0);
+        ReportMerge merge = new ReportMerge(draft, draft.child(report.childId()), report);
+        merge.apply();
+        return merge.contradiction();
     }
 
     /** Returns whether the report told us anything new. */

@@ -1,0 +1,83 @@
+package io.crossvenue.core.ledger;
+
+import io.crossvenue.core.desk.Desk;
+import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.DeskChanges;
+import io.crossvenue.core.desk.DeskStaging;
+import io.crossvenue.core.desk.Kill;
+import io.crossvenue.core.desk.Revision;
+import io.crossvenue.core.order.Note;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.Stop;
+import java.util.List;
+
+/** The part of a ledger that holds the desk, and does to the rest what each revision requires. */
+final class DeskRevisions {
+    private final Ledger ledger;
+    private Desk desk;
+    private DeskStaging staging;
+
+    DeskRevisions(Ledger ledger, Desk desk, DeskStaging staging) {
+        this.ledger = ledger;
+        this.desk = desk;
+        this.staging = staging;
+    }
+
+    Desk desk() {
+        return desk;
+    }
+
+    DeskStaging staging() {
+        return staging;
+    }
+
+    boolean stage(Command.StageDesk stage) {
+        DeskStaging before = staging;
+        staging = staging.plus(stage.token(), stage.index(), stage.slice());
+        return !staging.equals(before);
+    }
+
+    boolean adopt(Command.AdoptDesk adopt, long atMicros) {
+        Desk whole = Desk.of(staging.joined(adopt.token(), adopt.slices()));
+        staging = DeskStaging.NONE;
+        return replace(whole, whole.past().after(whole.past().lastSharedWith(desk.past())), atMicros);
+    }
+
+    boolean revise(Revision revision, long atMicros) {
+        if (revision.number() != desk.revision() + 1) {
+            return false;
+        }
+        if (!(revision.change() instanceof DeskChange.Staged staged)) {
+            return replace(desk.after(revision), List.of(revision), atMicros);
+        }
+        Revision whole = revision.with(staging.joined(revision.token(), staged.slices()));
+        Desk next = desk.after(whole);
+        staging = DeskStaging.NONE;
+        return replace(next, List.of(whole), atMicros);
+    }
+
+    /** @param news the revisions that the old desk lacks: at least one, and abridged if a whole desk is adopted */
+    private boolean replace(Desk next, List<Revision> news, long atMicros) {
+        Desk before = desk;
+        desk = next;
+        for (Revision revision : news) {
+            ledger.history().revised(before, revision);
+            if (revision.change() instanceof DeskChange.SetKill set
+                    && !set.on()
+                    && set.kill().scope() == Kill.Scope.VENUE) {
+                ledger.liftHalt(set.kill().name());
+            }
+            if (ledger.ids().shard() == 0) {
+                DeskChanges.each(revision.change(), DeskChange.Repaired.class)
+                        .forEach(repair -> ledger.alert(new Note(atMicros, revision.by(), repair.note())));
+            }
+        }
+        Revision newest = news.get(news.size() - 1);
+        ledger.sweeper().revised(before, next, newest.by(), atMicros);
+        for (Order order : Relisting.displaced(ledger.orders(), before, next, newest)) {
+            ledger.stop(order, Stop.RELISTED, newest.by(), atMicros);
+        }
+        ledger.rulesChanged();
+        return true;
+    }
+}

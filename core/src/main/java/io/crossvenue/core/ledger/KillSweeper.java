@@ -1,0 +1,81 @@
+package io.crossvenue.core.ledger;
+
+import io.crossvenue.core.desk.Desk;
+import io.crossvenue.core.desk.Kill;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.Stop;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** The part of a ledger that stops the orders which a kill switch covers. */
+final class KillSweeper {
+    /** A slice of a sweep looks at no more orders than this, however few of them its switch covers. */
+    private static final int VISITS_MAX = 4_000;
+
+    private final Ledger ledger;
+    private KillSweeps kills;
+
+    KillSweeper(Ledger ledger, KillSweeps kills) {
+        this.ledger = ledger;
+        this.kills = kills;
+    }
+
+    KillSweeps state() {
+        return kills;
+    }
+
+    /** From now on a switch stops its orders in slices. Returns whether that is new. */
+    boolean slice() {
+        boolean changes = !kills.sliced();
+        kills = new KillSweeps(true, kills.sweeps());
+        return changes;
+    }
+
+    /** No order is entered under a switch that is on, and none loses its stop, so only a new switch has work to do. */
+    void revised(Desk before, Desk next, String by, long atMicros) {
+        List<Kill> thrown = next.kills().stream()
+                .filter(kill ->
+                        kill.scope() != Kill.Scope.VENUE && !before.kills().contains(kill))
+                .toList();
+        if (kills.sliced()) {
+            thrown.forEach(kill -> kills = kills.plus(kill, by, ledger.lastNumber()));
+        } else if (!thrown.isEmpty()) {
+            stopAll(order -> next.killOf(order.key()) != null, by, atMicros);
+        }
+    }
+
+    /** In one step. */
+    void stopAll(Predicate<Order> covered, String by, long atMicros) {
+        for (Order order : ledger.orders().open().filter(covered).toList()) {
+            ledger.stop(order, Stop.KILL_SWITCH, by, atMicros);
+        }
+    }
+
+    /** Takes the next slice, which stops at most this many orders. Returns whether there was one. */
+    boolean sweep(int most, long atMicros) {
+        if (!kills.pending()) {
+            return false;
+        }
+        OrderTable orders = ledger.orders();
+        KillSweeps.Sweep sweep = kills.sweeps().get(0);
+        TraderOrders theirs = sweep.kill().scope() == Kill.Scope.TRADER
+                ? orders.indexesOf(sweep.kill().name())
+                : null;
+        long number = sweep.after();
+        for (int visits = 0, stops = 0; number < sweep.through(); visits++) {
+            Order next = theirs == null ? orders.openAfter(number) : orders.byNumber(theirs.openAbove(number));
+            if (next == null || next.number() > sweep.through()) {
+                number = sweep.through();
+            } else if (visits == VISITS_MAX || stops >= most) {
+                break;
+            } else {
+                number = next.number();
+                if (sweep.kill().covers(next.key()) && ledger.stop(next, Stop.KILL_SWITCH, sweep.by(), atMicros)) {
+                    stops++;
+                }
+            }
+        }
+        kills = kills.advanced(number);
+        return true;
+    }
+}

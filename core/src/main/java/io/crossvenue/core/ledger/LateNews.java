@@ -1,0 +1,90 @@
+package io.crossvenue.core.ledger;
+
+import io.crossvenue.core.order.Child;
+import io.crossvenue.core.order.Holding;
+import io.crossvenue.core.order.Note;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderIds;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The part of a ledger that takes what is learned of a child after it was settled, and keeps the {@link FollowUps}. */
+final class LateNews {
+    private final Ledger ledger;
+    private final Ledger.Listener listener;
+    private FollowUps followUps;
+
+    LateNews(Ledger ledger, Ledger.Listener listener, FollowUps followUps) {
+        this.ledger = ledger;
+        this.listener = listener;
+        this.followUps = followUps;
+    }
+
+    FollowUps followUps() {
+        return followUps;
+    }
+
+    boolean settle(Command.SettleByHand command, long atMicros) {
+        OrderDraft draft = ledger.draft(command.settle().order(), atMicros);
+        ledger.alert(HandSettlement.apply(ledger.desk(), draft, command));
+        Order order = draft.build();
+        ledger.put(order);
+        Child child = Objects.requireNonNull(order.child(command.settle().childId()));
+        return follow(child.id(), Stray.settled(draft.old, child, atMicros));
+    }
+
+    boolean stage(Order slice) {
+        followUps = followUps.withSlice(slice);
+        return true;
+    }
+
+    boolean correct(Command.Correct command, long atMicros) {
+        Command.Report report = command.report();
+        Order staged = followUps.staged().get(OrderIds.parentOf(report.childId()));
+        Order given = command.archived() == null ? staged : command.archived();
+        Order archived = ledger.orders().byNumber(report.order()) == null ? given : null;
+        if (archived != null) {
+            // A newer version may have been evicted since the archive was read, and its corrections would be lost.
+            ledger.requireFresh(new Command.Checked(command.through(), Holding.NONE));
+        }
+        OrderDraft draft = archived == null
+                ? ledger.draft(report.order(), atMicros)
+                : new OrderDraft(archived, atMicros, ledger.version() + 1);
+        Child child = draft.child(report.childId());
+        LateReport late = new LateReport(draft, report, followUps.strays().get(child.id()), command.keepsWords());
+        if (!late.contradiction.isEmpty()) {
+            ledger.halt(child.venue(), child.id(), late.contradiction, atMicros);
+        } else if (late.foundLive) {
+            ledger.alert(new Note(
+                    atMicros, child.venue(), child.id() + ": was settled by hand, but is live; it is being cancelled"));
+        }
+        boolean corrected = draft.learned() && ledger.save(draft);
+        followUps = staged == null ? followUps : followUps.withoutStaged(staged.id());
+        return follow(child.id(), late.stray) || corrected || staged != null;
+    }
+
+    boolean notFound(String childId) {
+        Stray stray = followUps.strays().get(childId);
+        return stray != null && follow(childId, stray.resting(false));
+    }
+
+    boolean read(String venue, long cursor) {
+        boolean moves = cursor != followUps.correctionCursor(venue);
+        followUps = moves ? followUps.withCursor(venue, cursor) : followUps;
+        return moves;
+    }
+
+    /** Null forgets the child. Returns whether that is news. */
+    boolean follow(String childId, @Nullable Stray stray) {
+        if (Objects.equals(stray, followUps.strays().get(childId))) {
+            return false;
+        }
+        followUps = stray == null ? followUps.withoutStray(childId) : followUps.with(stray);
+        if (stray == null) {
+            listener.strayEnded(childId);
+        } else {
+            listener.strayed(stray);
+        }
+        return true;
+    }
+}
