@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 final class TlsContexts {
     private static final String[] PROTOCOLS = {"TLSv1.3", "TLSv1.2"};
 
+    /** Netty passes a key through a store in memory. The default kind would stretch an empty password each time. */
+    private static final String KEY_STORE = "JKS";
+
     private final SslContext client;
     private final @Nullable SslContext server;
 
@@ -27,17 +30,17 @@ final class TlsContexts {
         }
         try {
             SslContextBuilder asClient = SslContextBuilder.forClient()
-                    .sslProvider(provider.netty)
+                    .sslProvider(provider.netty).keyStoreType(KEY_STORE)
                     .protocols(PROTOCOLS)
                     .endpointIdentificationAlgorithm("HTTPS")
                     .trustManager(tls.authority().toFile());
             if (certificate == null || key == null) {
                 server = null;
             } else {
-                asClient.keyManager(certificate.toFile(), key.toFile());
-                KeyPairCheck.require(certificate, key);
-                server = SslContextBuilder.forServer(certificate.toFile(), key.toFile())
-                        .sslProvider(provider.netty)
+                CertifiedKey own = CertifiedKey.read(certificate, key);
+                asClient.keyManager(own.key(), own.chain());
+                server = SslContextBuilder.forServer(own.key(), own.chain())
+                        .sslProvider(provider.netty).keyStoreType(KEY_STORE)
                         .protocols(PROTOCOLS)
                         .trustManager(tls.authority().toFile())
                         .clientAuth(tls.mutual() ? ClientAuth.REQUIRE : ClientAuth.NONE)
