@@ -27,20 +27,24 @@ class OlderKeyFormTest {
     @Test
     void aKeyInOpenSslsOlderFormIsReadAndCheckedAgainstItsCertificate() throws Exception {
         Authority ours = Authority.create("OURS", Stream.of("alder"));
-        Path certificate = Files.writeString(folder.resolve("ours.pem"), ours.own().certificate());
+        Path certificate =
+                Files.writeString(folder.resolve("ours.pem"), ours.own().certificate());
         Path key = inOlderForm(ours, "ours.key");
         Path otherKey = inOlderForm(Authority.create("OTHER", Stream.of("alder")), "other.key");
 
         try (RealHost host = new RealHost()) {
-            assertThat(host.newTlsPort(new Tls(certificate, certificate, key, false))).isNotNull();
+            assertThat(host.newTlsPort(new Tls(certificate, certificate, key, false)))
+                    .isNotNull();
             assertThatThrownBy(() -> host.newTlsPort(new Tls(certificate, certificate, otherKey, false)))
                     .hasMessageContaining("is not the key of");
         }
     }
 
     private Path inOlderForm(Authority authority, String name) throws IOException {
-        PrivateKeyInfo key = (PrivateKeyInfo) new PEMParser(new StringReader(authority.own().key())).readObject();
-        X509CertificateHolder certificate = (X509CertificateHolder) new PEMParser(new StringReader(authority.own().certificate())).readObject();
+        PrivateKeyInfo key =
+                (PrivateKeyInfo) new PEMParser(new StringReader(authority.own().key())).readObject();
+        X509CertificateHolder certificate = (X509CertificateHolder)
+                new PEMParser(new StringReader(authority.own().certificate())).readObject();
         ECPrivateKey withCurve = new ECPrivateKey(
                 256,
                 ECPrivateKey.getInstance(key.parsePrivateKey()).getKey(),

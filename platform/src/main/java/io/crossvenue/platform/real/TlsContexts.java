@@ -30,7 +30,8 @@ final class TlsContexts {
         }
         try {
             SslContextBuilder asClient = SslContextBuilder.forClient()
-                    .sslProvider(provider.netty).keyStoreType(KEY_STORE)
+                    .sslProvider(provider.netty)
+                    .keyStoreType(KEY_STORE)
                     .protocols(PROTOCOLS)
                     .endpointIdentificationAlgorithm("HTTPS")
                     .trustManager(tls.authority().toFile());
@@ -40,7 +41,8 @@ final class TlsContexts {
                 CertifiedKey own = CertifiedKey.read(certificate, key);
                 asClient.keyManager(own.key(), own.chain());
                 server = SslContextBuilder.forServer(own.key(), own.chain())
-                        .sslProvider(provider.netty).keyStoreType(KEY_STORE)
+                        .sslProvider(provider.netty)
+                        .keyStoreType(KEY_STORE)
                         .protocols(PROTOCOLS)
                         .trustManager(tls.authority().toFile())
                         .clientAuth(tls.mutual() ? ClientAuth.REQUIRE : ClientAuth.NONE)

@@ -7,10 +7,8 @@ import io.crossvenue.platform.Network;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.Objects;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A network whose outgoing connections stop handing over bytes once they have had their part of a loop's turn. A price
@@ -37,29 +35,19 @@ public record MeteredNetwork(Network real, LongSupplier nowNs) implements Networ
         real.connect(loop, address, new Metered(loop, handler, nowNs));
     }
 
-    private static final class Metered implements Connection, Connection.Handler {
-        private final Loop loop;
-        private final Connection.Handler handler;
+    private static final class Metered extends InterposedConnection {
         private final LongSupplier nowNs;
         /** The socket is not read while there is any. */
         private final Deque<ByteBuffer> held = new ArrayDeque<>();
 
-        private @Nullable Connection socket;
         private long sentSinceTurn;
         private boolean paused;
         private boolean turnDue;
         private boolean closedHere;
 
         Metered(Loop loop, Connection.Handler handler, LongSupplier nowNs) {
+            super(loop, handler);
             this.nowNs = nowNs;
-            this.loop = loop;
-            this.handler = handler;
-        }
-
-        @Override
-        public void opened(Connection opened) {
-            socket = opened;
-            handler.opened(this);
         }
 
         @Override
@@ -97,24 +85,9 @@ public record MeteredNetwork(Network real, LongSupplier nowNs) implements Networ
         }
 
         @Override
-        public void flush() {
-            socket().flush();
-        }
-
-        @Override
-        public long backlogBytes() {
-            return socket().backlogBytes();
-        }
-
-        @Override
         public void pauseReading(boolean pause) {
             paused = pause;
             goOn();
-        }
-
-        @Override
-        public void moveTo(Loop other, Connection.Handler next) {
-            throw new UnsupportedOperationException("a connection to a venue stays on its loop");
         }
 
         private void goOn() {
@@ -152,10 +125,6 @@ public record MeteredNetwork(Network real, LongSupplier nowNs) implements Networ
                 }
                 mostBytes = PIECE_BYTES;
             }
-        }
-
-        private Connection socket() {
-            return Objects.requireNonNull(socket);
         }
     }
 }

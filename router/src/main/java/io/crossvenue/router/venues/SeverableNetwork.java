@@ -6,10 +6,8 @@ import io.crossvenue.platform.Connection;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.platform.Network;
 import java.nio.ByteBuffer;
-import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * For fault drills: a network whose outgoing connections can be cut. A cut is silent, as when a cable is pulled. No
@@ -34,24 +32,14 @@ public record SeverableNetwork(Network real, BooleanSupplier cut) implements Net
     }
 
     /** A stream may have no gaps, so once the cut has dropped something nothing more passes, and it closes afterwards. */
-    private static final class Severable implements Connection, Connection.Handler {
-        private final Loop loop;
-        private final Connection.Handler handler;
+    private static final class Severable extends InterposedConnection {
         private final BooleanSupplier cut;
-        private @Nullable Connection socket;
         private boolean severed;
         private boolean closeReported;
 
         Severable(Loop loop, Connection.Handler handler, BooleanSupplier cut) {
-            this.loop = loop;
-            this.handler = handler;
+            super(loop, handler);
             this.cut = cut;
-        }
-
-        @Override
-        public void opened(Connection opened) {
-            socket = opened;
-            handler.opened(this);
         }
 
         @Override
@@ -63,7 +51,7 @@ public record SeverableNetwork(Network real, BooleanSupplier cut) implements Net
 
         @Override
         public void closed(String why) {
-            if (socket == null || passes()) {
+            if (!hasOpened() || passes()) {
                 reportClosed(why);
             }
         }
@@ -87,23 +75,8 @@ public record SeverableNetwork(Network real, BooleanSupplier cut) implements Net
         }
 
         @Override
-        public void flush() {
-            socket().flush();
-        }
-
-        @Override
-        public long backlogBytes() {
-            return socket().backlogBytes();
-        }
-
-        @Override
         public void pauseReading(boolean paused) {
             socket().pauseReading(paused);
-        }
-
-        @Override
-        public void moveTo(Loop other, Connection.Handler next) {
-            throw new UnsupportedOperationException("a connection to a venue stays on its loop");
         }
 
         private boolean passes() {
@@ -128,10 +101,6 @@ public record SeverableNetwork(Network real, BooleanSupplier cut) implements Net
                 closeReported = true;
                 handler.closed(why);
             }
-        }
-
-        private Connection socket() {
-            return Objects.requireNonNull(socket);
         }
     }
 }
