@@ -61,6 +61,20 @@ The audit did not compare fills with expiry. It cannot simply forbid a late fill
 So it asks for proof that the shard was working there. On real processes, with one clock an hour slow and another router killed, it
 found 10 such fills among 774 orders before the change, and none after.
 
+## When nobody remembers the agreed time
+
+If all routers restart, one stays down and the other two disagree, the slower used to decide. An expired order then rested on, and a late submit entered.
+
+| Option | Verdict |
+|---|---|
+| Keep the agreed time on disk | It does not say how long the outage was, so it rules out only a clock that is slower than that. |
+| Let the faster decide | One fast clock would end every `gtd` order for good, and move the log's clock ahead. |
+| Take no orders until the clocks agree | Two clocks 150 ms apart would stop the desk. |
+| **Keep both ends, and do only what is right at either** | Chosen. It costs only orders whose times lie between the two. |
+
+Such an order is withdrawn with the reason `clocks-disagree`, and such a submit gets 503. Both can be undone. Fees needed nothing: a child is already
+priced for every fee announced after the slower time. Retention counts elapsed time, and exports select by the venues' times.
+
 ## Exports
 
 The desk's export found `from` by halving each shard's versions, as if stamps rose with them. After an hour's step back it returned
@@ -78,8 +92,6 @@ are all read until retention has removed them.
 
 ## Left as it is
 
-- The agreed time is in memory only. If all routers start afresh, one stays down and the other two disagree, the slower decides and
-  an alert is raised. A time on disk would not say how long the outage was.
 - The archive does not know the `enterBy` of the orders that it has removed. So once it has removed any, an `enterBy`
   more than half the retention ago is "unknown" and not 410. The other half covers an order that ended before its `enterBy`,
   so one that is further ahead than that is refused.

@@ -11,6 +11,11 @@ public interface Time {
     /** A time since the epoch that a majority of the shard's clocks have reached. It goes back if they do. */
     long wallMicros();
 
+    /** The latest that it may be. It is past {@link #wallMicros} only while the clocks disagree and no agreed time is known. */
+    default long latestMicros() {
+        return wallMicros();
+    }
+
     Alarm after(long delayNs, Runnable task);
 
     /**

@@ -133,7 +133,7 @@ record CancelReplace(SessionContext sessionContext, OrderRef ref, Runnable done)
     private void checkStillWanted(ApplicationRequest.Replace request, Order order, Amendment amendment) {
         Origin origin = request.origin();
         Terms now = Objects.requireNonNullElse(order.amending(), order.terms());
-        boolean stale = sessionContext.front().clockMicros() > origin.staleAtMicros()
+        boolean stale = sessionContext.front().latestClockMicros() > origin.staleAtMicros()
                 && ReportedOrder.widens(now, amendment.applyTo(now));
         if ((stale || sessionContext.checkpoints().mayHaveRefused(origin.sequence()) || meantAnother(request, order))
                 && !order.amendments().contains(amendment)) {

@@ -114,7 +114,7 @@ final class ChildRecalls {
         boolean leaving = false;
         for (Child child : order.unsettledChildren()) {
             if (rests(child) && !comingBack(child)) {
-                if (order.stop() != null || order.hold() == Hold.EXPIRING) {
+                if (order.stop() != null || Hold.withdraws(order.hold())) {
                     liquidity.gateway(child).cancel(child.id());
                 } else if (resting.outlawed(order, child)) {
                     recall(order, child, resting.throughMarket(order, child) ? "backs away from the other side" : "");
@@ -169,7 +169,7 @@ final class ChildRecalls {
         }
         if (order.stop() != null
                 || order.amending() != null
-                || order.hold() == Hold.EXPIRING
+                || Hold.withdraws(order.hold())
                 || order.atChildCap()
                 || held(order)
                 || terms.options().postOnly()) {

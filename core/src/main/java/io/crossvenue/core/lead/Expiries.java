@@ -14,6 +14,7 @@ final class Expiries {
     /** The wall clock can jump, so a long wait is made of short ones, and an expired order is looked at until it ends. */
     private static final long STEP_MICROS = 5_000_000;
 
+    private final Proposals proposals;
     private final Time time;
     private final PacedJobs jobs;
     private final NearestFirst expired;
@@ -39,6 +40,7 @@ final class Expiries {
     }
 
     Expiries(Proposals proposals, Time time, PacedJobs jobs, ToIntFunction<Order> distance, int shards) {
+        this.proposals = proposals;
         this.time = time;
         this.jobs = jobs;
         expired = new NearestFirst(proposals, distance);
@@ -57,7 +59,7 @@ final class Expiries {
         if (expireAtMicros != 0) {
             enqueue(queue, new Due(expireAtMicros, order));
             if (started) {
-                wakeBy(expireAtMicros);
+                wakeIn(expireAtMicros - time.latestMicros());
                 early.watch();
             }
         }
@@ -79,10 +81,10 @@ final class Expiries {
 
     private void wakeForFirst() {
         if (!queue.isEmpty()) {
-            wakeBy(queue.first().atMicros);
+            wakeIn(queue.first().atMicros - time.latestMicros());
         }
         if (!unhurried.isEmpty()) {
-            wakeBy(unhurried.first().atMicros);
+            wakeIn(unhurried.first().atMicros - time.wallMicros());
         }
     }
 
@@ -91,8 +93,8 @@ final class Expiries {
         byOrder.put(due.order, due);
     }
 
-    private void wakeBy(long wallMicros) {
-        long delayNs = Math.max(0, Math.min(STEP_MICROS, wallMicros - time.wallMicros())) * 1_000;
+    private void wakeIn(long delayMicros) {
+        long delayNs = Math.max(0, Math.min(STEP_MICROS, delayMicros)) * 1_000;
         long dueNs = time.nowNs() + delayNs;
         if (!expiring && (alarmNs == OrderWork.NEVER || dueNs - alarmNs < 0)) {
             alarm.cancel();
@@ -107,7 +109,11 @@ final class Expiries {
 
     private void expire(long order, long wallMicros) {
         if (byOrder.containsKey(order)) {
-            enqueue(unhurried, new Due(wallMicros + STEP_MICROS, order));
+            // While the clocks disagree it is only withdrawn, and may be back at a venue by its true time.
+            long expireAtMicros = proposals.order(order).terms().expireAtMicros();
+            long nextLookMicros =
+                    Math.min(wallMicros + STEP_MICROS, expireAtMicros > wallMicros ? expireAtMicros : Long.MAX_VALUE);
+            enqueue(unhurried, new Due(nextLookMicros, order));
             jobs.attend(order);
         }
     }
@@ -115,7 +121,7 @@ final class Expiries {
     private boolean expireNext() {
         long now = time.wallMicros();
         Due first = queue.isEmpty() ? null : queue.first();
-        if (first != null && first.atMicros <= now) {
+        if (first != null && first.atMicros <= time.latestMicros()) {
             queue.remove(first);
             if (!expired.keep(first.order)) {
                 expire(first.order, now);

@@ -9,6 +9,7 @@ final class HeldTime implements Time {
     private boolean held;
     private long nowNs;
     private long wallMicros;
+    private long latestMicros;
 
     HeldTime(Time time) {
         this.time = time;
@@ -16,6 +17,8 @@ final class HeldTime implements Time {
 
     void hold() {
         nowNs = time.nowNs();
+        // Read first, so that it is ahead of the other only if the clocks disagree.
+        latestMicros = time.latestMicros();
         wallMicros = time.wallMicros();
         held = true;
     }
@@ -32,6 +35,11 @@ final class HeldTime implements Time {
     @Override
     public long wallMicros() {
         return held ? wallMicros : time.wallMicros();
+    }
+
+    @Override
+    public long latestMicros() {
+        return held ? latestMicros : time.latestMicros();
     }
 
     @Override

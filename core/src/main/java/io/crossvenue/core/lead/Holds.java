@@ -35,8 +35,12 @@ final class Holds {
     }
 
     /** The order has size to place, and may have no more children. */
-    void capped(Order order) {
-        if (show(order, Hold.CHILD_CAP)) {
+    void capped(Order order, OrderWork work) {
+        // Each child that ends lifts the hold for a moment, and may be given back. Only a whole new cap is news.
+        int cap = proposals.ledger().desk().limitsOf(order.key().trader()).childrenCap();
+        boolean news = work.alertedCap == 0 || order.childrenMax() - work.alertedCap >= cap;
+        if (show(order, Hold.CHILD_CAP) && news) {
+            work.alertedCap = order.childrenMax();
             proposals.propose(new Command.Alert(
                     "router",
                     "%s: is paused at its cap of %d children. See why with 'explain', then cancel it or use 'admin resume'."
@@ -61,6 +65,18 @@ final class Holds {
         }
     }
 
+    /** Withdraws an order that may have expired. It is not ended, since the faster clock may be the wrong one. */
+    void followClocks(Order order) {
+        if (order.terms().expireAtMicros() == 0 || order.stop() != null) {
+            return;
+        }
+        if (order.terms().expiredAt(time.latestMicros())) {
+            show(order, Hold.CLOCKS_DISAGREE);
+        } else if (order.hold() == Hold.CLOCKS_DISAGREE) {
+            proposals.propose(new Command.MarkHeld(order.number(), null));
+        }
+    }
+
     private @Nullable Hold halt(Order order) {
         for (Child child : order.unsettledChildren()) {
             Book book = child.intent().resting() && !child.state().ended() ? liquidity.bookOf(order, child) : null;
@@ -76,7 +92,7 @@ final class Holds {
 
     private boolean show(Order order, @Nullable Hold why) {
         Order latest = proposals.order(order.number());
-        boolean staysWithdrawn = latest.hold() == Hold.EXPIRING && latest.stop() == null;
+        boolean staysWithdrawn = Hold.withdraws(latest.hold()) && latest.stop() == null;
         return !staysWithdrawn && latest.hold() != why && proposals.propose(new Command.MarkHeld(order.number(), why));
     }
 }

@@ -46,6 +46,9 @@ final class OrderWork {
     long reservedUntilNs = NEVER;
     /** When this leader last took an amendment of it, by the log's stamps. */
     long amendedAtMicros;
+    /** The order's cap on children when this leader last raised an alert for it, or 0. */
+    int alertedCap;
+
     /** How many more children that amendment may cause without spending the order's cap. */
     int amendmentChildren;
 

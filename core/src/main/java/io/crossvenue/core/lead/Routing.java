@@ -139,6 +139,8 @@ final class Routing {
             stop(order, Stop.EXPIRY);
         } else if (Market.closed(liquidity.books(order))) {
             stop(order, Stop.CONTRACT_CLOSED);
+        } else {
+            holds.followClocks(order);
         }
         order = proposals.order(number);
         Terms wanted = order.amending();
@@ -161,7 +163,7 @@ final class Routing {
     private void tend(Order order, OrderWork work) {
         markUnanswered(order, work);
         boolean routes =
-                order.stop() == null && order.amending() == null && order.hold() != Hold.EXPIRING && order.free() > 0;
+                order.stop() == null && order.amending() == null && !Hold.withdraws(order.hold()) && order.free() > 0;
         boolean inTime = work.arrival != null || work.timeLeftNs(order.terms(), time.nowNs()) > 0;
         aside.endWaits(order, work, !routes || !inTime);
         if (!order.terms().immediate()) {
@@ -190,7 +192,7 @@ final class Routing {
             if (terms.immediate()) {
                 stop(order, Stop.CHILD_CAP);
             } else {
-                holds.capped(order);
+                holds.capped(order, work);
             }
             return;
         }

@@ -1,5 +1,7 @@
 package io.crossvenue.core.order;
 
+import org.jspecify.annotations.Nullable;
+
 /** Why an open order cannot work. It goes on by itself when the cause ends, unless that is {@link #CHILD_CAP} or {@link #EXPIRING}. */
 public enum Hold {
     /** No venue that the order may use knows the contract's symbol. */
@@ -22,5 +24,12 @@ public enum Hold {
     /** As {@link #ON_HALTED_VENUE}, for an order that has been stopped. */
     CANCEL_AWAITS_HALTED_VENUE,
     /** It is withdrawn until it expires, because more orders expire then than could be cancelled in time. */
-    EXPIRING
+    EXPIRING,
+    /** It is withdrawn while the routers' clocks disagree on whether it has expired. */
+    CLOCKS_DISAGREE;
+
+    /** Whether an order with this hold may have no child at a venue. */
+    public static boolean withdraws(@Nullable Hold hold) {
+        return hold == EXPIRING || hold == CLOCKS_DISAGREE;
+    }
 }

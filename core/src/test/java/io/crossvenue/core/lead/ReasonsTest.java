@@ -102,6 +102,20 @@ class ReasonsTest {
     }
 
     @Test
+    void childrenThatEndOneByOneAtTheCapRaiseOneAlert() {
+        shard.change(new DeskChange.SetLimits("", new Limits(0, 0, 0, 0, 0, 2)));
+        shard.a.asks(5_000, 50);
+        shard.b.asks(5_000, 50);
+        long order = shard.buy(GTC);
+        shard.a.reports(CANCELLED, 0);
+        shard.b.reports(CANCELLED, 0);
+        shard.waitMillis(2_000);
+
+        assertThat(shard.order(order).hold()).isEqualTo(Hold.CHILD_CAP);
+        assertThat(shard.ledger.alerts()).hasSize(1);
+    }
+
+    @Test
     void anOrderAtItsCapSaysSoAndAlertsOnceAndAnAmendmentGetsItResting() {
         shard.change(new DeskChange.SetLimits("", new Limits(0, 0, 0, 0, 0, 1)));
         shard.a.asks(5_000, 100);

@@ -10,6 +10,7 @@ import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.money.FeeRates;
 import io.crossvenue.core.money.FeeSchedule;
 import io.crossvenue.core.money.Rounding;
+import io.crossvenue.core.order.Hold;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderOptions;
 import io.crossvenue.core.order.Outcome;
@@ -144,6 +145,65 @@ class WrongClockTest {
     }
 
     @Test
+    void afterARestartOfAllASlowClockLetsNoExpiredOrderRestAndNoLateOneEnter() {
+        restUntil("a", now() + 20 * SECOND_MICROS);
+        long expiry = routers.order("a").terms().expireAtMicros();
+        Routers.Node missing = restartAllButOne(-HOUR_MILLIS);
+
+        Terms late = Routers.buy(1).with(OrderOptions.NONE.withEnterByMicros(now() - SECOND_MICROS));
+        assertThat(routers.refusal(leader.send(front -> front.submit(key("late"), late))))
+                .isEqualTo(Refusal.Kind.UNAVAILABLE);
+        restUntil("expired", now() - SECOND_MICROS);
+        assertThat(routers.order("expired").children()).isEmpty();
+
+        routers.runFor((expiry - now()) / 1_000 - 200);
+        assertThat(rests("a")).isTrue();
+        routers.runFor(400);
+        assertThat(rests("a")).isFalse();
+
+        missing.start();
+        routers.runFor(7_000);
+        assertThat(routers.order("a").status()).isEqualTo(Status.EXPIRED);
+        assertTheTimeIsTrue("b");
+    }
+
+    @Test
+    void afterARestartOfAllAFastClockEndsNoOrder() {
+        long expiry = now() + 40 * SECOND_MICROS;
+        restUntil("a", expiry);
+        Routers.Node missing = restartAllButOne(YEAR_MILLIS);
+        routers.runFor(2_000);
+
+        assertThat(rests("a")).isFalse();
+        assertThat(routers.order("a").hold()).isEqualTo(Hold.CLOCKS_DISAGREE);
+        assertThat(routers.trade("with no deadline", 100).filled()).isEqualTo(100);
+
+        missing.start();
+        routers.runFor((expiry - now()) / 1_000 - 200);
+        assertThat(rests("a")).isTrue();
+        routers.runFor(400);
+        assertThat(routers.order("a").status()).isEqualTo(Status.EXPIRED);
+    }
+
+    @Test
+    void anOrderThatWasWithdrawnForTheClocksComesBackUnderANewLeader() {
+        restUntil("a", now() + 600 * SECOND_MICROS);
+        Routers.Node missing = restartAllButOne(HOUR_MILLIS);
+        routers.runFor(2_000);
+
+        routers.leader().host.kill();
+        routers.nodes.forEach(node -> {
+            if (node.host.alive()) {
+                node.host.skewClock(0);
+            }
+        });
+        missing.start();
+        routers.runFor(15_000);
+
+        assertThat(rests("a")).isTrue();
+    }
+
+    @Test
     void aRouterThatIsCutOffDoesNotComeToTrustItsOwnClock() {
         Routers.Node slow = routers.follower();
         skew(slow, -HOUR_MILLIS);
@@ -171,6 +231,10 @@ class WrongClockTest {
 
     /** By what traders are told, by {@code enterBy} and by expiry. */
     private void assertTheTimeIsTrue() {
+        assertTheTimeIsTrue("a");
+    }
+
+    private void assertTheTimeIsTrue(String id) {
         assertThat(routers.nodes)
                 .filteredOn(node -> node.host.alive())
                 .allSatisfy(node -> assertThat(node.router.clockMicros()).isCloseTo(now(), within(SECOND_MICROS)));
@@ -178,12 +242,33 @@ class WrongClockTest {
         assertThat(routers.refusal(leader.send(front -> front.submit(key("late"), late))))
                 .isEqualTo(Refusal.Kind.NEVER_ENTERED);
 
-        Terms terms = new Terms(Side.BUY, Outcome.YES, 100, 4_000, TimeInForce.GTD, now() + 10 * SECOND_MICROS);
-        routers.ask(front -> front.submit(key("a"), terms));
+        restUntil(id, now() + 10 * SECOND_MICROS);
         routers.runFor(9_800);
-        assertThat(routers.order("a").status()).isEqualTo(Status.WORKING);
+        assertThat(routers.order(id).status()).isEqualTo(Status.WORKING);
         routers.runFor(400);
-        assertThat(routers.order("a").status()).isEqualTo(Status.EXPIRED);
+        assertThat(routers.order(id).status()).isEqualTo(Status.EXPIRED);
+    }
+
+    private void restUntil(String id, long expireAtMicros) {
+        Terms terms = new Terms(Side.BUY, Outcome.YES, 100, 4_000, TimeInForce.GTD, expireAtMicros);
+        routers.ask(front -> front.submit(key(id), terms));
+    }
+
+    private boolean rests(String id) {
+        return routers.order(id).children().stream()
+                .anyMatch(child -> !child.state().ended());
+    }
+
+    /** Leaves no process that knows the agreed time, and one of the two with a wrong clock. Returns the missing router. */
+    private Routers.Node restartAllButOne(long skewMillis) {
+        List<Routers.Node> others = routers.others(leader);
+        routers.runFor(1_000);
+        routers.nodes.forEach(node -> node.host.kill());
+        leader.start();
+        others.get(0).start();
+        others.get(0).host.skewClock(skewMillis);
+        routers.awaitReady();
+        return others.get(1);
     }
 
     private Desk setFee(FeeSchedule fee, long fromMicros) {

@@ -7,7 +7,8 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * The latest time that a majority of some routers' wall clocks have reached. When the clocks in reach are too few to
- * outvote a wrong one, it runs on from the last agreed time. Any thread may read it.
+ * outvote a wrong one, it runs on from the last agreed time. If there is none, the time is known only to lie between
+ * {@link #micros} and {@link #latestMicros}. Any thread may read it.
  */
 public final class MajorityClock {
     /** Delays on the network cause steps back that are smaller than this. The clock stands still through those. */
@@ -21,6 +22,7 @@ public final class MajorityClock {
     private final Loop monotonic;
     private final AtomicLong lastReadMicros = new AtomicLong();
     private volatile long offsetMicros = UNKNOWN;
+    private volatile long latestOffsetMicros;
     private long agreedOffsetMicros = UNKNOWN;
     private boolean agreedHere;
 
@@ -39,6 +41,10 @@ public final class MajorityClock {
         return lastReadMicros.accumulateAndGet(
                 monotonic.nowNs() / 1_000 + offsetMicros,
                 (last, now) -> now < last && last - now < JITTER_MICROS ? last : now);
+    }
+
+    public long latestMicros() {
+        return Math.max(micros(), monotonic.nowNs() / 1_000 + latestOffsetMicros);
     }
 
     /** The offset on which a majority last agreed, in this process or in one that told it; else {@link #UNKNOWN}. */
@@ -67,12 +73,15 @@ public final class MajorityClock {
             agreedHere = true;
             agreedOffsetMicros = earliest;
         }
-        offsetMicros = Math.max(earliest, agreedOffsetMicros);
+        long offset = Math.max(earliest, agreedOffsetMicros);
+        latestOffsetMicros = agreedOffsetMicros == UNKNOWN ? latest : offset;
+        offsetMicros = offset;
     }
 
     /** For a clock that must give a time before it has heard a majority: the agreed one, or else this guess. */
     void makeDo(long guessedOffsetMicros) {
         offsetMicros = agreedOffsetMicros == UNKNOWN ? guessedOffsetMicros : agreedOffsetMicros;
+        latestOffsetMicros = offsetMicros;
     }
 
     long offsetMicros() {

@@ -106,6 +106,11 @@ public final class ClusterFront implements Front {
     }
 
     @Override
+    public long latestClockMicros() {
+        return clock.latestMicros();
+    }
+
+    @Override
     public int shardOf(String contract) {
         return OrderIds.shardOfContract(contract, shards.size());
     }

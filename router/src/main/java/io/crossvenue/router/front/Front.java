@@ -45,6 +45,11 @@ public interface Front {
     /** Microseconds since the epoch, by a majority of the routers' clocks, so one wrong clock decides nothing. */
     long clockMicros();
 
+    /** The latest that it may be. It is past {@link #clockMicros} only while the clocks disagree and no agreed time is known. */
+    default long latestClockMicros() {
+        return clockMicros();
+    }
+
     int shardOf(String contract);
 
     CompletableFuture<Accepted> submit(OrderKey key, Terms terms);

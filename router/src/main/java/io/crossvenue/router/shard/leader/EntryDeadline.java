@@ -39,11 +39,23 @@ public final class EntryDeadline {
                             + " s ahead, half the time that orders are kept");
         }
         check(terms);
+        requireSurelyInTime(terms);
         try {
             return submit.get();
         } catch (Refusal refusal) {
             check(terms);
             throw refusal;
+        }
+    }
+
+    /** Such a submit can be neither entered nor told that it never will be. */
+    private void requireSurelyInTime(Terms terms) {
+        long deadline = terms.options().deadlineMicros();
+        if (deadline != 0 && term.latestMicros() > deadline) {
+            check(terms);
+            throw new Refusal(
+                    Kind.UNAVAILABLE,
+                    "the routers' clocks disagree on whether this order is too late; set them right, or start another router");
         }
     }
 

@@ -221,6 +221,11 @@ public final class LeaderTerm implements Leader.Listener, Time {
     }
 
     @Override
+    public long latestMicros() {
+        return clock.latestMicros();
+    }
+
+    @Override
     public Alarm after(long delayNs, Runnable task) {
         return loop.schedule(delayNs, whileLeading(task))::cancel;
     }
