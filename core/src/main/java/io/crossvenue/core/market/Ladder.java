@@ -21,6 +21,7 @@ public final class Ladder {
     /** Each level is its signed price above its size, so that they ascend. */
     private static final int FIRST_LEVEL = 2;
 
+    private static final int CELLS_IN_A_LINE = 8;
     private static final int FIELD_MASK = 0xFFFF;
     private static final int TICK_SHIFT = 16;
     private static final long BIDS = 1L << 32;
@@ -79,6 +80,11 @@ public final class Ladder {
                 | (listed == Outcome.NO ? LISTED_AS_NO : 0)
                 | (((long) sign(cells) * watchedPrice) << SIZE_BITS);
         cells[WATCHED_BITS] = watchedBits;
+    }
+
+    /** Reads the start of the cells, and a cache line further on, where the levels just behind the best are. */
+    static long fetch(long[] cells) {
+        return cells[HEADER] + cells[Math.min(CELLS_IN_A_LINE, cells.length - 1)];
     }
 
     /** Makes an update that the book need not see, and returns true. Otherwise it changes nothing. */

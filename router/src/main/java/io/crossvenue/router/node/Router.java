@@ -22,6 +22,7 @@ import io.crossvenue.router.call.MessageLink;
 import io.crossvenue.router.call.Notice;
 import io.crossvenue.router.call.VenueContact;
 import io.crossvenue.router.clock.ClusterClock;
+import io.crossvenue.router.feeds.Feeds;
 import io.crossvenue.router.front.ClusterFront;
 import io.crossvenue.router.front.Front;
 import io.crossvenue.router.shard.leader.RouterContext;
@@ -97,9 +98,10 @@ public final class Router {
                 Held each = new Held(number, host.newLoop("shard-" + number));
                 held.add(each);
                 context.load().pace(each.loop);
-                whenIdentified(each.loop, cluster -> start(each, cluster, stores));
             }
         }
+        Feeds feeds = context.newFeeds(feedsLoop(host));
+        held.forEach(each -> whenIdentified(each.loop, cluster -> start(each, cluster, feeds, stores)));
         whenIdentified(
                 control,
                 cluster -> membership
@@ -217,7 +219,17 @@ public final class Router {
         replication.close();
     }
 
-    private void start(Held each, String cluster, OrderStore.Factory stores) {
+    /** A lone shard reads the feeds itself, since another thread would only add a wake-up for each packet. */
+    private Loop feedsLoop(Host host) {
+        if (held.size() <= 1) {
+            return held.isEmpty() ? control : held.get(0).loop;
+        }
+        Loop loop = host.newLoop("feeds");
+        context.load().pace(loop);
+        return loop;
+    }
+
+    private void start(Held each, String cluster, Feeds feeds, OrderStore.Factory stores) {
         RouterSettings settings = context.settings();
         Archive archive = new ShardArchive(
                 context.host(),
@@ -233,6 +245,7 @@ public final class Router {
                 each.loop,
                 new OrderIds(cluster, each.number),
                 replication,
+                feeds,
                 archive,
                 order -> finished.accept(order));
         each.shard = shard;

@@ -1,6 +1,5 @@
 package io.crossvenue.router.shard.leader;
 
-import io.crossvenue.adapter.FeedSession;
 import io.crossvenue.adapter.OrderSession;
 import io.crossvenue.adapter.VenueAccess;
 import io.crossvenue.core.desk.DeskChange;
@@ -11,6 +10,7 @@ import io.crossvenue.platform.Loop;
 import io.crossvenue.platform.Network;
 import io.crossvenue.router.RouterSettings;
 import io.crossvenue.router.clock.ClusterClock;
+import io.crossvenue.router.feeds.Feeds;
 import io.crossvenue.router.venues.MeteredNetwork;
 import io.crossvenue.router.venues.SeverableNetwork;
 import java.util.Map;
@@ -74,9 +74,19 @@ public record RouterContext(
                         listener);
     }
 
-    public Function<FeedSession.Listener, FeedSession> feedDialer(Loop loop, RouterSettings.VenueEndpoint venue) {
-        return listener ->
-                venue.adapter().openFeed(new VenueAccess(venue.address(), loop, networkTo(venue), ""), listener);
+    /** Call it once, with the loop that is to read them. */
+    public Feeds newFeeds(Loop loop) {
+        return new Feeds(
+                host,
+                loop,
+                settings.venues().stream().map(venue -> feedOf(venue, loop)).toList());
+    }
+
+    private Feeds.Source feedOf(RouterSettings.VenueEndpoint venue, Loop loop) {
+        return new Feeds.Source(
+                venue.terms().name(),
+                listener -> venue.adapter()
+                        .openFeed(new VenueAccess(venue.address(), loop, networkTo(venue), ""), listener));
     }
 
     private Network networkTo(RouterSettings.VenueEndpoint venue) {

@@ -29,6 +29,8 @@ import io.crossvenue.router.call.EncodedLink;
 import io.crossvenue.router.call.MessageLink;
 import io.crossvenue.router.call.Notice;
 import io.crossvenue.router.call.VenueContact;
+import io.crossvenue.router.feeds.Feeds;
+import io.crossvenue.router.feeds.ShardFeeds;
 import io.crossvenue.router.shard.desk.DeskSource;
 import io.crossvenue.router.shard.leader.ArchiveCheck;
 import io.crossvenue.router.shard.leader.LeaderTerm;
@@ -36,7 +38,6 @@ import io.crossvenue.router.shard.leader.RouterContext;
 import io.crossvenue.router.shard.leader.VenueReach;
 import io.crossvenue.router.shard.reads.CommittedLedger;
 import io.crossvenue.router.shard.reads.ReplicaReads;
-import io.crossvenue.router.venues.FeedReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -61,7 +62,7 @@ public final class Shard implements StateMachine {
     private final Archive archive;
     private final Consumer<Order> finished;
     private final Market market;
-    private final List<FeedReader> feeds;
+    private final ShardFeeds feeds;
     private final Effects effects = new Effects();
     private final DeskSource deskSource;
     private final ReplicaReads reads;
@@ -86,6 +87,7 @@ public final class Shard implements StateMachine {
             Loop loop,
             OrderIds ids,
             Replication replication,
+            Feeds routerFeeds,
             Archive archive,
             Consumer<Order> finished) {
         this.context = context;
@@ -95,14 +97,7 @@ public final class Shard implements StateMachine {
         this.finished = finished;
         ledger = new Ledger(ids, effects);
         market = new Market(ids.shard(), context.settings().membership().shards());
-        feeds = context.settings().venues().stream()
-                .map(venue -> new FeedReader(
-                        context.host(),
-                        loop,
-                        context.feedDialer(loop, venue),
-                        market,
-                        venue.terms().name()))
-                .toList();
+        feeds = routerFeeds.join(loop, market);
         deskSource = new DeskSource(() -> ledger.desk(), () -> service != null);
         reach = new VenueReach(
                 loop,
@@ -236,7 +231,7 @@ public final class Shard implements StateMachine {
 
     @Override
     public void startLeading(long number) {
-        feeds.forEach(feed -> feed.leading(true));
+        feeds.leading(true);
         if (!context.clock().ofShard(ids.shard()).known()) {
             // The replicas that elected this one are in reach, so their clocks are a moment away.
             abandonStart = loop.schedule(CLOCK_POLL_NS, () -> startLeading(number))::cancel;
@@ -288,7 +283,7 @@ public final class Shard implements StateMachine {
 
     @Override
     public void stopLeading() {
-        feeds.forEach(feed -> feed.leading(false));
+        feeds.leading(false);
         abandonStart.run();
         abandonStart = () -> {};
         if (service != null) {
@@ -334,7 +329,7 @@ public final class Shard implements StateMachine {
 
     private void followDesk() {
         market.follow(ledger.desk());
-        feeds.forEach(FeedReader::subscribe);
+        feeds.subscribe();
         deskSource.publish();
         if (service != null) {
             service.term.logOn(ledger.desk());

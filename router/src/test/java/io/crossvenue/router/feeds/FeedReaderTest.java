@@ -1,4 +1,4 @@
-package io.crossvenue.router.venues;
+package io.crossvenue.router.feeds;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -17,6 +17,7 @@ import io.crossvenue.core.money.Rounding;
 import io.crossvenue.core.order.Listing;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.platform.Host;
+import io.crossvenue.platform.Loop;
 import io.crossvenue.virtual.World;
 import java.time.Duration;
 import java.util.HashMap;
@@ -30,7 +31,7 @@ class FeedReaderTest {
     private final Market market = new Market(0, 1);
     private final Map<String, Integer> keys = new HashMap<>();
     private Desk desk = Desk.EMPTY;
-    private FeedReader reader;
+    private ShardFeeds reader;
     private FeedSession.Listener newest;
     private boolean confirmsClose = true;
     private int dials;
@@ -39,12 +40,14 @@ class FeedReaderTest {
     @BeforeEach
     void connect() {
         Host host = world.machine("router").start();
-        reader = new FeedReader(host, host.newLoop("shard"), this::dial, market, "alder");
+        Loop loop = host.newLoop("shard");
+        reader = new Feeds(host, loop, List.of(new Feeds.Source("alder", this::dial))).join(loop, market);
         FeeSchedule free = new FeeSchedule(FeeRates.FREE, FeeRates.FREE, 1, Rounding.UP);
         change(new DeskChange.PutVenues(List.of(new VenueTerms("alder", Finality.ORDERED, 100, 100, 0, free))));
         list("other", "OTHER");
         list("C", "S0");
         newest.opened();
+        turn();
         newest.reset(keys.get("OTHER"), FeedSession.SymbolState.OPEN);
         newest.caughtUp(1);
     }
@@ -56,6 +59,7 @@ class FeedReaderTest {
         list("C", "S1");
         newest.reset(keys.get("S0"), FeedSession.SymbolState.UNLISTED);
         newest.reset(keys.get("S1"), FeedSession.SymbolState.CLOSED);
+        turn();
 
         assertThat(market.books("other").get(0).state()).isEqualTo(Book.State.OPEN);
         assertThat(market.books("C").get(0).state()).isEqualTo(Book.State.CLOSED);
@@ -70,7 +74,9 @@ class FeedReaderTest {
         }
         world.runFor(Duration.ofMillis(60));
         newest.opened();
+        turn();
         newest.reset(keys.get("S1001"), FeedSession.SymbolState.OPEN);
+        turn();
 
         assertThat(dials).isEqualTo(2);
         assertThat(keys).containsOnlyKeys("OTHER", "S1001");
@@ -126,24 +132,25 @@ class FeedReaderTest {
             newest.level(keys.get("OTHER"), true, 5_000, size);
         }
         newest.caughtUp(2);
-        world.runFor(Duration.ofNanos(1));
+        turn();
         assertThat(paused).isFalse();
 
         newest.caughtUp(3);
-        world.runFor(Duration.ofNanos(1));
+        turn();
 
         assertThat(paused).isTrue();
     }
 
     @Test
     void aNewLeaderReadsAtOnceAndFromThenOn() {
-        world.runFor(Duration.ofNanos(1));
+        turn();
         assertThat(paused).isTrue();
 
         reader.leading(true);
+        turn();
         assertThat(paused).isFalse();
         newest.caughtUp(2);
-        world.runFor(Duration.ofNanos(1));
+        turn();
 
         assertThat(paused).isFalse();
     }
@@ -152,7 +159,7 @@ class FeedReaderTest {
     void aPauseThatWasOnItsWayDoesNotReachANewLeader() {
         reader.leading(true);
 
-        world.runFor(Duration.ofNanos(1));
+        turn();
 
         assertThat(paused).isFalse();
     }
@@ -166,6 +173,11 @@ class FeedReaderTest {
         desk = desk.after(new Revision(desk.revision() + 1, 0, "ops", 1, change));
         market.follow(desk);
         reader.subscribe();
+        turn();
+    }
+
+    private void turn() {
+        world.runFor(Duration.ofNanos(1));
     }
 
     private FeedSession dial(FeedSession.Listener listener) {
