@@ -38,8 +38,12 @@ final class CallsCommand implements Callable<Integer> {
     @Option(names = "--rounds", paramLabel = "N", description = "Times to make each call. Default: 500.")
     int rounds = 500;
 
-    @Option(names = "--launcher", paramLabel = "F", description = "The command to time. Default: ./crossvenue.")
-    Path launcher = Path.of("crossvenue");
+    @Option(
+            names = "--launcher",
+            paramLabel = "F",
+            defaultValue = "${env:CROSSVENUE_LAUNCHER:-crossvenue}",
+            description = "The command to time. Default: this one.")
+    Path launcher;
 
     @Mixin
     LabOptions options;

@@ -41,11 +41,14 @@ class ReleaseIT {
 
         String output = run(firstBlockOf("1. Create the cluster")
                 + "crossvenue --version\n"
-                + firstBlockOf("A trial on one machine"));
+                + firstBlockOf("A trial on one machine")
+                + "until ls " + lib + "/client-*.jsa; do sleep 1; done\n"
+                + "CROSSVENUE_OPTS='-Xlog:class+load' crossvenue list --help\n");
 
         assertThat(output)
                 .contains(RELEASE.replace("crossvenue-", "Crossvenue "))
-                .containsPattern("filled 100\\b");
+                .containsPattern("filled 100\\b")
+                .contains("io.crossvenue.server.Crossvenue source: shared objects file");
     }
 
     private static String firstBlockOf(String heading) throws Exception {

@@ -3,6 +3,7 @@ package io.crossvenue.server;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.server.admin.AdminCommand;
 import io.crossvenue.server.client.ApiClient;
+import io.crossvenue.server.client.Preload;
 import io.crossvenue.server.trade.ExplainCommand;
 import io.crossvenue.server.trade.ExportCommand;
 import io.crossvenue.server.trade.ListCommand;
@@ -62,8 +63,12 @@ public final class Crossvenue implements Supplier<CommandLine> {
                         && args.length > 0
                         && command.getAnnotation(Command.class).name().equals(args[0]))
                 .toList();
+        boolean client = !named.isEmpty() && !named.contains(RouterCommand.class);
+        if (client) {
+            Preload.begin();
+        }
         int status = (named.isEmpty() ? commandLine() : commandLine(named)).execute(args);
-        if (!named.isEmpty() && !named.contains(RouterCommand.class)) {
+        if (client) {
             ApiClient.stopAll();
         }
         System.exit(status);

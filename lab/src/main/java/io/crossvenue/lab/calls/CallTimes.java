@@ -23,7 +23,7 @@ public final class CallTimes implements AutoCloseable {
     private static final List<String> CALLS = List.of("submit", "amend", "cancel", "list", "book", "quote");
     private static final int FILLERS = 32;
 
-    /** A process takes a hundred times as long as a call, and has nothing to warm up. */
+    /** A process takes a hundred times as long as a call. */
     private static final int CALLS_FOR_EACH_COMMAND = 100;
 
     private final RealHost host = new RealHost();
@@ -53,7 +53,9 @@ public final class CallTimes implements AutoCloseable {
             time(door, 2 * rounds); // To warm up.
             report.accept(line(desk, door.name(), time(door, rounds)));
         }
-        report.accept(line(desk, command.name(), time(command, Math.max(1, rounds / CALLS_FOR_EACH_COMMAND))));
+        int commands = Math.max(1, rounds / CALLS_FOR_EACH_COMMAND);
+        time(command, commands); // The first has the launcher archive its classes.
+        report.accept(line(desk, command.name(), time(command, commands)));
     }
 
     /** Leaves this many orders resting, spread over the traders and the contracts. */
