@@ -108,7 +108,7 @@ public final class VenueBooks {
     /** Brings what {@link #level} will need into the processor's cache. The result means nothing. */
     public long fetch(int key, boolean bid) {
         int slot = 2 * key + (bid ? 0 : 1);
-        long[] known = slot < cells.length ? cells[slot] : null;
+        long[] known = key >= 0 && key < books.size() ? cells[slot] : null;
         return known == null ? 0 : Ladder.fetch(known);
     }
 

@@ -1,71 +1,59 @@
 package io.crossvenue.router.feeds;
 
-import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
 /**
- * Which shard's book each key of one connection stands for. An adapter need serve a symbol only under its newest key. But
- * shards learn of a new desk at their own pace, so the newest key may be for the contract that has lost the symbol. What
- * comes under it therefore goes to every book that has asked for the symbol, and a shard ignores a book that it has dropped.
+ * Which shard's book each key of one connection stands for. A key is the book's key above the shard's place, since a table
+ * would cost a cache miss for each update.
+ *
+ * <p>An adapter need serve a symbol only under its newest key. But shards learn of a new desk at their own pace, so the
+ * newest key may be for the contract that has lost the symbol. What comes under a key therefore goes to every book that
+ * asked for the symbol earlier too, and a shard ignores a book that it has dropped.
  */
 final class FeedKeys {
     static final int NONE = -1;
 
-    /** Each key has three cells, side by side. */
-    private static final int CELLS = 3;
-
-    private static final int SHARD = 0;
-    private static final int BOOK = 1;
-    private static final int OLDER = 2;
-
+    private final int shardBits;
     private final Map<String, Integer> newest = new HashMap<>();
+    private final Map<Integer, Integer> older = new HashMap<>();
+    private final BitSet hasOlder = new BitSet();
 
-    /** The shard of a key that has been superseded is stored as its complement. */
-    private int[] cells = new int[0];
-
-    private int size;
-
-    int size() {
-        return size;
+    FeedKeys(int shards) {
+        shardBits = Integer.SIZE - Integer.numberOfLeadingZeros(shards - 1);
     }
 
-    /** Takes a shard's symbols by its books' keys, and returns them by new keys of the connection. */
+    int size() {
+        return newest.size() + older.size();
+    }
+
+    /** Takes a shard's symbols by its books' keys, and returns them by the connection's. */
     Map<Integer, String> add(int shard, Map<Integer, String> symbolsByBook) {
-        int needed = CELLS * (size + symbolsByBook.size());
-        cells = needed <= cells.length ? cells : Arrays.copyOf(cells, needed + needed / 2);
         Map<Integer, String> symbolsByKey = new LinkedHashMap<>();
         symbolsByBook.forEach((book, symbol) -> {
-            int key = size++;
-            Integer older = newest.put(symbol, key);
-            cells[CELLS * key + SHARD] = shard;
-            cells[CELLS * key + BOOK] = book;
-            cells[CELLS * key + OLDER] = older == null ? NONE : older;
-            if (older != null) {
-                cells[CELLS * older + SHARD] = ~shard(older);
+            int key = (book << shardBits) | shard;
+            Integer before = newest.put(symbol, key);
+            if (before != null) {
+                older.put(key, before);
+                hasOlder.set(key);
             }
             symbolsByKey.put(key, symbol);
         });
         return symbolsByKey;
     }
 
-    /** The key itself if it is the newest of its symbol, or else {@link #NONE}. */
-    int ifNewest(int key) {
-        return key >= 0 && key < size && cells[CELLS * key + SHARD] >= 0 ? key : NONE;
-    }
-
     /** The key that the symbol had before this one, or {@link #NONE}. */
     int older(int key) {
-        return cells[CELLS * key + OLDER];
+        return hasOlder.get(key) ? older.getOrDefault(key, NONE) : NONE;
     }
 
     int shard(int key) {
-        int stored = cells[CELLS * key + SHARD];
-        return stored < 0 ? ~stored : stored;
+        return key & ((1 << shardBits) - 1);
     }
 
     int book(int key) {
-        return cells[CELLS * key + BOOK];
+        return key >> shardBits;
     }
 }

@@ -89,7 +89,7 @@ final class FeedReader {
     /** An adapter's own threads may hand events over after either end has closed. Those must not reach the books. */
     private final class Connection implements FeedSession.Listener {
         private final long number;
-        private final FeedKeys keys = new FeedKeys();
+        private final FeedKeys keys = new FeedKeys(feeds.shards);
         private final FeedSession session = source.dial().apply(this);
         private boolean open;
         private boolean ended;
@@ -129,7 +129,7 @@ final class FeedReader {
         @Override
         public void level(int key, boolean bid, int price, long size) {
             heardSinceRest++;
-            for (int each = keys.ifNewest(key); open && each != FeedKeys.NONE; each = keys.older(each)) {
+            for (int each = key; heard(each); each = keys.older(each)) {
                 if (!feeds.queues.get(keys.shard(each)).level(venue, keys.book(each), bid, price, size)) {
                     close("a shard's thread is too far behind it");
                 }
@@ -193,12 +193,17 @@ final class FeedReader {
             });
         }
 
+        /** A shard checks the rest of the key. */
+        private boolean heard(int key) {
+            return open && key >= 0 && keys.shard(key) < feeds.queues.size();
+        }
+
         private void tellShards(Consumer<Subscription> news) {
             feeds.queues.forEach(queue -> queue.tell(venue, news));
         }
 
         private void tellBooks(int key, ObjIntConsumer<VenueBooks> news) {
-            for (int each = keys.ifNewest(key); open && each != FeedKeys.NONE; each = keys.older(each)) {
+            for (int each = key; heard(each); each = keys.older(each)) {
                 int book = keys.book(each);
                 feeds.queues.get(keys.shard(each)).tell(venue, subscription -> news.accept(subscription.books, book));
             }

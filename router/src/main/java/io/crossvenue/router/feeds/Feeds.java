@@ -20,6 +20,7 @@ public final class Feeds {
 
     final Host host;
     final Loop loop;
+    final int shards;
 
     /** The rest belongs to the loop. */
     final List<FeedQueue> queues = new ArrayList<>();
@@ -31,7 +32,9 @@ public final class Feeds {
     /** A venue, and how to open its feed on the loop that reads the feeds. */
     public record Source(String venue, Function<FeedSession.Listener, FeedSession> dial) {}
 
-    public Feeds(Host host, Loop loop, List<Source> sources) {
+    /** @param shards how many will join */
+    public Feeds(Host host, Loop loop, List<Source> sources, int shards) {
+        this.shards = shards;
         this.host = host;
         this.loop = loop;
         this.sources = sources;

@@ -100,7 +100,7 @@ public final class Router {
                 context.load().pace(each.loop);
             }
         }
-        Feeds feeds = context.newFeeds(feedsLoop(host));
+        Feeds feeds = context.newFeeds(feedsLoop(host), held.size());
         held.forEach(each -> whenIdentified(each.loop, cluster -> start(each, cluster, feeds, stores)));
         whenIdentified(
                 control,

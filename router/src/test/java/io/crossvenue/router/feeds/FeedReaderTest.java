@@ -41,7 +41,7 @@ class FeedReaderTest {
     void connect() {
         Host host = world.machine("router").start();
         Loop loop = host.newLoop("shard");
-        reader = new Feeds(host, loop, List.of(new Feeds.Source("alder", this::dial))).join(loop, market);
+        reader = new Feeds(host, loop, List.of(new Feeds.Source("alder", this::dial)), 1).join(loop, market);
         FeeSchedule free = new FeeSchedule(FeeRates.FREE, FeeRates.FREE, 1, Rounding.UP);
         change(new DeskChange.PutVenues(List.of(new VenueTerms("alder", Finality.ORDERED, 100, 100, 0, free))));
         list("other", "OTHER");

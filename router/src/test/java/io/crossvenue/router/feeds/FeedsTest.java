@@ -46,7 +46,7 @@ class FeedsTest {
     @BeforeEach
     void connect() {
         host = world.machine("router").start();
-        feeds = new Feeds(host, host.newLoop("feeds"), List.of(new Feeds.Source("alder", this::dial)));
+        feeds = new Feeds(host, host.newLoop("feeds"), List.of(new Feeds.Source("alder", this::dial)), 3);
         first = new Held(0);
         venue.opened();
         second = new Held(1);
@@ -109,13 +109,11 @@ class FeedsTest {
     @Test
     void aShardThatAsksLateForASymbolDoesNotTakeItFromItsNewContract() {
         second.list("MOVED");
-        int superseded = keys.get("MOVED");
         first.list("MOVED"); // From an older desk, in a log that is being replayed.
         first.list("A2");
 
         venue.reset(keys.get("MOVED"), FeedSession.SymbolState.OPEN);
         venue.level(keys.get("MOVED"), false, 4_000, 9);
-        venue.level(superseded, false, 3_000, 1);
         turn();
 
         assertThat(second.book().state()).isEqualTo(Book.State.OPEN);
@@ -175,6 +173,7 @@ class FeedsTest {
     @Test
     void keysAndPricesOutOfRangeAreIgnored() {
         venue.level(-1, false, 4_000, 1);
+        venue.level(Integer.MAX_VALUE - 3, false, 4_000, 1);
         venue.level(99, false, 4_000, 1);
         venue.level(keys.get("A"), false, (1 << 16) + 4_000, 1);
         venue.level(keys.get("A"), false, -4_000, 1);

@@ -75,11 +75,12 @@ public record RouterContext(
     }
 
     /** Call it once, with the loop that is to read them. */
-    public Feeds newFeeds(Loop loop) {
+    public Feeds newFeeds(Loop loop, int shards) {
         return new Feeds(
                 host,
                 loop,
-                settings.venues().stream().map(venue -> feedOf(venue, loop)).toList());
+                settings.venues().stream().map(venue -> feedOf(venue, loop)).toList(),
+                shards);
     }
 
     private Feeds.Source feedOf(RouterSettings.VenueEndpoint venue, Loop loop) {
