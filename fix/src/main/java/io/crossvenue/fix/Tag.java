@@ -123,6 +123,9 @@ public final class Tag {
     /** User-defined: when a fill was busted or corrected. */
     public static final int CORRECTION_TIME = 20014;
 
+    /** In a venue's Logon: it takes expiries that are multiples of this many microseconds. */
+    public static final int EXPIRY_STEP = 20015;
+
     /** User-defined, from traders: for how many milliseconds an immediate order is worked. */
     public static final int WORK_FOR_MS = 20100;
 

@@ -15,10 +15,10 @@ public final class FixAdapter implements VenueAdapter {
         return "fix";
     }
 
-    /** The dialect can carry every guarantee. Which of them a venue keeps is for the desk's terms to say. */
+    /** The dialect can carry every guarantee. Which of them a venue keeps is for the desk's terms and its logon to say. */
     @Override
     public Guarantees guarantees() {
-        return Guarantees.ALL;
+        return Guarantees.ALL.withExpiry(1);
     }
 
     @Override

@@ -21,6 +21,8 @@ final class FixOrderSession implements OrderSession, OrderClient.Listener {
     /** The latest reports of this read, all about one child. */
     private final List<VenueReport> together = new ArrayList<>();
 
+private Guarantees guarantees = Guarantees.NONE;
+
     FixOrderSession(VenueAccess venue, String senderCompId, OrderSession.Listener router) {
         this.router = router;
         client = OrderClient.connect(
@@ -34,7 +36,7 @@ final class FixOrderSession implements OrderSession, OrderClient.Listener {
 
     @Override
     public Guarantees guarantees() {
-        return client.givesLists() ? Guarantees.ALL : Guarantees.ALL.withoutLists();
+        return guarantees;
     }
 
     @Override
@@ -47,7 +49,7 @@ final class FixOrderSession implements OrderSession, OrderClient.Listener {
                 child.size(),
                 child.immediate(),
                 child.lastEntryMicros(),
-                child.postOnly()));
+                child.postOnly(), child.expireMicros()));
     }
 
     @Override
@@ -87,6 +89,7 @@ final class FixOrderSession implements OrderSession, OrderClient.Listener {
 
     @Override
     public void loggedOn(long venueMicros) {
+guarantees = (client.givesLists() ? Guarantees.ALL : Guarantees.ALL.withoutLists()).withExpiry(client.expiryStepMicros());
         router.loggedOn(venueMicros);
     }
 

@@ -92,7 +92,7 @@ final class Replies {
     private static boolean rejectsForGood(Reply.Reason reason) {
         return switch (reason) {
             case REFUSED, RATE_LIMIT, HALTED, CLOSED, TOO_LATE, INVALID, SELF_TRADE, WOULD_TAKE -> true;
-            case NONE, UNKNOWN_ORDER, DUPLICATE, UNAVAILABLE, REQUESTED, UNRECOGNISED -> false;
+            case NONE, UNKNOWN_ORDER, DUPLICATE, UNAVAILABLE, REQUESTED, EXPIRED, UNRECOGNISED -> false;
         };
     }
 

@@ -127,10 +127,27 @@ public abstract class AdapterContract {
         assertEquals(0, queryUntil(successor, child, ChildState.CANCELLED).filled());
     }
 
+@Test
+public final void aVenueThatIsSaidToKeepExpiriesEndsAChildUnaskedAndNoSooner() throws InterruptedException {
+Logon logon = logOn();
+long step = call(logon.session::guarantees).expiryStepMicros();
+assumeTrue(step != 0);
+long expiry = (logon.venueMicros + 3 * SECOND_MICROS) / step * step;
+VenueOrder child = child(logon, "A-1", LOW_PRICE, false, expiry);
+
+run(() -> logon.session.place(child));
+
+Found end = logon.events.await(Found.class, report -> report.state().ended());
+assertEquals(ChildState.CANCELLED, end.state());
+assertFalse(end.cancelledOnRequest(), "an expiry was reported as the desk's own cancel");
+assertTrue(end.atMicros() >= expiry, "it ended " + (expiry - end.atMicros()) + " microseconds early");
+assertFalse(queryUntil(logon, child, ChildState.CANCELLED).cancelledOnRequest(), "the same, in its status");
+}
+
     @Test
     public final void aQueryNeverCreatesOrEndsAnOrder() throws InterruptedException {
         Logon logon = logOn();
-        VenueOrder unsent = child(logon, "A-1", LOW_PRICE, false);
+        VenueOrder unsent = child(logon, "A-1", LOW_PRICE, false, 0);
 
         run(() -> logon.session.query(unsent, 7, 0));
         VenueReport answer =
@@ -215,7 +232,7 @@ public abstract class AdapterContract {
                 events.await(SessionEvents.Opened.class, any -> true).venueMicros());
     }
 
-    private VenueOrder child(Logon logon, String id, int price, boolean immediate) {
+    private VenueOrder child(Logon logon, String id, int price, boolean immediate, long expireMicros) {
         return new VenueOrder(
                 id,
                 venue.symbol(),
@@ -225,11 +242,11 @@ public abstract class AdapterContract {
                 immediate,
                 logon.venueMicros + MINUTE_MICROS,
                 false,
-                call(logon.session::fence));
+                call(logon.session::fence), expireMicros);
     }
 
     private VenueOrder place(Logon logon, String id, int price, boolean immediate) {
-        VenueOrder child = child(logon, id, price, immediate);
+        VenueOrder child = child(logon, id, price, immediate, 0);
         run(() -> logon.session.place(child));
         return child;
     }

@@ -59,8 +59,8 @@ class ListingsTest {
         DeskConnection desk = rig.logOn();
         rig.book("bids: [], asks: [['0.55', 100]]");
 
-        desk.send(new Request.NewOrder("A-1", "C0", true, 5_500, 1, false, 0, true));
-        desk.send(new Request.NewOrder("A-2", "C0", true, 5_400, 1, false, 0, true));
+        desk.send(new Request.NewOrder("A-1", "C0", true, 5_500, 1, false, 0, true, 0));
+        desk.send(new Request.NewOrder("A-2", "C0", true, 5_400, 1, false, 0, true, 0));
 
         assertThat(desk.news()).containsExactly("A-1 REJECTED 0 WOULD_TAKE", "A-2 WORKING 0");
     }

@@ -13,19 +13,30 @@ import java.util.List;
 
 /** The binary forms of children and their trades. They are stored. Times are written as offsets from a base. */
 public final class ChildFormat {
+    // The bits of an intent's flags.
+    private static final int RESTS = 1;
+    private static final int EXPIRES = 2;
+
     private ChildFormat() {}
 
     public static void intent(ByteWriter out, Intent intent, long baseMicros) {
         Listing listing = intent.listing();
         out.text(listing.venue()).text(listing.symbol()).code(StoredCodes.OUTCOME.of(listing.outcome()));
-        out.number(intent.price()).number(intent.size()).flag(intent.resting());
+        boolean expires = intent.expireMicros() != 0;
+ out.number(intent.price()).number(intent.size()).code((intent.resting() ? RESTS : 0) | (expires ? EXPIRES : 0));
         out.time(intent.lastEntryMicros(), baseMicros).number(intent.tick()).text(intent.fence());
+if (expires) {
+out.time(intent.expireMicros(), baseMicros);
+}
     }
 
     public static Intent intent(ByteReader in, long baseMicros) {
         Listing listing = in.shared(new Listing(in.name(), in.name(), StoredCodes.OUTCOME.read(in)));
-        return new Intent(
-                listing, in.intNumber(), in.number(), in.flag(), in.time(baseMicros), in.intNumber(), in.name());
+int price = in.intNumber();
+long size = in.number();
+int flags = in.code();
+ByteReader.require(flags <= (RESTS | EXPIRES), "an intent has an unknown flag");
+return new Intent(listing, price, size, (flags & RESTS) != 0, in.time(baseMicros), in.intNumber(), in.name(), (flags & EXPIRES) == 0 ? 0 : in.time(baseMicros));
     }
 
     public static void execution(ByteWriter out, Execution execution, long baseMicros) {

@@ -27,6 +27,9 @@ final class Decisions {
      * and those slow down as the thread fills.
      */
     final PacedJobs endings;
+    /** Ends expired orders that need no cancel in a hurry. Each counts until its end is committed. */
+    final PacedJobs closings;
+
     /** Looks at orders that rest nowhere, and at all after a change of the desk, a halt or a broken feed. */
     final PacedJobs sweeps;
     /** Offers size to orders that wait for it. Each may bring a cancel, a child for each venue and a new resting one. */
@@ -52,6 +55,7 @@ final class Decisions {
         this.time = time;
         this.listener = listener;
         endings = new PacedJobs(time, this::inOwnSlices, this::attend, unfinishedMax, PATIENCE_NS);
+closings = new PacedJobs(time, time::inSlices, this::attend, unfinishedMax / 2, MOVING_PATIENCE_NS);
         sweeps = new PacedJobs(time, time::inSlices, this::attend, unfinishedMax, PATIENCE_NS);
         reviews = new PacedJobs(time, time::inSlices, this::attend, unfinishedMax / 2, MOVING_PATIENCE_NS);
     }
@@ -68,6 +72,10 @@ final class Decisions {
         }
         listener.entryWanted();
     }
+
+void whenCommitted(Runnable task) {
+listener.whenCommitted(task);
+}
 
     /** The order has just been decided for, so the changes that came of that need no further look. */
     void made(long order) {
@@ -91,13 +99,16 @@ final class Decisions {
                 time.release();
             }
             made(number);
+if (closings.counts(number)) {
+whenCommitted(() -> closings.release(number));
+}
             if (paced) {
                 boolean underWay = routing.underWay(number);
                 endings.decided(number, atRest, underWay);
                 sweeps.decided(number, atRest, underWay);
                 reviews.decided(number, atRest, underWay);
                 if (endings.counts(number)) {
-                    listener.whenCommitted(() -> releaseIfCancelled(number, routing));
+                    whenCommitted(() -> releaseIfCancelled(number, routing));
                 }
             }
         }

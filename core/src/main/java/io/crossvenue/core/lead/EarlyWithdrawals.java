@@ -2,65 +2,72 @@ package io.crossvenue.core.lead;
 
 import io.crossvenue.core.Time;
 import io.crossvenue.core.desk.VenueTerms;
+import io.crossvenue.core.lead.CancelQueue.Crowd;
 import io.crossvenue.core.lead.Expiries.Due;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.order.Hold;
 import io.crossvenue.core.order.Order;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Withdraws orders ahead of their expiry if more fall due together than could be cancelled within a second of it. It
- * begins as late as it can, with those farthest from the market. The hold in the ledger is all that a successor needs.
+ * On venues that take no expiry, withdraws orders ahead of time if more fall due together than the leader, or their venue,
+ * could cancel within a second. It begins as late as it can, with those farthest from the market. The hold in the ledger
+ * is all that a successor needs.
  */
 final class EarlyWithdrawals {
-    private static final long GRACE_MICROS = 1_000_000;
     private static final long LOOK_MICROS = 250_000;
 
-    /** A busy leader on a slow machine manages about 2,600. */
-    private static final int LEADER_PER_SEC = 2_000;
-
-    /** Children are not spread as the venues' limits are, and other orders need messages too. */
+    /** Other orders need messages too. */
     private static final double VENUE_SHARE = 0.5;
 
     private final Proposals proposals;
+    private final Liquidity liquidity;
     private final Time time;
-    private final PacedJobs jobs;
+    private final Decisions decisions;
     private final ToIntFunction<Order> distance;
-    private final int shards;
     private final NavigableSet<Due> queue;
-    private final Queue<Ranked> farthest =
-            new PriorityQueue<>(Comparator.comparingInt(Ranked::distance).reversed());
-
+    private final CancelRate rate;
+    private final Map<String, AtVenue> venues = new LinkedHashMap<>();
     private @Nullable Due rankedThrough;
     private @Nullable Crowd crowd;
+
+    /** For the leader's sake, from any venue. */
     private long toWithdraw;
+
     private boolean looking;
     private boolean withdrawing;
 
     private record Ranked(Due due, int distance) {}
 
-    /** Orders whose cancels would queue behind each other, and how many of them must go before the next look. */
-    private record Crowd(Due first, Due last, long surplus) {}
+    private static final class AtVenue {
+        final Queue<Ranked> farthest = new PriorityQueue<>(Comparator.comparingInt(Ranked::distance).reversed());
+        long toWithdraw;
 
-    /** The queue is of the orders that have neither expired nor been withdrawn. It is only read here. */
-    EarlyWithdrawals(
-            Proposals proposals,
-            Time time,
-            PacedJobs jobs,
-            ToIntFunction<Order> distance,
-            int shards,
-            NavigableSet<Due> queue) {
+        /** Orders that the venue's own limit calls for go first, since they relieve the leader too. */
+        boolean goesBefore(AtVenue other) {
+            return (toWithdraw > 0) == (other.toWithdraw > 0)
+                    ? farthest.element().distance > other.farthest.element().distance
+                    : toWithdraw > 0;
+        }
+    }
+
+    /** The queue is of the orders that will need a cancel when they expire. It is only read here. */
+    EarlyWithdrawals(Proposals proposals, Liquidity liquidity, Time time, Decisions decisions, ToIntFunction<Order> distance, NavigableSet<Due> queue) {
         this.proposals = proposals;
+        this.liquidity = liquidity;
         this.time = time;
-        this.jobs = jobs;
+        this.decisions = decisions;
         this.distance = distance;
-        this.shards = shards;
         this.queue = queue;
+        rate = new CancelRate(time);
     }
 
     /** Looks ahead from now on, for as long as the queue has orders. */
@@ -74,92 +81,106 @@ final class EarlyWithdrawals {
     private void look() {
         looking = false;
         watch();
-        crowd = mostPressing();
-        toWithdraw = crowd == null ? 0 : crowd.surplus;
-        if (crowd == null || farthest.isEmpty()) {
-            farthest.clear();
+        plan();
+        if (crowd == null || next() == null) {
+            venues.values().forEach(venue -> venue.farthest.clear());
             rankedThrough = null;
         }
         if (crowd != null && !withdrawing) {
             withdrawing = true;
-            jobs.run(() -> {
+            decisions.endings.run(() -> {
                 withdrawing = step();
                 return withdrawing;
             });
         }
     }
 
-    private @Nullable Crowd mostPressing() {
-        long gapMicros = (long) Math.ceil(1e6 / cancelsPerSec());
-        long allMicros = queue.size() * gapMicros;
-        if (allMicros <= GRACE_MICROS) {
-            return null;
-        }
+    /** Finds the most pressing crowd, and how many of it must go before the next look. */
+    private void plan() {
         long now = time.wallMicros();
         // Withdrawals end a look ahead of the expiry, so that none is left to compete with it.
         long soon = now + 2 * LOOK_MICROS;
-        Crowd worst = null;
-        Due first = null;
-        long cancelledAt = 0;
-        for (Due due : queue.tailSet(new Due(now, Long.MAX_VALUE), false)) {
-            if (due.atMicros() > soon + allMicros) {
+        CancelQueue atLeader = new CancelQueue(rate.measure(), soon);
+        long horizon = atLeader.horizonMicros(queue.size());
+        Map<String, CancelQueue> atVenues = new LinkedHashMap<>();
+        for (VenueTerms venue : proposals.ledger().desk().venues()) {
+            CancelQueue cancels = new CancelQueue(VENUE_SHARE * liquidity.gateway(venue.name()).messagesPerSec(), soon);
+            atVenues.put(venue.name(), cancels);
+            horizon = Math.max(horizon, cancels.horizonMicros(queue.size()));
+        }
+        for (Due due : queue.tailSet(new Due(now, Long.MAX_VALUE, null), false)) {
+            if (due.atMicros() > horizon) {
                 break;
             }
-            if (first == null || due.atMicros() >= cancelledAt) {
-                first = due;
-                cancelledAt = due.atMicros();
-            }
-            cancelledAt += gapMicros;
-            long lateMicros = cancelledAt - due.atMicros() - GRACE_MICROS;
-            long surplus = (lateMicros - Math.max(0, first.atMicros() - soon)) / gapMicros;
-            if (surplus > (worst == null ? 0 : worst.surplus)) {
-                worst = new Crowd(first, due, surplus);
-            }
+            atLeader.add(due);
+            CancelQueue atVenue = atVenues.get(due.venue());
+if (atVenue != null) {
+atVenue.add(due);
+}
         }
-        return worst;
+
+        crowd = atLeader.worst();
+        for (CancelQueue cancels : atVenues.values()) {
+            Crowd there = cancels.worst();
+            crowd = there != null && (crowd == null || there.surplus() > crowd.surplus()) ? there : crowd;
+        }
+        toWithdraw = surplus(atLeader);
+        atVenues.forEach((name, cancels) -> at(name).toWithdraw = surplus(cancels));
     }
 
-    private double cancelsPerSec() {
-        long messages = proposals.ledger().desk().venues().stream()
-                .mapToLong(VenueTerms::messagesPerSec)
-                .sum();
-        return Math.max(1, Math.min(LEADER_PER_SEC, VENUE_SHARE * messages / shards));
+private AtVenue at(String venue) {
+return venues.computeIfAbsent(venue, first -> new AtVenue());
+}
+
+    private long surplus(CancelQueue cancels) {
+        Crowd worst = cancels.worst();
+        return worst != null && crowd != null && worst.overlaps(crowd) ? worst.surplus() : 0;
     }
 
     /** Ranks one more of the crowd or, once all are ranked, withdraws one. */
     private boolean step() {
-        if (crowd == null || toWithdraw == 0) {
+        if (crowd == null) {
             return false;
         }
-        Due next = rankedThrough == null || rankedThrough.compareTo(crowd.first) < 0
-                ? queue.ceiling(crowd.first)
+        Due unranked = rankedThrough == null || rankedThrough.compareTo(crowd.first()) < 0
+                ? queue.ceiling(crowd.first())
                 : queue.higher(rankedThrough);
-        if (next != null && next.compareTo(crowd.last) <= 0) {
-            rankedThrough = next;
-            farthest.add(new Ranked(next, distance.applyAsInt(proposals.order(next.order()))));
+        if (unranked != null && unranked.compareTo(crowd.last()) <= 0) {
+            rankedThrough = unranked;
+            at(Objects.requireNonNull(unranked.venue())).farthest.add(new Ranked(unranked, distance.applyAsInt(proposals.order(unranked.order()))));
             return true;
         }
-        Ranked head = farthest.poll();
-        if (head != null
-                && queue.contains(head.due)
-                && head.due.atMicros() >= crowd.first.atMicros()
-                && head.due.atMicros() <= crowd.last.atMicros()) {
-            withdrawUnlessNearer(head);
+        AtVenue venue = next();
+        if (venue != null) {
+            Ranked head = venue.farthest.remove();
+            if (queue.contains(head.due) && crowd.covers(head.due)) {
+                withdrawUnlessNearer(head, venue);
+            }
         }
-        return head != null;
+        return venue != null;
     }
 
-    private void withdrawUnlessNearer(Ranked ranked) {
+    private @Nullable AtVenue next() {
+        AtVenue best = null;
+        for (AtVenue venue : venues.values()) {
+            boolean wanted = !venue.farthest.isEmpty() && (toWithdraw > 0 || venue.toWithdraw > 0);
+            best = wanted && (best == null || venue.goesBefore(best)) ? venue : best;
+        }
+        return best;
+    }
+
+    private void withdrawUnlessNearer(Ranked ranked, AtVenue venue) {
         Order order = proposals.order(ranked.due.order());
         int away = distance.applyAsInt(order);
         if (away < ranked.distance) {
-            farthest.add(new Ranked(ranked.due, away));
-        } else if (order.stop() != null) {
-            toWithdraw--;
+            venue.farthest.add(new Ranked(ranked.due, away));
         } else if (order.hold() != Hold.CHILD_CAP) {
             toWithdraw--;
-            jobs.attend(order.number());
+            venue.toWithdraw--;
+            decisions.endings.attend(order.number());
             proposals.propose(new Command.MarkHeld(order.number(), Hold.EXPIRING));
+            rate.proposed();
+            decisions.whenCommitted(rate::committed);
         }
     }
 }

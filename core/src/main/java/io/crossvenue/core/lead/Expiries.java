@@ -1,36 +1,42 @@
 package io.crossvenue.core.lead;
 
+import java.util.function.LongSupplier;
 import io.crossvenue.core.Time;
+import io.crossvenue.core.order.Child;
+import io.crossvenue.core.order.Hold;
 import io.crossvenue.core.order.Order;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
 
-/** Has orders looked at when they expire, with one timer for all, and at a pace if many expire together. Those that
- * are nearest the market then go first. */
+/**
+ * Has orders looked at when they expire, at a pace if many expire together. Those with a child that only a cancel will end
+ * go first, and of those the nearest to the market.
+ */
 final class Expiries {
     /** The wall clock can jump, so a long wait is made of short ones, and an expired order is looked at until it ends. */
     private static final long STEP_MICROS = 5_000_000;
 
     private final Proposals proposals;
+    private final Liquidity liquidity;
     private final Time time;
-    private final PacedJobs jobs;
     private final NearestFirst expired;
     private final EarlyWithdrawals early;
+    private final Timetable toCancel;
 
-    private final NavigableSet<Due> queue = new TreeSet<>();
-    /** Orders that were withdrawn early, or have had a look since they expired. They wait for those that still rest. */
-    private final NavigableSet<Due> unhurried = new TreeSet<>();
+    /** Orders that rest nowhere, whose venues have their expiry, or that have had a look since they expired. */
+    private final Timetable unhurried;
 
     private final Map<Long, Due> byOrder = new HashMap<>();
-    private Time.Alarm alarm = Time.Alarm.NONE;
-    private long alarmNs = OrderWork.NEVER;
-    private boolean expiring;
     private boolean started;
 
-    record Due(long atMicros, long order) implements Comparable<Due> {
+    /** The venue is the one that must be sent a cancel, if any. */
+    record Due(long atMicros, long order, @Nullable String venue) implements Comparable<Due> {
         @Override
         public int compareTo(Due other) {
             return atMicros == other.atMicros
@@ -39,107 +45,147 @@ final class Expiries {
         }
     }
 
-    Expiries(Proposals proposals, Time time, PacedJobs jobs, ToIntFunction<Order> distance, int shards) {
+    Expiries(Proposals proposals, Liquidity liquidity, Time time, Decisions decisions, ToIntFunction<Order> distance) {
         this.proposals = proposals;
+        this.liquidity = liquidity;
         this.time = time;
-        this.jobs = jobs;
+        toCancel = new Timetable(decisions.endings, time::latestMicros, this::cancelNext);
+        unhurried = new Timetable(decisions.closings, time::wallMicros, this::closeNext);
         expired = new NearestFirst(proposals, distance);
-        early = new EarlyWithdrawals(proposals, time, jobs, distance, shards, queue);
+        early = new EarlyWithdrawals(proposals, liquidity, time, decisions, distance, toCancel.queue);
     }
 
     /** Until now no timer is set, and the clock is not read: a standby may not know the time. */
     void start() {
         started = true;
-        wakeForFirst();
+        wake();
+    }
+
+    void follow(Order order) {
+        long atMicros = order.terms().expireAtMicros();
+        if (atMicros == 0) {
+            return;
+        }
+        Due old = byOrder.get(order.number());
+        String venue = venueToCancelAt(order);
+        if (order.isFinal()) {
+            remove(order.number());
+        } else if (old == null || (old.atMicros == atMicros && !Objects.equals(old.venue, venue))) {
+            put(new Due(atMicros, order.number(), venue));
+        }
+    }
+
+    private static @Nullable String venueToCancelAt(Order order) {
+        if (order.stop() == null && !Hold.withdraws(order.hold())) {
+            for (Child child : order.unsettledChildren()) {
+                if (child.intent().resting() && child.intent().expireMicros() == 0 && !child.state().ended()) {
+                    return child.venue();
+                }
+            }
+        }
+        return null;
+    }
+
+    private void put(Due due) {
+        remove(due.order);
+        byOrder.put(due.order, due);
+        timetableOf(due).queue.add(due);
+        if (started) {
+            wake();
+        }
+    }
+
+    private void remove(long order) {
+        Due due = byOrder.remove(order);
+        if (due != null) {
+            timetableOf(due).queue.remove(due);
+        }
+    }
+
+    private Timetable timetableOf(Due due) {
+        return due.venue == null ? unhurried : toCancel;
+    }
+
+    private void wake() {
+        toCancel.wake();
+        if (!toCancel.working) {
+            unhurried.wake();
+        }
         early.watch();
     }
 
-    /** A time of 0 never comes. */
-    void add(long order, long expireAtMicros) {
-        if (expireAtMicros != 0) {
-            enqueue(queue, new Due(expireAtMicros, order));
-            if (started) {
-                wakeIn(expireAtMicros - time.latestMicros());
-                early.watch();
-            }
+    private boolean cancelNext() {
+        Due first = toCancel.takeDue();
+        if (first == null && expired.isEmpty()) {
+            return false;
+        } else if (first == null) {
+            expire(expired.take(), toCancel.jobs);
+        } else if (!expired.keep(first.order)) {
+            expire(first.order, toCancel.jobs);
         }
+        return true;
     }
 
-    void remove(long order) {
-        Due due = byOrder.remove(order);
-        if (due != null && !queue.remove(due)) {
-            unhurried.remove(due);
+    private boolean closeNext() {
+        Due first = toCancel.working ? null : unhurried.takeDue();
+        if (first != null) {
+            expire(first.order, unhurried.jobs);
         }
+        return first != null;
     }
 
-    void withdrawn(long order) {
-        Due due = byOrder.get(order);
-        if (due != null && queue.remove(due)) {
-            unhurried.add(due);
-        }
-    }
-
-    private void wakeForFirst() {
-        if (!queue.isEmpty()) {
-            wakeIn(queue.first().atMicros - time.latestMicros());
-        }
-        if (!unhurried.isEmpty()) {
-            wakeIn(unhurried.first().atMicros - time.wallMicros());
-        }
-    }
-
-    private void enqueue(NavigableSet<Due> into, Due due) {
-        into.add(due);
-        byOrder.put(due.order, due);
-    }
-
-    private void wakeIn(long delayMicros) {
-        long delayNs = Math.max(0, Math.min(STEP_MICROS, delayMicros)) * 1_000;
-        long dueNs = time.nowNs() + delayNs;
-        if (!expiring && (alarmNs == OrderWork.NEVER || dueNs - alarmNs < 0)) {
-            alarm.cancel();
-            alarmNs = dueNs;
-            alarm = time.after(delayNs, () -> {
-                alarmNs = OrderWork.NEVER;
-                expiring = true;
-                jobs.run(this::expireNext);
-            });
-        }
-    }
-
-    private void expire(long order, long wallMicros) {
+    private void expire(long order, PacedJobs jobs) {
         if (byOrder.containsKey(order)) {
             // While the clocks disagree it is only withdrawn, and may be back at a venue by its true time.
-            long expireAtMicros = proposals.order(order).terms().expireAtMicros();
-            long nextLookMicros =
-                    Math.min(wallMicros + STEP_MICROS, expireAtMicros > wallMicros ? expireAtMicros : Long.MAX_VALUE);
-            enqueue(unhurried, new Due(nextLookMicros, order));
+long now = time.wallMicros();
+long expireAtMicros = proposals.order(order).terms().expireAtMicros();
+put(new Due(Math.min(now + STEP_MICROS, expireAtMicros > now ? expireAtMicros : Long.MAX_VALUE), order, null));
             jobs.attend(order);
+            for (Child child : proposals.order(order).unsettledChildren()) {
+                liquidity.gateway(child).collectExpiry(child.id());
+            }
         }
     }
 
-    private boolean expireNext() {
-        long now = time.wallMicros();
-        Due first = queue.isEmpty() ? null : queue.first();
-        if (first != null && first.atMicros <= time.latestMicros()) {
-            queue.remove(first);
-            if (!expired.keep(first.order)) {
-                expire(first.order, now);
+    /** Orders by their time, with one timer for all, which starts a job. */
+    private final class Timetable {
+        final NavigableSet<Due> queue = new TreeSet<>();
+        final PacedJobs jobs;
+private final LongSupplier clock;
+        private final BooleanSupplier step;
+        private Time.Alarm alarm = Time.Alarm.NONE;
+        private long alarmMicros = Long.MAX_VALUE;
+        boolean working;
+
+        Timetable(PacedJobs jobs, LongSupplier clock, BooleanSupplier step) {
+this.clock = clock;
+            this.jobs = jobs;
+            this.step = step;
+        }
+
+        @Nullable
+        Due takeDue() {
+            return queue.isEmpty() || queue.first().atMicros > clock.getAsLong() ? null : queue.pollFirst();
+        }
+
+        void wake() {
+            if (!working && !queue.isEmpty() && queue.first().atMicros < alarmMicros) {
+                alarmMicros = queue.first().atMicros;
+                alarm.cancel();
+                alarm = time.after(Math.max(0, Math.min(STEP_MICROS, alarmMicros - clock.getAsLong())) * 1_000, this::work);
             }
-            return true;
         }
-        if (!expired.isEmpty()) {
-            expire(expired.take(), now);
-            return true;
+
+        private void work() {
+            alarmMicros = Long.MAX_VALUE;
+            working = true;
+            jobs.run(() -> {
+                working = step.getAsBoolean();
+                if (!working) {
+                    Expiries.this.wake();
+                }
+                return working;
+            });
         }
-        Due idle = unhurried.isEmpty() ? null : unhurried.first();
-        if (idle != null && idle.atMicros <= now) {
-            unhurried.remove(idle);
-            expire(idle.order, now);
-            return true;
-        }
-        expiring = false;
-        wakeForFirst();
-        return false;
     }
 }

@@ -133,7 +133,7 @@ public final class Leader {
                 listener,
                 (venue, report) -> new Reports().report(venue, report, 0));
         admission = new Admission(proposals, liquidity, routing::waiting, time);
-        restingOrders = new RestingOrders(proposals, liquidity, routing.recalls, decisions, time, shards);
+        restingOrders = new RestingOrders(proposals, liquidity, routing.recalls, decisions, time);
         strayPrices = new StrayPrices(liquidity::own);
         standby = new Standby(committed, liquidity, restingOrders, time);
     }

@@ -125,6 +125,10 @@ final class Liquidity {
         return known;
     }
 
+    Gateway gateway(String venue) {
+        return gateways.apply(venue);
+    }
+
     Gateway gateway(Book book) {
         return gateways.apply(book.venue());
     }

@@ -30,12 +30,11 @@ final class RestingOrders {
             Liquidity liquidity,
             ChildRecalls recalls,
             Decisions decisions,
-            Time time,
-            int shards) {
+            Time time) {
         this.liquidity = liquidity;
         this.time = time;
         context = new ContractQueue.Context(proposals, liquidity, recalls, decisions, time, this::markChanged);
-        expiries = new Expiries(proposals, time, decisions.endings, recalls::distance, shards);
+        expiries = new Expiries(proposals, liquidity, time, decisions, recalls::distance);
     }
 
     /** Follows an order as it is made, amended and finished. */
@@ -49,14 +48,8 @@ final class RestingOrders {
         if (old == null && place == null) {
             return;
         }
-        if (old == null) {
-            expiries.add(order.number(), order.terms().expireAtMicros());
-        } else if (place == null) {
-            expiries.remove(order.number());
-        }
-        if (order.hold() == Hold.EXPIRING) {
-            expiries.withdrawn(order.number());
-        }
+expiries.follow(order);
+
         String contract = order.key().contract();
         ContractQueue queue = contracts.computeIfAbsent(contract, this::open);
         queue.follow(order, old, place);

@@ -33,6 +33,6 @@ final class SharedNames {
                         intent.resting(),
                         intent.lastEntryMicros(),
                         intent.tick(),
-                        intent.fence());
+                        intent.fence(), intent.expireMicros());
     }
 }

@@ -9,14 +9,15 @@ import java.util.Objects;
  * @param lastEntryMicros when a {@code deadline} venue stops taking it, on that venue's clock; else 0
  * @param tick the listing's, as the leader knew it; 0 for the one that the desk has
  * @param fence from the venue's adapter, which gets it back with every call about the child
+ * @param expireMicros when the venue ends it by itself, on that venue's clock; else 0
  */
 public record Intent(
-        Listing listing, int price, long size, boolean resting, long lastEntryMicros, int tick, String fence) {
+        Listing listing, int price, long size, boolean resting, long lastEntryMicros, int tick, String fence, long expireMicros) {
     public Intent {
         fence = Objects.requireNonNullElse(fence, ""); // Format version 1 has none.
     }
 
     public Intent(Listing listing, int price, long size, boolean resting, long lastEntryMicros) {
-        this(listing, price, size, resting, lastEntryMicros, 0, "");
+        this(listing, price, size, resting, lastEntryMicros, 0, "", 0);
     }
 }

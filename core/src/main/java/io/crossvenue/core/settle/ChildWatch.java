@@ -1,5 +1,6 @@
 package io.crossvenue.core.settle;
 
+import io.crossvenue.core.venue.VenueReport;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildState;
@@ -13,6 +14,7 @@ final class ChildWatch extends WatchList.Link {
     static final long NEVER = Long.MIN_VALUE;
 
     final long order;
+    final long orderExpiresMicros;
     final VenueOrder venueOrder;
     final FillCursor fills = new FillCursor();
 
@@ -28,6 +30,12 @@ final class ChildWatch extends WatchList.Link {
     boolean ended;
     boolean cancelWanted;
     boolean cancelCommitted;
+
+    /** Its venue should be ending it, so its cancel is logged and sent only if an answer shows it still working. */
+    boolean leftToExpire;
+
+    /** The venue's word that it has expired, which the ledger has yet to be given. */
+    VenueReport.@Nullable Found expired;
 
     /** Its resting size may have changed without our hearing, so it needs an answer although it was acknowledged. */
     boolean doubted;
@@ -60,6 +68,7 @@ final class ChildWatch extends WatchList.Link {
 
     ChildWatch(Order order, Child child, long nowNs) {
         this.order = order.number();
+orderExpiresMicros = order.terms().expireAtMicros();
         venueOrder = VenueOrder.of(order.terms(), child);
         parentAgeNs =
                 order.terms().immediate() ? Math.abs(child.createdAtMicros() - order.createdAtMicros()) * 1_000 : -1;

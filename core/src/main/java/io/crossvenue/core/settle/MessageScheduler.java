@@ -102,6 +102,10 @@ final class MessageScheduler {
                 && messages.has(KEPT_FROM_CHILDREN, time.nowNs());
     }
 
+double messagesPerSec() {
+return messages.perSec();
+}
+
     /** Whether queries are so plentiful that some may be spent on a hunch. */
     boolean roomToSpare() {
         return messages.has(0.6, time.nowNs()) && queries.has(0.6, time.nowNs());

@@ -1,5 +1,6 @@
 package io.crossvenue.core.settle;
 
+import io.crossvenue.core.venue.VenueReport;
 import io.crossvenue.core.Invariant;
 import io.crossvenue.core.RoutingEvent;
 import io.crossvenue.core.Time;
@@ -181,7 +182,7 @@ final class StatusPoller {
         resting.listGoesOn();
         for (ListedChild listed : page.children()) {
             ChildWatch watch = watches.get(listed.childId());
-            if (watch == null || !watch.quiet()) {
+            if (watch == null || !watch.quiet() || watch.expired != null) {
                 continue;
             }
             if (!listed.open() || listed.filled() > watch.filled) {
@@ -202,6 +203,19 @@ final class StatusPoller {
         watch.cancelWanted = true;
         active.add(watch);
     }
+
+/** The venue's report of the child's expiry is awaited, and then asked for. */
+void leaveToExpire(ChildWatch watch) {
+watch.leftToExpire = true;
+await(watch, VenueExpiry.SLACK_MICROS * 1_000 + overdueNs());
+}
+
+/** Nothing more need be asked about the child while the report waits for its order's turn. */
+void expired(ChildWatch watch, VenueReport.Found report) {
+watch.expired = report;
+watch.doubted = false;
+confirm(watch);
+}
 
     /** The child's cancel has committed. */
     void cancel(ChildWatch watch) {
@@ -225,7 +239,7 @@ final class StatusPoller {
 
     void doubt(String childId) {
         ChildWatch watch = watches.get(childId);
-        if (watch != null && watch.quiet() && time.nowNs() - watch.heardNs > DOUBT_AGE_NS) {
+        if (watch != null && watch.quiet() && watch.expired == null && time.nowNs() - watch.heardNs > DOUBT_AGE_NS) {
             listener.count(RoutingEvent.FILL_SUSPECTED_FROM_FEED);
             watch.doubted = true;
             active.add(watch);

@@ -36,6 +36,10 @@ public final class VenueTiming {
         return statusLagNs;
     }
 
+    boolean knowsClock() {
+ return offsetMicros != Long.MIN_VALUE;
+}
+
     /** The venue's clock, less the quickest recent trip from it. */
     long venueMicros(long nowNs) {
         return nowNs / 1_000 + Math.max(offsetMicros, earlierOffsetMicros);

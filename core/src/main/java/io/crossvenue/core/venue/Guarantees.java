@@ -16,13 +16,33 @@ import java.util.stream.Stream;
  * @param selfTrades the ways in which it can keep two of the desk's orders from trading
  * @param listsOrders it answers {@link VenueConnection#list}
  * @param reportsBusts it answers {@link VenueConnection#corrections}
+ * @param expiryStepMicros it ends an order at its {@link VenueOrder#expireMicros}, which must be a multiple of this: 1
+ *     for any time, up to 1,000,000 for whole seconds. With 0 it is sent no expiry.
  */
 public record Guarantees(
-        Set<Finality> finalities, Set<SelfTrade> selfTrades, boolean listsOrders, boolean reportsBusts) {
+        Set<Finality> finalities, Set<SelfTrade> selfTrades, boolean listsOrders, boolean reportsBusts, long expiryStepMicros) {
+
+public static final long EXPIRY_STEP_MAX_MICROS = 1_000_000;
+    /** All but expiries, which an adapter has to claim by {@link #withExpiry}. */
     public static final Guarantees ALL =
             new Guarantees(Set.of(Finality.values()), Set.of(SelfTrade.values()), true, true);
 
     public static final Guarantees NONE = new Guarantees(Set.of(), Set.of(), false, false);
+
+public Guarantees {
+if (expiryStepMicros < 0 || expiryStepMicros > EXPIRY_STEP_MAX_MICROS) {
+throw new IllegalArgumentException("expiryStepMicros must be from 0 to " + EXPIRY_STEP_MAX_MICROS);
+}
+}
+
+/** For a venue that takes no expiry. */
+public Guarantees(Set<Finality> finalities, Set<SelfTrade> selfTrades, boolean listsOrders, boolean reportsBusts) {
+this(finalities, selfTrades, listsOrders, reportsBusts, 0);
+}
+
+public Guarantees withExpiry(long stepMicros) {
+return new Guarantees(finalities, selfTrades, listsOrders, reportsBusts, stepMicros);
+}
 
     public boolean keeps(Finality finality) {
         return finality == Finality.NONE || finalities.contains(finality);
@@ -54,6 +74,6 @@ public record Guarantees(
 
     /** For a venue that takes no request for a list, of orders or of corrections. */
     public Guarantees withoutLists() {
-        return new Guarantees(finalities, selfTrades, false, false);
+        return new Guarantees(finalities, selfTrades, false, false, expiryStepMicros);
     }
 }

@@ -13,6 +13,8 @@ import io.crossvenue.core.order.Terms;
  * @param price in ten-thousandths of a dollar
  * @param lastEntryMicros when a {@code deadline} venue must stop taking it, on that venue's clock; else 0
  * @param fence what {@link VenueConnection#fence} said when the child was planned
+ * @param expireMicros when the venue must end it, on that venue's clock; 0 for never. It is a multiple of {@link
+ *     Guarantees#expiryStepMicros}, and may have passed by the time that it arrives.
  */
 public record VenueOrder(
         String childId,
@@ -23,7 +25,12 @@ public record VenueOrder(
         boolean immediate,
         long lastEntryMicros,
         boolean postOnly,
-        String fence) {
+        String fence, long expireMicros) {
+
+/** One that has no expiry. */
+public VenueOrder(String childId, String symbol, Side side, int price, long size, boolean immediate, long lastEntryMicros, boolean postOnly, String fence) {
+this(childId, symbol, side, price, size, immediate, lastEntryMicros, postOnly, fence, 0);
+}
     public static VenueOrder of(Terms terms, Child child) {
         Intent intent = child.intent();
         Outcome ordered = terms.outcome();
@@ -37,7 +44,7 @@ public record VenueOrder(
                 !intent.resting(),
                 intent.lastEntryMicros(),
                 terms.options().postOnly(),
-                intent.fence());
+                intent.fence(), intent.expireMicros());
     }
 
     /** Whether "not found" as of this time, in answer to a query sent after the child, is the venue's last word. */

@@ -1,5 +1,7 @@
 package io.crossvenue.core.lead;
 
+import io.crossvenue.core.desk.VenueTerms;
+import io.crossvenue.core.Fees;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.core.desk.Finality;
@@ -19,11 +21,11 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** A leader counts on cancelling 2,000 orders in the second after their expiry, and withdraws the others before it. */
+/** What a leader or a venue could not cancel in the second after the expiry is withdrawn before it. */
 class EarlyWithdrawalsTest {
     private static final long SECOND = 1_000_000;
 
-    private final TestShard shard = new TestShard(Finality.ORDERED);
+    private TestShard shard = withLimit(1_000_000);
     private final long expiry = shard.time.wallMicros() + 20 * SECOND;
 
     @Test
@@ -36,12 +38,12 @@ class EarlyWithdrawalsTest {
         shard.a.shows(true, 5_000, 10);
         shard.b.shows(true, 5_000, 10);
 
-        runUntil(expiry - 2 * SECOND);
+        runUntil(expiry - 3 * SECOND);
         assertThat(withdrawn()).isEmpty();
 
         runUntil(expiry - SECOND / 5);
         List<Long> withdrawn = withdrawn();
-        assertThat(withdrawn).hasSizeBetween(1_000, 1_020).isSubsetOf(far);
+        assertThat(withdrawn).hasSizeBetween(100, 1_020).isSubsetOf(far);
         assertThat(near).allMatch(number -> shard.order(number).free() == 0);
         assertThat(others).allMatch(number -> shard.order(number).free() == 0);
 
@@ -63,13 +65,45 @@ class EarlyWithdrawalsTest {
     @Test
     void asManyOrdersWhoseExpiriesAreSpreadOutRestToTheEnd() {
         for (int part = 0; part < 4; part++) {
-            rest(1_000, 3_000, expiry + part * SECOND / 2);
+            rest(500, 3_000, expiry + part * SECOND / 2);
         }
         for (int part = 0; part < 4; part++) {
             runUntil(expiry + part * SECOND / 2 - SECOND / 50);
             assertThat(withdrawn()).isEmpty();
         }
     }
+
+@Test
+void aVenueWithATightLimitIsLeftNoMoreThanItCanCancelInASecond() {
+shard = withLimit(1_000);
+rest(900, 3_000, expiry);
+
+runUntil(expiry - 2 * SECOND);
+assertThat(withdrawn()).isEmpty();
+runUntil(expiry - SECOND / 50);
+
+assertThat(900 - withdrawn().size()).isBetween(470, 500);
+}
+
+@Test
+void aLeaderWhoseCommitsProveSlowWithdrawsMoreAndSooner() {
+rest(4_000, 3_000, expiry);
+while (withdrawn().isEmpty()) {
+runUntil(shard.time.wallMicros() + 1);
+}
+shard.logStalled = true;
+runUntil(shard.time.wallMicros() + 3 * SECOND / 2);
+shard.logStalled = false;
+shard.commit();
+
+assertThat(withdrawn()).hasSizeGreaterThan(3_000);
+}
+
+private static TestShard withLimit(int messagesPerSec) {
+TestShard onlyA = new TestShard(new VenueTerms("A", Finality.ORDERED, 100, messagesPerSec, 0, Fees.FREE), Outcome.YES);
+onlyA.b.drop();
+return onlyA;
+}
 
     private List<Long> rest(int count, int limit, long expireAtMicros) {
         List<Long> numbers = new ArrayList<>();

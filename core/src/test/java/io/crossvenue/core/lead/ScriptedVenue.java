@@ -21,6 +21,7 @@ final class ScriptedVenue {
     final String name;
     Guarantees guarantees = Guarantees.ALL;
     String fence = "";
+    long clockOffsetMicros;
     final List<VenueOrder> orders = new ArrayList<>();
     final List<VenueOrder> cancels = new ArrayList<>();
     final List<Long> queries = new ArrayList<>();
@@ -170,6 +171,6 @@ final class ScriptedVenue {
     }
 
     long now() {
-        return shard.time.trueMicros();
+        return shard.time.trueMicros() + clockOffsetMicros;
     }
 }

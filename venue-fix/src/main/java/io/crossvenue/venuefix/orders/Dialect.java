@@ -1,5 +1,6 @@
 package io.crossvenue.venuefix.orders;
 
+import io.crossvenue.core.venue.Guarantees;
 import io.crossvenue.fix.FixConnection;
 import io.crossvenue.fix.FixFields;
 import io.crossvenue.fix.FixSettings;
@@ -39,12 +40,19 @@ public final class Dialect {
         beginLogon(fix, senderCompId, targetCompId).send();
     }
 
-    /** A venue's Logon names the requests for lists that it takes: mass status, and corrections. */
-    public static void answerLogon(FixConnection fix, String senderCompId, String targetCompId) {
+    /** A venue's Logon names the requests for lists that it takes: mass status, and corrections. A step of 0 takes no expiry. */
+    public static void answerLogon(FixConnection fix, String senderCompId, String targetCompId, long expiryStepMicros) {
         FixWriter out = beginLogon(fix, senderCompId, targetCompId).number(Tag.NO_MSG_TYPES, LIST_REQUESTS.size());
         LIST_REQUESTS.forEach(type -> out.text(Tag.REF_MSG_TYPE, type).character(Tag.MSG_DIRECTION, 'R'));
-        out.send();
-    }
+if (expiryStepMicros != 0) {
+out.number(Tag.EXPIRY_STEP, expiryStepMicros);
+}
+out.send();
+}
+
+static long expiryStepMicros(FixFields logon) {
+return logon.has(Tag.EXPIRY_STEP) ? logon.number(Tag.EXPIRY_STEP, 0, Guarantees.EXPIRY_STEP_MAX_MICROS) : 0;
+}
 
     static boolean givesLists(FixFields logon) {
         return logon.group(Tag.NO_MSG_TYPES, Tag.REF_MSG_TYPE).stream()

@@ -20,6 +20,7 @@ public final class OrderClient {
     private final MassStatusCodec massStatus = new MassStatusCodec();
     private boolean loggedOn;
     private boolean givesLists;
+private long expiryStepMicros;
 
     private OrderClient(Loop loop, String senderCompId, String targetCompId, Listener listener) {
         this.loop = loop;
@@ -49,6 +50,11 @@ public final class OrderClient {
     public boolean givesLists() {
         return givesLists;
     }
+
+/** The step of the expiries that the venue, at its logon, offered to keep. It is 0 if it takes none. */
+public long expiryStepMicros() {
+return expiryStepMicros;
+}
 
     /** Makes what was sent leave now, and not at the end of this turn of the loop. */
     public void flush() {
@@ -80,6 +86,7 @@ public final class OrderClient {
         public void logon(FixFields logon) {
             long venueMicros = logon.micros(Tag.SENDING_TIME);
             givesLists = Dialect.givesLists(logon);
+expiryStepMicros = Dialect.expiryStepMicros(logon);
             loggedOn = true;
             listener.loggedOn(venueMicros);
         }

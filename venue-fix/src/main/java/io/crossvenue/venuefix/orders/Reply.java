@@ -123,6 +123,8 @@ public sealed interface Reply {
         UNAVAILABLE,
         /** Cancelled because the desk asked, and not on the venue's own account. */
         REQUESTED,
+        /** It rested until its expiry. */
+        EXPIRED,
         UNRECOGNISED
     }
 }

@@ -13,6 +13,7 @@ public sealed interface Request {
      *
      * @param lastEntryMicros when a {@code deadline} venue stops taking it; 0 for never
      * @param postOnly the venue rejects it if it would trade on arrival
+     * @param expireMicros when the venue ends it, if it rests; 0 for never
      */
     record NewOrder(
             String id,
@@ -22,11 +23,11 @@ public sealed interface Request {
             long size,
             boolean immediate,
             long lastEntryMicros,
-            boolean postOnly)
+            boolean postOnly, long expireMicros)
             implements Request {
         public NewOrder(
                 String id, String symbol, boolean buy, int price, long size, boolean immediate, long lastEntryMicros) {
-            this(id, symbol, buy, price, size, immediate, lastEntryMicros, false);
+            this(id, symbol, buy, price, size, immediate, lastEntryMicros, false, 0);
         }
     }
 

@@ -11,6 +11,7 @@ public final class RequestCodec {
     private static final char LIMIT = '2';
     private static final char IMMEDIATE = '3';
     private static final char UNTIL_CANCELLED = '1';
+    private static final char UNTIL_DATE = '6';
     private static final char PARTICIPATE_DONT_INITIATE = '6';
 
     private RequestCodec() {}
@@ -23,7 +24,10 @@ public final class RequestCodec {
                     .number(Tag.ORDER_QTY, order.size())
                     .character(Tag.ORD_TYPE, LIMIT)
                     .decimal(Tag.PRICE, order.price(), Dialect.PRICE_DECIMALS)
-                    .character(Tag.TIME_IN_FORCE, order.immediate() ? IMMEDIATE : UNTIL_CANCELLED);
+                    .character(Tag.TIME_IN_FORCE, order.immediate() ? IMMEDIATE : order.expireMicros() == 0 ? UNTIL_CANCELLED : UNTIL_DATE);
+if (order.expireMicros() != 0) {
+out.micros(Tag.EXPIRE_TIME, order.expireMicros());
+}
             if (order.postOnly()) {
                 out.character(Tag.EXEC_INST, PARTICIPATE_DONT_INITIATE);
             }
@@ -76,15 +80,16 @@ public final class RequestCodec {
         if (in.character(Tag.ORD_TYPE) != LIMIT) {
             throw new MalformedException("only limit orders (40=2) are taken");
         }
+boolean expires = in.character(Tag.TIME_IN_FORCE) == UNTIL_DATE;
         return new Request.NewOrder(
                 in.text(Tag.CL_ORD_ID),
                 in.text(Tag.SYMBOL),
                 buy(in),
                 Dialect.price(in, Tag.PRICE),
                 in.number(Tag.ORDER_QTY),
-                Dialect.either(in, Tag.TIME_IN_FORCE, IMMEDIATE, UNTIL_CANCELLED),
+                !expires && Dialect.either(in, Tag.TIME_IN_FORCE, IMMEDIATE, UNTIL_CANCELLED),
                 in.has(Tag.VALID_UNTIL_TIME) ? in.micros(Tag.VALID_UNTIL_TIME) : 0,
-                in.has(Tag.EXEC_INST) && in.character(Tag.EXEC_INST) == PARTICIPATE_DONT_INITIATE);
+                in.has(Tag.EXEC_INST) && in.character(Tag.EXEC_INST) == PARTICIPATE_DONT_INITIATE, expires ? in.micros(Tag.EXPIRE_TIME) : 0);
     }
 
     private static boolean buy(FixFields in) {

@@ -8,9 +8,12 @@ import java.util.function.Predicate;
 public final class Matcher {
     private final Books books;
     private final Desk desk;
+    private final Predicate<VenueChild> expired;
     private final OtherFirms others;
 
-    public Matcher(Books books, Desk desk, OtherFirms others) {
+/** {@code expired} is given each resting child before it trades, and says whether it has removed it. */
+    public Matcher(Books books, Desk desk, Predicate<VenueChild> expired, OtherFirms others) {
+this.expired = expired;
         this.books = books;
         this.desk = desk;
         this.others = others;
@@ -36,7 +39,7 @@ public final class Matcher {
                 others.lost(contract, !order.buy(), price, side.others(0) - real);
                 side.setOthers(price, real);
             } else if (side.frontChild() != null) {
-                if (!makeWay.test(side.frontChild())) {
+                if (!expired.test(side.frontChild()) && !makeWay.test(side.frontChild())) {
                     return true;
                 }
             } else {
@@ -57,6 +60,9 @@ public final class Matcher {
         while (left > 0 && side.reachedBy(limit)) {
             int price = side.price(0);
             VenueChild maker = side.frontChild();
+if (maker != null && expired.test(maker)) {
+continue;
+}
             long traded = Math.min(left, side.frontSize());
             side.takeFront(traded);
             left -= traded;

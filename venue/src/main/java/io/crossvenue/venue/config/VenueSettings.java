@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param faults overrides the scenario's
  * @param listings by symbol, for those whose terms are not the venue's own
  * @param feedEveryMs the least time between two batches of changes on the feed
+ * @param expiry what it makes of an order's own expiry
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record VenueSettings(
@@ -33,7 +34,7 @@ public record VenueSettings(
         Faults faults,
         SelfTrade selfTrade,
         Map<String, ListingSettings> listings,
-        double feedEveryMs) {
+        double feedEveryMs, Expiry expiry) {
     public VenueSettings {
         finality = Objects.requireNonNullElse(finality, Finality.ORDERED);
         tick = Objects.requireNonNullElse(tick, new BigDecimal("0.01"));
@@ -43,6 +44,7 @@ public record VenueSettings(
         faults = Objects.requireNonNullElse(faults, Faults.NONE);
         selfTrade = Objects.requireNonNullElse(selfTrade, SelfTrade.CANCEL_NEW);
         listings = Objects.requireNonNullElse(listings, Map.of());
+expiry = Objects.requireNonNullElse(expiry, Expiry.NONE);
         Checks.decimal("tick", tick, 4, 0.0001, 0.25);
         Checks.millis("feedLagMs", feedLagMs);
         Checks.within("feedEveryMs", feedEveryMs, 0, 100);
@@ -79,8 +81,7 @@ public record VenueSettings(
                 clockOffsetMs,
                 faults,
                 SelfTrade.CANCEL_NEW,
-                Map.of(),
-                0);
+                Map.of(), 0, Expiry.NONE);
     }
 
     /** These settings, with the keys that the change gives replaced. */
@@ -100,7 +101,7 @@ public record VenueSettings(
                 faults,
                 selfTrade,
                 listings,
-                feedEveryMs);
+feedEveryMs, expiry);
     }
 
     /** When the venue's "not found" is final. */
@@ -112,6 +113,32 @@ public record VenueSettings(
         @JsonProperty("none")
         NONE
     }
+
+/** The expiries that a venue takes. It rejects any other as invalid. */
+public enum Expiry {
+@JsonProperty("none")
+NONE(0),
+/** An order that arrives after its expiry is rejected. */
+@JsonProperty("exact")
+EXACT(1),
+/** Whole seconds. An order that arrives after its expiry runs as an immediate one. */
+@JsonProperty("seconds")
+SECONDS(1_000_000);
+
+private final long stepMicros;
+
+Expiry(long stepMicros) {
+this.stepMicros = stepMicros;
+}
+
+public long stepMicros() {
+return stepMicros;
+}
+
+public boolean takes(long expireMicros) {
+return expireMicros == 0 || (stepMicros != 0 && expireMicros % stepMicros == 0);
+}
+}
 
     /** What an ordered venue does with a logon for a session that is already connected. */
     public enum SecondLogon {

@@ -40,6 +40,7 @@ public final class Engine {
     private final Recorder recorder;
     private final FinishedChildren finished;
     private final Corrector corrector;
+private final ExpiryTimer expiries;
     private final BiConsumer<VenueChild, EngineReport> unasked;
     private final Map<String, VenueChild> open = new LinkedHashMap<>();
     private final Map<String, NavigableMap<Long, VenueChild>> openBySession = new HashMap<>();
@@ -57,7 +58,8 @@ public final class Engine {
             BiConsumer<VenueChild, EngineReport> unasked) {
         this.context = context;
         this.books = books;
-        this.matcher = new Matcher(books, this::filled, others);
+expiries = new ExpiryTimer(context, this::expire);
+        this.matcher = new Matcher(books, this::filled, this::expireIfDue, others);
         this.recorder = recorder;
         this.finished = finished;
         this.unasked = unasked;
@@ -137,7 +139,7 @@ public final class Engine {
         if (matcher.take(child, realShare, this::makeWay)) {
             context.host().count(VenueBranch.SELF_TRADE);
             arrivalReports.add(end(child, State.CANCELLED, Reason.SELF_TRADE));
-        } else if (child.history().left() > 0 && child.order().immediate()) {
+        } else if (child.history().left() > 0 && (child.order().immediate() || expiries.due(child))) {
             arrivalReports.add(end(child, State.CANCELLED, Reason.NONE));
         } else if (child.history().left() > 0) {
             recorder.rest(child);
@@ -200,11 +202,14 @@ public final class Engine {
             context.host().count(VenueBranch.PAST_LAST_ENTRY);
             return Reason.TOO_LATE;
         }
+if (context.settings().expiry() == VenueSettings.Expiry.EXACT && expiries.due(child)) {
+return Reason.TOO_LATE;
+}
         if (open.containsKey(order.id())) {
             return Reason.DUPLICATE;
         }
         Listings.Terms terms = books.listings().of(child.contract());
-        if (!terms.validPrice(order.price())
+        if (!terms.validPrice(order.price()) || !context.settings().expiry().takes(order.expireMicros())
                 || order.size() < (order.immediate() ? 1 : terms.minSize())
                 || order.size() > Books.SIZE_MAX) {
             return Reason.INVALID;
@@ -232,6 +237,19 @@ public final class Engine {
         unasked.accept(resting, withdraw(resting, Reason.SELF_TRADE));
         return true;
     }
+
+private boolean expireIfDue(VenueChild resting) {
+boolean due = expiries.due(resting);
+if (due) {
+expire(resting);
+}
+return due;
+}
+
+private void expire(VenueChild resting) {
+context.host().count(VenueBranch.CHILD_EXPIRED);
+unasked.accept(resting, withdraw(resting, Reason.EXPIRED));
+}
 
     private void filled(VenueChild child, int price, long size, boolean maker) {
         long feeMicros = books.listings()
@@ -261,6 +279,7 @@ public final class Engine {
 
     private void rest(VenueChild child) {
         open.put(child.id(), child);
+expiries.add(child);
         openOf(child.session()).put(child.arrival(), child);
         sideOf(child).add(child.order().price(), child, child.history().left());
     }
@@ -283,6 +302,7 @@ public final class Engine {
         child.history().end(state, reason, atMicros);
         recorder.done(child, reason);
         open.remove(child.id(), child);
+expiries.remove(child);
         openOf(child.session()).remove(child.arrival());
         finished.add(child);
     }

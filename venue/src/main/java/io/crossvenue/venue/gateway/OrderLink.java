@@ -49,7 +49,7 @@ final class OrderLink implements FixConnection.Listener {
             toEngine(
                     joined,
                     () -> travel(outbound, () -> {
-                        Dialect.answerLogon(fix, context.config().name(), joined.name);
+                        Dialect.answerLogon(fix, context.config().name(), joined.name, context.settings().expiry().stepMicros());
                         answered = true;
                     }));
         }

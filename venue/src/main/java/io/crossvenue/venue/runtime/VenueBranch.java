@@ -6,6 +6,7 @@ public enum VenueBranch {
     LOGON_REFUSED,
     RATE_LIMITED,
     PAST_LAST_ENTRY,
+    CHILD_EXPIRED,
     SELF_TRADE,
     CANCEL_LOST_TO_FILL,
     ANSWER_PAGED

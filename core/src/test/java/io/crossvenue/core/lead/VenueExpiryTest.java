@@ -1,0 +1,181 @@
+package io.crossvenue.core.lead;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossvenue.core.desk.Finality;
+import io.crossvenue.core.order.Amendment;
+import io.crossvenue.core.order.ChildState;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.Outcome;
+import io.crossvenue.core.order.Side;
+import io.crossvenue.core.order.Status;
+import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.order.TimeInForce;
+import io.crossvenue.core.venue.Guarantees;
+import io.crossvenue.core.venue.VenueOrder;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A venue that takes an expiry ends the child by itself, and the child is still settled only by that venue's word. */
+class VenueExpiryTest {
+    private final TestShard shard = new TestShard(Finality.ORDERED);
+    private final ScriptedVenue a = shard.a;
+
+    @BeforeEach
+    void restOnlyOnA() {
+        a.guarantees = Guarantees.ALL.withExpiry(1);
+        shard.b.drop();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "0, 0, 20500, 0",
+        "1, 0, 20500, 20500",
+        "1, 60000, 20500, 80500",
+        "1, -60000, 20500, -39500",
+        "1000000, -30, 20000, 20000",
+        "1000000, 0, 20900, 20000",
+        "1000000, 0, 1500, 2000"
+    })
+    void theExpiryIsOnTheVenuesClockAndInItsSteps(long stepMicros, long offsetMs, long lifeMs, long sentMs) {
+        a.guarantees = Guarantees.ALL.withExpiry(stepMicros);
+        a.clockOffsetMicros = offsetMs * 1_000;
+        shard.newLeader();
+        shard.b.drop();
+
+        long order = rest(lifeMs);
+
+        assertThat(a.child().expireMicros())
+                .isEqualTo(sentMs == 0 ? 0 : at(sentMs))
+                .isEqualTo(shard.order(order).children().get(0).intent().expireMicros());
+    }
+
+    @Test
+    void anAdapterThatClaimsAllOfTheOlderGuaranteesIsSentNoExpiry() {
+        a.guarantees = Guarantees.ALL;
+        rest(1_000);
+
+        shard.waitMillis(1_010);
+
+        assertThat(a.cancels).singleElement().extracting(VenueOrder::expireMicros).isEqualTo(0L);
+    }
+
+    @Test
+    void theOrderEndsOnTheVenuesReportWithNoCancelEvenUnderANewLeader() {
+        long order = rest(1_000);
+        shard.newLeader();
+        a.answersEveryQuery();
+
+        shard.waitMillis(1_050);
+        assertThat(shard.order(order).status()).isEqualTo(Status.CANCELLING);
+        a.reports(ChildState.CANCELLED, 0);
+
+        assertThat(shard.order(order).status()).isEqualTo(Status.EXPIRED);
+        assertThat(a.cancels).isEmpty();
+    }
+
+    @Test
+    void silenceFreesNothingAndAChildThatOutlivesItsExpiryIsCancelled() {
+        long order = rest(1_000);
+
+        shard.waitMillis(1_600);
+        assertThat(shard.order(order).free()).isZero();
+        assertThat(a.cancels).isEmpty();
+        a.answers(ChildState.WORKING, 0);
+
+        assertThat(a.cancels).containsExactly(a.child());
+    }
+
+    @Test
+    void aChildWhoseExpiryWasRoundedUpIsCancelledOnTime() {
+        a.guarantees = Guarantees.ALL.withExpiry(1_000_000);
+        rest(1_500);
+
+        shard.waitMillis(1_510);
+
+        assertThat(a.cancels).containsExactly(a.child());
+    }
+
+    @Test
+    void aChildWhoseExpiryWasRoundedDownIsNotReplacedAndItsOrderEndsOnTime() {
+        a.guarantees = Guarantees.ALL.withExpiry(1_000_000);
+        long order = rest(20_900);
+        shard.waitMillis(20_000);
+
+        a.reports(ChildState.CANCELLED, 0);
+        shard.waitMillis(890);
+        assertThat(shard.order(order).isFinal()).isFalse();
+        shard.waitMillis(20);
+
+        assertThat(shard.order(order).status()).isEqualTo(Status.EXPIRED);
+        assertThat(a.orders).hasSize(1);
+        assertThat(a.cancels).isEmpty();
+    }
+
+    @Test
+    void aTradersCancelOfAChildThatHasExpiredNeedsNoMessage() {
+        a.guarantees = Guarantees.ALL.withExpiry(1_000_000);
+        long order = rest(20_900);
+        shard.waitMillis(20_000);
+        a.reports(ChildState.CANCELLED, 0);
+
+        shard.cancel(order);
+        shard.waitMillis(1);
+
+        assertThat(shard.order(order).status()).isEqualTo(Status.CANCELLED);
+        assertThat(a.cancels).isEmpty();
+    }
+
+    @Test
+    void aChildThatAVenuesClockEndsFarTooSoonRestsAgain() {
+        rest(60_000);
+        shard.waitMillis(2_000);
+
+        a.clockOffsetMicros = 100_000_000;
+        a.reports(ChildState.CANCELLED, 0);
+
+        assertThat(a.orders).extracting(VenueOrder::expireMicros).containsExactly(at(60_000), at(160_000));
+    }
+
+    @Test
+    void anAmendedOrdersNewChildHasTheExpiryToo() {
+        long order = rest(5_000);
+
+        shard.amend(order, new Amendment("more", 150, 0));
+
+        assertThat(a.orders).extracting(VenueOrder::expireMicros).containsExactly(at(5_000), at(5_000));
+    }
+
+    @Test
+    void aCrowdRestsToTheEndAndItsReportsAreTakenInAtAPace() {
+        for (int i = 0; i < 3_000; i++) {
+            rest(20_000);
+            shard.waitMillis(1);
+        }
+        shard.waitMillis(16_999);
+        assertThat(shard.ledger.orders().open().map(Order::hold)).hasSize(3_000).containsOnlyNulls();
+
+        shard.logStalled = true;
+        shard.waitMillis(1);
+        List.copyOf(a.orders).forEach(child -> a.tells(child.childId(), ChildState.CANCELLED));
+        assertThat(shard.leader.ahead().orders().openCount()).isGreaterThan(2_900);
+        shard.logStalled = false;
+        shard.waitMillis(500);
+
+        assertThat(shard.ledger.orders().openCount()).isZero();
+        assertThat(a.cancels).isEmpty();
+    }
+
+    private long rest(long untilMs) {
+        long order = shard.submit(new Terms(Side.BUY, Outcome.YES, 100, 4_000, TimeInForce.GTD, at(untilMs)));
+        a.reports(ChildState.WORKING, 0);
+        return order;
+    }
+
+    private static long at(long millis) {
+        return ManualTime.START_MICROS + millis * 1_000;
+    }
+}
