@@ -21,7 +21,7 @@ final class FixOrderSession implements OrderSession, OrderClient.Listener {
     /** The latest reports of this read, all about one child. */
     private final List<VenueReport> together = new ArrayList<>();
 
-private Guarantees guarantees = Guarantees.NONE;
+    private Guarantees guarantees = Guarantees.NONE;
 
     FixOrderSession(VenueAccess venue, String senderCompId, OrderSession.Listener router) {
         this.router = router;
@@ -49,7 +49,8 @@ private Guarantees guarantees = Guarantees.NONE;
                 child.size(),
                 child.immediate(),
                 child.lastEntryMicros(),
-                child.postOnly(), child.expireMicros()));
+                child.postOnly(),
+                child.expireMicros()));
     }
 
     @Override
@@ -89,7 +90,8 @@ private Guarantees guarantees = Guarantees.NONE;
 
     @Override
     public void loggedOn(long venueMicros) {
-guarantees = (client.givesLists() ? Guarantees.ALL : Guarantees.ALL.withoutLists()).withExpiry(client.expiryStepMicros());
+        guarantees = (client.givesLists() ? Guarantees.ALL : Guarantees.ALL.withoutLists())
+                .withExpiry(client.expiryStepMicros());
         router.loggedOn(venueMicros);
     }
 

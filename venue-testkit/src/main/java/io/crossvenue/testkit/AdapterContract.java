@@ -127,22 +127,22 @@ public abstract class AdapterContract {
         assertEquals(0, queryUntil(successor, child, ChildState.CANCELLED).filled());
     }
 
-@Test
-public final void aVenueThatIsSaidToKeepExpiriesEndsAChildUnaskedAndNoSooner() throws InterruptedException {
-Logon logon = logOn();
-long step = call(logon.session::guarantees).expiryStepMicros();
-assumeTrue(step != 0);
-long expiry = (logon.venueMicros + 3 * SECOND_MICROS) / step * step;
-VenueOrder child = child(logon, "A-1", LOW_PRICE, false, expiry);
+    @Test
+    public final void aVenueThatIsSaidToKeepExpiriesEndsAChildUnaskedAndNoSooner() throws InterruptedException {
+        Logon logon = logOn();
+        long step = call(logon.session::guarantees).expiryStepMicros();
+        assumeTrue(step != 0);
+        long expiry = (logon.venueMicros + 3 * SECOND_MICROS) / step * step;
+        VenueOrder child = child(logon, "A-1", LOW_PRICE, false, expiry);
 
-run(() -> logon.session.place(child));
+        run(() -> logon.session.place(child));
 
-Found end = logon.events.await(Found.class, report -> report.state().ended());
-assertEquals(ChildState.CANCELLED, end.state());
-assertFalse(end.cancelledOnRequest(), "an expiry was reported as the desk's own cancel");
-assertTrue(end.atMicros() >= expiry, "it ended " + (expiry - end.atMicros()) + " microseconds early");
-assertFalse(queryUntil(logon, child, ChildState.CANCELLED).cancelledOnRequest(), "the same, in its status");
-}
+        Found end = logon.events.await(Found.class, report -> report.state().ended());
+        assertEquals(ChildState.CANCELLED, end.state());
+        assertFalse(end.cancelledOnRequest(), "an expiry was reported as the desk's own cancel");
+        assertTrue(end.atMicros() >= expiry, "it ended " + (expiry - end.atMicros()) + " microseconds early");
+        assertFalse(queryUntil(logon, child, ChildState.CANCELLED).cancelledOnRequest(), "the same, in its status");
+    }
 
     @Test
     public final void aQueryNeverCreatesOrEndsAnOrder() throws InterruptedException {
@@ -242,7 +242,8 @@ assertFalse(queryUntil(logon, child, ChildState.CANCELLED).cancelledOnRequest(),
                 immediate,
                 logon.venueMicros + MINUTE_MICROS,
                 false,
-                call(logon.session::fence), expireMicros);
+                call(logon.session::fence),
+                expireMicros);
     }
 
     private VenueOrder place(Logon logon, String id, int price, boolean immediate) {

@@ -19,7 +19,7 @@ class ExpiryTest {
         assertThat(rig.recorded("done")).isEmpty();
         rig.run(1_000);
         rig.book("bids: [], asks: [['0.40', 100]]");
-rig.run(100);
+        rig.run(100);
 
         assertThat(rig.recorded("done", "id", "status", "reason")).containsExactly("A-1 cancelled expired");
         assertThat(rig.recorded("fill")).isEmpty();

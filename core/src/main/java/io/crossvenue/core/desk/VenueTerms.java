@@ -1,6 +1,5 @@
 package io.crossvenue.core.desk;
 
-import java.util.function.Consumer;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.money.FeeSchedule;
@@ -10,6 +9,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -118,22 +118,22 @@ public record VenueTerms(
     }
 
     /** These terms with the same fees. */
-public VenueTerms with(Finality finality, int tick, int messagesPerSec, int queriesPerSec) {
-return edited(draft -> {
-draft.finality = finality;
-draft.tick = tick;
-draft.messagesPerSec = messagesPerSec;
-draft.queriesPerSec = queriesPerSec;
-});
-}
+    public VenueTerms with(Finality finality, int tick, int messagesPerSec, int queriesPerSec) {
+        return edited(draft -> {
+            draft.finality = finality;
+            draft.tick = tick;
+            draft.messagesPerSec = messagesPerSec;
+            draft.queriesPerSec = queriesPerSec;
+        });
+    }
 
-public VenueTerms with(SelfTrade handling) {
-return edited(draft -> draft.selfTrade = handling);
-}
+    public VenueTerms with(SelfTrade handling) {
+        return edited(draft -> draft.selfTrade = handling);
+    }
 
-public VenueTerms loggingOnAs(String logon) {
-return edited(draft -> draft.logonName = logon);
-}
+    public VenueTerms loggingOnAs(String logon) {
+        return edited(draft -> draft.logonName = logon);
+    }
 
     /** See {@link DeskChange.SetFee}. */
     VenueTerms withOnlyFee(FeeSchedule next, long fromMicros, long wallMicros) {
@@ -172,41 +172,51 @@ return edited(draft -> draft.logonName = logon);
                         .toList());
     }
 
-private VenueTerms withFees(FeeSchedule first, List<AnnouncedFee> announced) {
-return edited(draft -> {
-draft.fee = first;
-draft.announced = announced;
-});
-}
+    private VenueTerms withFees(FeeSchedule first, List<AnnouncedFee> announced) {
+        return edited(draft -> {
+            draft.fee = first;
+            draft.announced = announced;
+        });
+    }
 
-private VenueTerms edited(Consumer<Draft> edit) {
-Draft draft = new Draft(this);
-edit.accept(draft);
-AnnouncedFee next = draft.announced.isEmpty() ? null : draft.announced.get(0);
-return new VenueTerms(name, draft.finality, draft.tick, draft.messagesPerSec, draft.queriesPerSec, draft.fee,
-next == null ? null : next.fee(), next == null ? 0 : next.fromMicros(), draft.announced.stream().skip(1).toList(), draft.selfTrade, draft.logonName);
-}
+    private VenueTerms edited(Consumer<Draft> edit) {
+        Draft draft = new Draft(this);
+        edit.accept(draft);
+        AnnouncedFee next = draft.announced.isEmpty() ? null : draft.announced.get(0);
+        return new VenueTerms(
+                name,
+                draft.finality,
+                draft.tick,
+                draft.messagesPerSec,
+                draft.queriesPerSec,
+                draft.fee,
+                next == null ? null : next.fee(),
+                next == null ? 0 : next.fromMicros(),
+                draft.announced.stream().skip(1).toList(),
+                draft.selfTrade,
+                draft.logonName);
+    }
 
-/** The terms that can change. The record's own components are stored, so they cannot be regrouped. */
-private static final class Draft {
-Finality finality;
-int tick;
-int messagesPerSec;
-int queriesPerSec;
-FeeSchedule fee;
-List<AnnouncedFee> announced;
-SelfTrade selfTrade;
-String logonName;
+    /** The terms that can change. The record's own components are stored, so they cannot be regrouped. */
+    private static final class Draft {
+        Finality finality;
+        int tick;
+        int messagesPerSec;
+        int queriesPerSec;
+        FeeSchedule fee;
+        List<AnnouncedFee> announced;
+        SelfTrade selfTrade;
+        String logonName;
 
-Draft(VenueTerms old) {
-finality = old.finality;
-tick = old.tick;
-messagesPerSec = old.messagesPerSec;
-queriesPerSec = old.queriesPerSec;
-fee = old.fee;
-announced = old.announcedAfter(Long.MIN_VALUE);
-selfTrade = old.selfTrade;
-logonName = old.logonName;
-}
-}
+        Draft(VenueTerms old) {
+            finality = old.finality;
+            tick = old.tick;
+            messagesPerSec = old.messagesPerSec;
+            queriesPerSec = old.queriesPerSec;
+            fee = old.fee;
+            announced = old.announcedAfter(Long.MIN_VALUE);
+            selfTrade = old.selfTrade;
+            logonName = old.logonName;
+        }
+    }
 }

@@ -23,20 +23,28 @@ public final class ChildFormat {
         Listing listing = intent.listing();
         out.text(listing.venue()).text(listing.symbol()).code(StoredCodes.OUTCOME.of(listing.outcome()));
         boolean expires = intent.expireMicros() != 0;
- out.number(intent.price()).number(intent.size()).code((intent.resting() ? RESTS : 0) | (expires ? EXPIRES : 0));
+        out.number(intent.price()).number(intent.size()).code((intent.resting() ? RESTS : 0) | (expires ? EXPIRES : 0));
         out.time(intent.lastEntryMicros(), baseMicros).number(intent.tick()).text(intent.fence());
-if (expires) {
-out.time(intent.expireMicros(), baseMicros);
-}
+        if (expires) {
+            out.time(intent.expireMicros(), baseMicros);
+        }
     }
 
     public static Intent intent(ByteReader in, long baseMicros) {
         Listing listing = in.shared(new Listing(in.name(), in.name(), StoredCodes.OUTCOME.read(in)));
-int price = in.intNumber();
-long size = in.number();
-int flags = in.code();
-ByteReader.require(flags <= (RESTS | EXPIRES), "an intent has an unknown flag");
-return new Intent(listing, price, size, (flags & RESTS) != 0, in.time(baseMicros), in.intNumber(), in.name(), (flags & EXPIRES) == 0 ? 0 : in.time(baseMicros));
+        int price = in.intNumber();
+        long size = in.number();
+        int flags = in.code();
+        ByteReader.require(flags <= (RESTS | EXPIRES), "an intent has an unknown flag");
+        return new Intent(
+                listing,
+                price,
+                size,
+                (flags & RESTS) != 0,
+                in.time(baseMicros),
+                in.intNumber(),
+                in.name(),
+                (flags & EXPIRES) == 0 ? 0 : in.time(baseMicros));
     }
 
     public static void execution(ByteWriter out, Execution execution, long baseMicros) {

@@ -1,6 +1,5 @@
 package io.crossvenue.core.lead;
 
-import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.RoutingEvent;
 import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.ledger.Command;
@@ -12,6 +11,7 @@ import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Hold;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Side;
+import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.plan.Offer;
 import io.crossvenue.core.plan.Planner;
@@ -115,9 +115,9 @@ final class ChildRecalls {
         boolean leaving = false;
         for (Child child : order.unsettledChildren()) {
             if (rests(child) && !comingBack(child)) {
-if (order.stop() == Stop.EXPIRY) {
-liquidity.gateway(child).expire(child.id());
-} else if (order.stop() != null || Hold.withdraws(order.hold())) {
+                if (order.stop() == Stop.EXPIRY) {
+                    liquidity.gateway(child).expire(child.id());
+                } else if (order.stop() != null || Hold.withdraws(order.hold())) {
                     liquidity.gateway(child).cancel(child.id());
                 } else if (resting.outlawed(order, child)) {
                     recall(order, child, resting.throughMarket(order, child) ? "backs away from the other side" : "");

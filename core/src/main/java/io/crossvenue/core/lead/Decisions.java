@@ -55,7 +55,7 @@ final class Decisions {
         this.time = time;
         this.listener = listener;
         endings = new PacedJobs(time, this::inOwnSlices, this::attend, unfinishedMax, PATIENCE_NS);
-closings = new PacedJobs(time, time::inSlices, this::attend, unfinishedMax / 2, MOVING_PATIENCE_NS);
+        closings = new PacedJobs(time, time::inSlices, this::attend, unfinishedMax / 2, MOVING_PATIENCE_NS);
         sweeps = new PacedJobs(time, time::inSlices, this::attend, unfinishedMax, PATIENCE_NS);
         reviews = new PacedJobs(time, time::inSlices, this::attend, unfinishedMax / 2, MOVING_PATIENCE_NS);
     }
@@ -73,9 +73,9 @@ closings = new PacedJobs(time, time::inSlices, this::attend, unfinishedMax / 2, 
         listener.entryWanted();
     }
 
-void whenCommitted(Runnable task) {
-listener.whenCommitted(task);
-}
+    void whenCommitted(Runnable task) {
+        listener.whenCommitted(task);
+    }
 
     /** The order has just been decided for, so the changes that came of that need no further look. */
     void made(long order) {
@@ -99,9 +99,9 @@ listener.whenCommitted(task);
                 time.release();
             }
             made(number);
-if (closings.counts(number)) {
-whenCommitted(() -> closings.release(number));
-}
+            if (closings.counts(number)) {
+                whenCommitted(() -> closings.release(number));
+            }
             if (paced) {
                 boolean underWay = routing.underWay(number);
                 endings.decided(number, atRest, underWay);

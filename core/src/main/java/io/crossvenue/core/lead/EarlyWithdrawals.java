@@ -48,7 +48,8 @@ final class EarlyWithdrawals {
     private record Ranked(Due due, int distance) {}
 
     private static final class AtVenue {
-        final Queue<Ranked> farthest = new PriorityQueue<>(Comparator.comparingInt(Ranked::distance).reversed());
+        final Queue<Ranked> farthest =
+                new PriorityQueue<>(Comparator.comparingInt(Ranked::distance).reversed());
         long toWithdraw;
 
         /** Orders that the venue's own limit calls for go first, since they relieve the leader too. */
@@ -60,7 +61,13 @@ final class EarlyWithdrawals {
     }
 
     /** The queue is of the orders that will need a cancel when they expire. It is only read here. */
-    EarlyWithdrawals(Proposals proposals, Liquidity liquidity, Time time, Decisions decisions, ToIntFunction<Order> distance, NavigableSet<Due> queue) {
+    EarlyWithdrawals(
+            Proposals proposals,
+            Liquidity liquidity,
+            Time time,
+            Decisions decisions,
+            ToIntFunction<Order> distance,
+            NavigableSet<Due> queue) {
         this.proposals = proposals;
         this.liquidity = liquidity;
         this.time = time;
@@ -104,7 +111,8 @@ final class EarlyWithdrawals {
         long horizon = atLeader.horizonMicros(queue.size());
         Map<String, CancelQueue> atVenues = new LinkedHashMap<>();
         for (VenueTerms venue : proposals.ledger().desk().venues()) {
-            CancelQueue cancels = new CancelQueue(VENUE_SHARE * liquidity.gateway(venue.name()).messagesPerSec(), soon);
+            CancelQueue cancels = new CancelQueue(
+                    VENUE_SHARE * liquidity.gateway(venue.name()).messagesPerSec(), soon);
             atVenues.put(venue.name(), cancels);
             horizon = Math.max(horizon, cancels.horizonMicros(queue.size()));
         }
@@ -114,9 +122,9 @@ final class EarlyWithdrawals {
             }
             atLeader.add(due);
             CancelQueue atVenue = atVenues.get(due.venue());
-if (atVenue != null) {
-atVenue.add(due);
-}
+            if (atVenue != null) {
+                atVenue.add(due);
+            }
         }
 
         crowd = atLeader.worst();
@@ -128,9 +136,9 @@ atVenue.add(due);
         atVenues.forEach((name, cancels) -> at(name).toWithdraw = surplus(cancels));
     }
 
-private AtVenue at(String venue) {
-return venues.computeIfAbsent(venue, first -> new AtVenue());
-}
+    private AtVenue at(String venue) {
+        return venues.computeIfAbsent(venue, first -> new AtVenue());
+    }
 
     private long surplus(CancelQueue cancels) {
         Crowd worst = cancels.worst();
@@ -147,7 +155,9 @@ return venues.computeIfAbsent(venue, first -> new AtVenue());
                 : queue.higher(rankedThrough);
         if (unranked != null && unranked.compareTo(crowd.last()) <= 0) {
             rankedThrough = unranked;
-            at(Objects.requireNonNull(unranked.venue())).farthest.add(new Ranked(unranked, distance.applyAsInt(proposals.order(unranked.order()))));
+            at(Objects.requireNonNull(unranked.venue()))
+                    .farthest
+                    .add(new Ranked(unranked, distance.applyAsInt(proposals.order(unranked.order()))));
             return true;
         }
         AtVenue venue = next();

@@ -1,6 +1,5 @@
 package io.crossvenue.core.lead;
 
-import java.util.function.LongSupplier;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.Hold;
@@ -11,6 +10,7 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -78,7 +78,9 @@ final class Expiries {
     private static @Nullable String venueToCancelAt(Order order) {
         if (order.stop() == null && !Hold.withdraws(order.hold())) {
             for (Child child : order.unsettledChildren()) {
-                if (child.intent().resting() && child.intent().expireMicros() == 0 && !child.state().ended()) {
+                if (child.intent().resting()
+                        && child.intent().expireMicros() == 0
+                        && !child.state().ended()) {
                     return child.venue();
                 }
             }
@@ -137,9 +139,10 @@ final class Expiries {
     private void expire(long order, PacedJobs jobs) {
         if (byOrder.containsKey(order)) {
             // While the clocks disagree it is only withdrawn, and may be back at a venue by its true time.
-long now = time.wallMicros();
-long expireAtMicros = proposals.order(order).terms().expireAtMicros();
-put(new Due(Math.min(now + STEP_MICROS, expireAtMicros > now ? expireAtMicros : Long.MAX_VALUE), order, null));
+            long now = time.wallMicros();
+            long expireAtMicros = proposals.order(order).terms().expireAtMicros();
+            put(new Due(
+                    Math.min(now + STEP_MICROS, expireAtMicros > now ? expireAtMicros : Long.MAX_VALUE), order, null));
             jobs.attend(order);
             for (Child child : proposals.order(order).unsettledChildren()) {
                 liquidity.gateway(child).collectExpiry(child.id());
@@ -151,14 +154,14 @@ put(new Due(Math.min(now + STEP_MICROS, expireAtMicros > now ? expireAtMicros : 
     private final class Timetable {
         final NavigableSet<Due> queue = new TreeSet<>();
         final PacedJobs jobs;
-private final LongSupplier clock;
+        private final LongSupplier clock;
         private final BooleanSupplier step;
         private Time.Alarm alarm = Time.Alarm.NONE;
         private long alarmMicros = Long.MAX_VALUE;
         boolean working;
 
         Timetable(PacedJobs jobs, LongSupplier clock, BooleanSupplier step) {
-this.clock = clock;
+            this.clock = clock;
             this.jobs = jobs;
             this.step = step;
         }
@@ -172,7 +175,8 @@ this.clock = clock;
             if (!working && !queue.isEmpty() && queue.first().atMicros < alarmMicros) {
                 alarmMicros = queue.first().atMicros;
                 alarm.cancel();
-                alarm = time.after(Math.max(0, Math.min(STEP_MICROS, alarmMicros - clock.getAsLong())) * 1_000, this::work);
+                alarm = time.after(
+                        Math.max(0, Math.min(STEP_MICROS, alarmMicros - clock.getAsLong())) * 1_000, this::work);
             }
         }
 

@@ -1,7 +1,6 @@
 package io.crossvenue.core.lead;
 
 import io.crossvenue.core.Time;
-import io.crossvenue.core.order.Hold;
 import io.crossvenue.core.order.Order;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -25,12 +24,7 @@ final class RestingOrders {
     private final Set<ContractQueue> changed = new LinkedHashSet<>();
     private boolean started;
 
-    RestingOrders(
-            Proposals proposals,
-            Liquidity liquidity,
-            ChildRecalls recalls,
-            Decisions decisions,
-            Time time) {
+    RestingOrders(Proposals proposals, Liquidity liquidity, ChildRecalls recalls, Decisions decisions, Time time) {
         this.liquidity = liquidity;
         this.time = time;
         context = new ContractQueue.Context(proposals, liquidity, recalls, decisions, time, this::markChanged);
@@ -48,7 +42,7 @@ final class RestingOrders {
         if (old == null && place == null) {
             return;
         }
-expiries.follow(order);
+        expiries.follow(order);
 
         String contract = order.key().contract();
         ContractQueue queue = contracts.computeIfAbsent(contract, this::open);

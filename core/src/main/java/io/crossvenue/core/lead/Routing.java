@@ -337,10 +337,11 @@ final class Routing {
         Gateway gateway = liquidity.gateway(book);
         long lastEntry = gateway.lastEntryMicros(2 * commits.at(0.99));
         int tick = liquidity.rules(book).tick();
-long expiry = rests ? gateway.expireMicros(order.terms().expireAtMicros()) : 0;
+        long expiry = rests ? gateway.expireMicros(order.terms().expireAtMicros()) : 0;
         try {
             proposals.propose(new Command.Route(
-                    order.number(), new Intent(book.listing(), price, size, rests, lastEntry, tick, gateway.fence(), expiry)));
+                    order.number(),
+                    new Intent(book.listing(), price, size, rests, lastEntry, tick, gateway.fence(), expiry)));
         } catch (Refusal bug) {
             events.accept(RoutingEvent.INTENT_REFUSED);
             scheduler.later(order, work, Gateway.STUCK_NS);

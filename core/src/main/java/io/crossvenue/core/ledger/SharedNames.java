@@ -33,6 +33,7 @@ final class SharedNames {
                         intent.resting(),
                         intent.lastEntryMicros(),
                         intent.tick(),
-                        intent.fence(), intent.expireMicros());
+                        intent.fence(),
+                        intent.expireMicros());
     }
 }

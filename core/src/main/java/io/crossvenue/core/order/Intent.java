@@ -12,7 +12,14 @@ import java.util.Objects;
  * @param expireMicros when the venue ends it by itself, on that venue's clock; else 0
  */
 public record Intent(
-        Listing listing, int price, long size, boolean resting, long lastEntryMicros, int tick, String fence, long expireMicros) {
+        Listing listing,
+        int price,
+        long size,
+        boolean resting,
+        long lastEntryMicros,
+        int tick,
+        String fence,
+        long expireMicros) {
     public Intent {
         fence = Objects.requireNonNullElse(fence, ""); // Format version 1 has none.
     }

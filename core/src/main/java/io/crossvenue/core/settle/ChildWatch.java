@@ -1,12 +1,12 @@
 package io.crossvenue.core.settle;
 
-import io.crossvenue.core.venue.VenueReport;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.venue.VenueConnection;
 import io.crossvenue.core.venue.VenueOrder;
+import io.crossvenue.core.venue.VenueReport;
 import org.jspecify.annotations.Nullable;
 
 /** What one leader knows of one unsettled child, beyond what the ledger holds. */
@@ -68,7 +68,7 @@ final class ChildWatch extends WatchList.Link {
 
     ChildWatch(Order order, Child child, long nowNs) {
         this.order = order.number();
-orderExpiresMicros = order.terms().expireAtMicros();
+        orderExpiresMicros = order.terms().expireAtMicros();
         venueOrder = VenueOrder.of(order.terms(), child);
         parentAgeNs =
                 order.terms().immediate() ? Math.abs(child.createdAtMicros() - order.createdAtMicros()) * 1_000 : -1;

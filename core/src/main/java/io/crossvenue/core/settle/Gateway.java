@@ -77,7 +77,7 @@ public final class Gateway {
         this.listener = listener;
         poller = new StatusPoller(venue, shards, term, time, queryTiming, pace, listener);
         timing = poller.timing;
-expiry = new VenueExpiry(time, timing);
+        expiry = new VenueExpiry(time, timing);
         strays = new StrayPoller(time, poller);
         liveCheck = new LiveCheck(time, poller);
         corrections = new CorrectionPoller(time, poller);
@@ -179,16 +179,16 @@ expiry = new VenueExpiry(time, timing);
                 : 0;
     }
 
-/** For a resting child proposed now, of an order with this expiry. It is 0 if the order or the venue has none. */
-public long expireMicros(long expireAtMicros) {
-long stepMicros = expireAtMicros == 0 ? 0 : poller.guarantees().expiryStepMicros();
-return stepMicros == 0 ? 0 : expiry.onVenueClock(expireAtMicros, stepMicros);
-}
+    /** For a resting child proposed now, of an order with this expiry. It is 0 if the order or the venue has none. */
+    public long expireMicros(long expireAtMicros) {
+        long stepMicros = expireAtMicros == 0 ? 0 : poller.guarantees().expiryStepMicros();
+        return stepMicros == 0 ? 0 : expiry.onVenueClock(expireAtMicros, stepMicros);
+    }
 
-/** This shard's share of the venue's limit, as lowered by its refusals. */
-public double messagesPerSec() {
-return poller.scheduler.messagesPerSec();
-}
+    /** This shard's share of the venue's limit, as lowered by its refusals. */
+    public double messagesPerSec() {
+        return poller.scheduler.messagesPerSec();
+    }
 
     /** For a child proposed now. */
     public String fence() {
@@ -271,46 +271,46 @@ return poller.scheduler.messagesPerSec();
     }
 
     /** Logs the cancel, asks the venue for it once that has committed, and goes on asking until the child has ended. */
-public void cancel(String childId) {
-end(childId, false);
-}
+    public void cancel(String childId) {
+        end(childId, false);
+    }
 
-/** The child's order has expired. It is cancelled, unless its venue is ending it anyway. */
-public void expire(String childId) {
-end(childId, true);
-}
+    /** The child's order has expired. It is cancelled, unless its venue is ending it anyway. */
+    public void expire(String childId) {
+        end(childId, true);
+    }
 
-/**
- * Passes on the venue's report that the child has expired, if it has come. Such reports wait for this call, so that
- * thousands of them do not hold up the replies behind them. Never call it during a decision.
- */
-public void collectExpiry(String childId) {
-ChildWatch watch = poller.watch(childId);
-VenueReport.Found report = watch == null ? null : watch.expired;
-if (watch != null && report != null) {
-watch.expired = null;
-pass(watch, report);
-}
-}
+    /**
+     * Passes on the venue's report that the child has expired, if it has come. Such reports wait for this call, so that
+     * thousands of them do not hold up the replies behind them. Never call it during a decision.
+     */
+    public void collectExpiry(String childId) {
+        ChildWatch watch = poller.watch(childId);
+        VenueReport.Found report = watch == null ? null : watch.expired;
+        if (watch != null && report != null) {
+            watch.expired = null;
+            pass(watch, report);
+        }
+    }
 
-private void end(String childId, boolean orderExpired) {
-ChildWatch watch = poller.watch(childId);
-if (watch == null || watch.cancelWanted || watch.ended) {
-return;
-}
-poller.cancelWanted(watch);
-if (watch.expired != null) {
-time.after(0, () -> collectExpiry(childId));
-} else if (orderExpired && expiry.due(watch)) {
-poller.leaveToExpire(watch);
-} else if (watch.boundTo == null) { // A child that has not been written never will be.
-logCancel(watch);
-}
-}
+    private void end(String childId, boolean orderExpired) {
+        ChildWatch watch = poller.watch(childId);
+        if (watch == null || watch.cancelWanted || watch.ended) {
+            return;
+        }
+        poller.cancelWanted(watch);
+        if (watch.expired != null) {
+            time.after(0, () -> collectExpiry(childId));
+        } else if (orderExpired && expiry.due(watch)) {
+            poller.leaveToExpire(watch);
+        } else if (watch.boundTo == null) { // A child that has not been written never will be.
+            logCancel(watch);
+        }
+    }
 
-private void logCancel(ChildWatch watch) {
-listener.logCancel(watch.order, venue.name(), watch.venueOrder.childId(), () -> poller.cancel(watch));
-}
+    private void logCancel(ChildWatch watch) {
+        listener.logCancel(watch.order, venue.name(), watch.venueOrder.childId(), () -> poller.cancel(watch));
+    }
 
     /** The feed shows less at the child's price than we think it has there. Its fill may have been lost. */
     public void doubt(String childId) {
@@ -406,15 +406,15 @@ listener.logCancel(watch.order, venue.name(), watch.venueOrder.childId(), () -> 
                 timing.roundTrip(time.nowNs() - watch.writtenNs);
             }
         }
-if (watch != null && expiry.canWait(watch, report)) {
-poller.expired(watch, report);
-} else {
-pass(watch, report);
-}
-}
+        if (watch != null && expiry.canWait(watch, report)) {
+            poller.expired(watch, report);
+        } else {
+            pass(watch, report);
+        }
+    }
 
-private void pass(@Nullable ChildWatch watch, VenueReport.Found report) {
-boolean answer = report.queryId() != 0;
+    private void pass(@Nullable ChildWatch watch, VenueReport.Found report) {
+        boolean answer = report.queryId() != 0;
         Child child = listener.report(venue.name(), report, watch == null ? 0 : watch.asked);
         if (watch == null || child == null) {
             return;
@@ -426,10 +426,10 @@ boolean answer = report.queryId() != 0;
         if (watch.fills.heard(report)) {
             poller.readOn(watch);
         }
-if (answer && watch.leftToExpire && !watch.ended) {
-watch.leftToExpire = false;
-logCancel(watch);
-}
+        if (answer && watch.leftToExpire && !watch.ended) {
+            watch.leftToExpire = false;
+            logCancel(watch);
+        }
     }
 
     private void notFound(ChildWatch watch, VenueReport.NotFound answer) {

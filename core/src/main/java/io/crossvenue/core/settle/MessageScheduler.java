@@ -102,9 +102,9 @@ final class MessageScheduler {
                 && messages.has(KEPT_FROM_CHILDREN, time.nowNs());
     }
 
-double messagesPerSec() {
-return messages.perSec();
-}
+    double messagesPerSec() {
+        return messages.perSec();
+    }
 
     /** Whether queries are so plentiful that some may be spent on a hunch. */
     boolean roomToSpare() {

@@ -1,6 +1,5 @@
 package io.crossvenue.core.settle;
 
-import io.crossvenue.core.venue.VenueReport;
 import io.crossvenue.core.Invariant;
 import io.crossvenue.core.RoutingEvent;
 import io.crossvenue.core.Time;
@@ -13,6 +12,7 @@ import io.crossvenue.core.venue.ListedChild;
 import io.crossvenue.core.venue.StatusPage;
 import io.crossvenue.core.venue.VenueConnection;
 import io.crossvenue.core.venue.VenueOrder;
+import io.crossvenue.core.venue.VenueReport;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -204,18 +204,18 @@ final class StatusPoller {
         active.add(watch);
     }
 
-/** The venue's report of the child's expiry is awaited, and then asked for. */
-void leaveToExpire(ChildWatch watch) {
-watch.leftToExpire = true;
-await(watch, VenueExpiry.SLACK_MICROS * 1_000 + overdueNs());
-}
+    /** The venue's report of the child's expiry is awaited, and then asked for. */
+    void leaveToExpire(ChildWatch watch) {
+        watch.leftToExpire = true;
+        await(watch, VenueExpiry.SLACK_MICROS * 1_000 + overdueNs());
+    }
 
-/** Nothing more need be asked about the child while the report waits for its order's turn. */
-void expired(ChildWatch watch, VenueReport.Found report) {
-watch.expired = report;
-watch.doubted = false;
-confirm(watch);
-}
+    /** Nothing more need be asked about the child while the report waits for its order's turn. */
+    void expired(ChildWatch watch, VenueReport.Found report) {
+        watch.expired = report;
+        watch.doubted = false;
+        confirm(watch);
+    }
 
     /** The child's cancel has committed. */
     void cancel(ChildWatch watch) {

@@ -37,8 +37,8 @@ public final class VenueTiming {
     }
 
     boolean knowsClock() {
- return offsetMicros != Long.MIN_VALUE;
-}
+        return offsetMicros != Long.MIN_VALUE;
+    }
 
     /** The venue's clock, less the quickest recent trip from it. */
     long venueMicros(long nowNs) {

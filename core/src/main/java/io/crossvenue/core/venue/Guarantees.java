@@ -20,29 +20,33 @@ import java.util.stream.Stream;
  *     for any time, up to 1,000,000 for whole seconds. With 0 it is sent no expiry.
  */
 public record Guarantees(
-        Set<Finality> finalities, Set<SelfTrade> selfTrades, boolean listsOrders, boolean reportsBusts, long expiryStepMicros) {
+        Set<Finality> finalities,
+        Set<SelfTrade> selfTrades,
+        boolean listsOrders,
+        boolean reportsBusts,
+        long expiryStepMicros) {
 
-public static final long EXPIRY_STEP_MAX_MICROS = 1_000_000;
+    public static final long EXPIRY_STEP_MAX_MICROS = 1_000_000;
     /** All but expiries, which an adapter has to claim by {@link #withExpiry}. */
     public static final Guarantees ALL =
             new Guarantees(Set.of(Finality.values()), Set.of(SelfTrade.values()), true, true);
 
     public static final Guarantees NONE = new Guarantees(Set.of(), Set.of(), false, false);
 
-public Guarantees {
-if (expiryStepMicros < 0 || expiryStepMicros > EXPIRY_STEP_MAX_MICROS) {
-throw new IllegalArgumentException("expiryStepMicros must be from 0 to " + EXPIRY_STEP_MAX_MICROS);
-}
-}
+    public Guarantees {
+        if (expiryStepMicros < 0 || expiryStepMicros > EXPIRY_STEP_MAX_MICROS) {
+            throw new IllegalArgumentException("expiryStepMicros must be from 0 to " + EXPIRY_STEP_MAX_MICROS);
+        }
+    }
 
-/** For a venue that takes no expiry. */
-public Guarantees(Set<Finality> finalities, Set<SelfTrade> selfTrades, boolean listsOrders, boolean reportsBusts) {
-this(finalities, selfTrades, listsOrders, reportsBusts, 0);
-}
+    /** For a venue that takes no expiry. */
+    public Guarantees(Set<Finality> finalities, Set<SelfTrade> selfTrades, boolean listsOrders, boolean reportsBusts) {
+        this(finalities, selfTrades, listsOrders, reportsBusts, 0);
+    }
 
-public Guarantees withExpiry(long stepMicros) {
-return new Guarantees(finalities, selfTrades, listsOrders, reportsBusts, stepMicros);
-}
+    public Guarantees withExpiry(long stepMicros) {
+        return new Guarantees(finalities, selfTrades, listsOrders, reportsBusts, stepMicros);
+    }
 
     public boolean keeps(Finality finality) {
         return finality == Finality.NONE || finalities.contains(finality);

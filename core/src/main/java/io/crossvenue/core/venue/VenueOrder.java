@@ -25,12 +25,23 @@ public record VenueOrder(
         boolean immediate,
         long lastEntryMicros,
         boolean postOnly,
-        String fence, long expireMicros) {
+        String fence,
+        long expireMicros) {
 
-/** One that has no expiry. */
-public VenueOrder(String childId, String symbol, Side side, int price, long size, boolean immediate, long lastEntryMicros, boolean postOnly, String fence) {
-this(childId, symbol, side, price, size, immediate, lastEntryMicros, postOnly, fence, 0);
-}
+    /** One that has no expiry. */
+    public VenueOrder(
+            String childId,
+            String symbol,
+            Side side,
+            int price,
+            long size,
+            boolean immediate,
+            long lastEntryMicros,
+            boolean postOnly,
+            String fence) {
+        this(childId, symbol, side, price, size, immediate, lastEntryMicros, postOnly, fence, 0);
+    }
+
     public static VenueOrder of(Terms terms, Child child) {
         Intent intent = child.intent();
         Outcome ordered = terms.outcome();
@@ -44,7 +55,8 @@ this(childId, symbol, side, price, size, immediate, lastEntryMicros, postOnly, f
                 !intent.resting(),
                 intent.lastEntryMicros(),
                 terms.options().postOnly(),
-                intent.fence(), intent.expireMicros());
+                intent.fence(),
+                intent.expireMicros());
     }
 
     /** Whether "not found" as of this time, in answer to a query sent after the child, is the venue's last word. */

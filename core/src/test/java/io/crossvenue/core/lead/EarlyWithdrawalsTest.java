@@ -1,10 +1,10 @@
 package io.crossvenue.core.lead;
 
-import io.crossvenue.core.desk.VenueTerms;
-import io.crossvenue.core.Fees;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crossvenue.core.Fees;
 import io.crossvenue.core.desk.Finality;
+import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildState;
@@ -73,37 +73,38 @@ class EarlyWithdrawalsTest {
         }
     }
 
-@Test
-void aVenueWithATightLimitIsLeftNoMoreThanItCanCancelInASecond() {
-shard = withLimit(1_000);
-rest(900, 3_000, expiry);
+    @Test
+    void aVenueWithATightLimitIsLeftNoMoreThanItCanCancelInASecond() {
+        shard = withLimit(1_000);
+        rest(900, 3_000, expiry);
 
-runUntil(expiry - 2 * SECOND);
-assertThat(withdrawn()).isEmpty();
-runUntil(expiry - SECOND / 50);
+        runUntil(expiry - 2 * SECOND);
+        assertThat(withdrawn()).isEmpty();
+        runUntil(expiry - SECOND / 50);
 
-assertThat(900 - withdrawn().size()).isBetween(470, 500);
-}
+        assertThat(900 - withdrawn().size()).isBetween(470, 500);
+    }
 
-@Test
-void aLeaderWhoseCommitsProveSlowWithdrawsMoreAndSooner() {
-rest(4_000, 3_000, expiry);
-while (withdrawn().isEmpty()) {
-runUntil(shard.time.wallMicros() + 1);
-}
-shard.logStalled = true;
-runUntil(shard.time.wallMicros() + 3 * SECOND / 2);
-shard.logStalled = false;
-shard.commit();
+    @Test
+    void aLeaderWhoseCommitsProveSlowWithdrawsMoreAndSooner() {
+        rest(4_000, 3_000, expiry);
+        while (withdrawn().isEmpty()) {
+            runUntil(shard.time.wallMicros() + 1);
+        }
+        shard.logStalled = true;
+        runUntil(shard.time.wallMicros() + 3 * SECOND / 2);
+        shard.logStalled = false;
+        shard.commit();
 
-assertThat(withdrawn()).hasSizeGreaterThan(3_000);
-}
+        assertThat(withdrawn()).hasSizeGreaterThan(3_000);
+    }
 
-private static TestShard withLimit(int messagesPerSec) {
-TestShard onlyA = new TestShard(new VenueTerms("A", Finality.ORDERED, 100, messagesPerSec, 0, Fees.FREE), Outcome.YES);
-onlyA.b.drop();
-return onlyA;
-}
+    private static TestShard withLimit(int messagesPerSec) {
+        TestShard onlyA =
+                new TestShard(new VenueTerms("A", Finality.ORDERED, 100, messagesPerSec, 0, Fees.FREE), Outcome.YES);
+        onlyA.b.drop();
+        return onlyA;
+    }
 
     private List<Long> rest(int count, int limit, long expireAtMicros) {
         List<Long> numbers = new ArrayList<>();

@@ -60,7 +60,10 @@ class VenueExpiryTest {
 
         shard.waitMillis(1_010);
 
-        assertThat(a.cancels).singleElement().extracting(VenueOrder::expireMicros).isEqualTo(0L);
+        assertThat(a.cancels)
+                .singleElement()
+                .extracting(VenueOrder::expireMicros)
+                .isEqualTo(0L);
     }
 
     @Test

@@ -97,7 +97,7 @@ public final class SetupGenerator {
                 1_000L * pick(0, 400, 1_000));
         int unindexedMax = pick(1, 7, 60, archive.unindexedMax());
         boolean closelyPaced = random.nextDouble() < 0.3 && policy.equals(Policy.STANDARD);
-base.venueNames().forEach(name -> perhaps(0.6, "venues." + name + ".expiry", pick("exact", "seconds")));
+        base.venueNames().forEach(name -> perhaps(0.6, "venues." + name + ".expiry", pick("exact", "seconds")));
         return new Setup(
                 ScenarioFile.of(base.source(), sets),
                 closelyPaced ? Policy.CLOSELY_PACED : policy,

@@ -77,18 +77,33 @@ class FixAdapterTest extends AdapterContract {
         assertFails(eager, AdapterContract::aQueryNeverCreatesOrEndsAnOrder, "during one of the router's calls");
     }
 
-@Test
-void anAdapterThatReportsAnExpiryAsTheDesksCancelFails() throws Exception {
-VenueAdapter careless = new InterposingAdapter(new FixAdapter(), (loop, router) -> new Interposer(loop, router) {
-@Override
-public void report(VenueReport report) {
-super.report(report instanceof VenueReport.Found end && end.state() == ChildState.CANCELLED
-? new VenueReport.Found(end.childId(), end.atMicros(), end.queryId(), end.asOfMicros(), end.state(), 0, List.of(), end.trouble(), VenueReport.Found.REQUESTED) : report);
-}
-});
+    @Test
+    void anAdapterThatReportsAnExpiryAsTheDesksCancelFails() throws Exception {
+        VenueAdapter careless =
+                new InterposingAdapter(new FixAdapter(), (loop, router) -> new Interposer(loop, router) {
+                    @Override
+                    public void report(VenueReport report) {
+                        super.report(
+                                report instanceof VenueReport.Found end && end.state() == ChildState.CANCELLED
+                                        ? new VenueReport.Found(
+                                                end.childId(),
+                                                end.atMicros(),
+                                                end.queryId(),
+                                                end.asOfMicros(),
+                                                end.state(),
+                                                0,
+                                                List.of(),
+                                                end.trouble(),
+                                                VenueReport.Found.REQUESTED)
+                                        : report);
+                    }
+                });
 
-assertFails(careless, AdapterContract::aVenueThatIsSaidToKeepExpiriesEndsAChildUnaskedAndNoSooner, "the desk's own cancel");
-}
+        assertFails(
+                careless,
+                AdapterContract::aVenueThatIsSaidToKeepExpiriesEndsAChildUnaskedAndNoSooner,
+                "the desk's own cancel");
+    }
 
     private void assertFails(VenueAdapter adapter, ThrowingConsumer<AdapterContract> test, String complaint)
             throws Exception {
@@ -147,7 +162,8 @@ assertFails(careless, AdapterContract::aVenueThatIsSaidToKeepExpiriesEndsAChildU
                     record.toString(),
                     "contracts",
                     1,
-                    "venue", Map.of("expiry", "seconds"));
+                    "venue",
+                    Map.of("expiry", "seconds"));
             venue = new Venue(host, JSON.convertValue(keys, VenueConfig.class));
         }
 

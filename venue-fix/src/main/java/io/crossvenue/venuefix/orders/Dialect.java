@@ -44,15 +44,15 @@ public final class Dialect {
     public static void answerLogon(FixConnection fix, String senderCompId, String targetCompId, long expiryStepMicros) {
         FixWriter out = beginLogon(fix, senderCompId, targetCompId).number(Tag.NO_MSG_TYPES, LIST_REQUESTS.size());
         LIST_REQUESTS.forEach(type -> out.text(Tag.REF_MSG_TYPE, type).character(Tag.MSG_DIRECTION, 'R'));
-if (expiryStepMicros != 0) {
-out.number(Tag.EXPIRY_STEP, expiryStepMicros);
-}
-out.send();
-}
+        if (expiryStepMicros != 0) {
+            out.number(Tag.EXPIRY_STEP, expiryStepMicros);
+        }
+        out.send();
+    }
 
-static long expiryStepMicros(FixFields logon) {
-return logon.has(Tag.EXPIRY_STEP) ? logon.number(Tag.EXPIRY_STEP, 0, Guarantees.EXPIRY_STEP_MAX_MICROS) : 0;
-}
+    static long expiryStepMicros(FixFields logon) {
+        return logon.has(Tag.EXPIRY_STEP) ? logon.number(Tag.EXPIRY_STEP, 0, Guarantees.EXPIRY_STEP_MAX_MICROS) : 0;
+    }
 
     static boolean givesLists(FixFields logon) {
         return logon.group(Tag.NO_MSG_TYPES, Tag.REF_MSG_TYPE).stream()

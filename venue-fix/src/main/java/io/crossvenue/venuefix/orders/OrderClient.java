@@ -20,7 +20,7 @@ public final class OrderClient {
     private final MassStatusCodec massStatus = new MassStatusCodec();
     private boolean loggedOn;
     private boolean givesLists;
-private long expiryStepMicros;
+    private long expiryStepMicros;
 
     private OrderClient(Loop loop, String senderCompId, String targetCompId, Listener listener) {
         this.loop = loop;
@@ -51,10 +51,10 @@ private long expiryStepMicros;
         return givesLists;
     }
 
-/** The step of the expiries that the venue, at its logon, offered to keep. It is 0 if it takes none. */
-public long expiryStepMicros() {
-return expiryStepMicros;
-}
+    /** The step of the expiries that the venue, at its logon, offered to keep. It is 0 if it takes none. */
+    public long expiryStepMicros() {
+        return expiryStepMicros;
+    }
 
     /** Makes what was sent leave now, and not at the end of this turn of the loop. */
     public void flush() {
@@ -86,7 +86,7 @@ return expiryStepMicros;
         public void logon(FixFields logon) {
             long venueMicros = logon.micros(Tag.SENDING_TIME);
             givesLists = Dialect.givesLists(logon);
-expiryStepMicros = Dialect.expiryStepMicros(logon);
+            expiryStepMicros = Dialect.expiryStepMicros(logon);
             loggedOn = true;
             listener.loggedOn(venueMicros);
         }

@@ -46,7 +46,7 @@ final class ReasonCodes {
             case UNAVAILABLE -> 109;
             case REQUESTED -> 110;
             case WOULD_TAKE -> 111;
-case EXPIRED -> 112;
+            case EXPIRED -> 112;
         };
     }
 }

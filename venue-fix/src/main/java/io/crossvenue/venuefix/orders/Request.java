@@ -23,7 +23,8 @@ public sealed interface Request {
             long size,
             boolean immediate,
             long lastEntryMicros,
-            boolean postOnly, long expireMicros)
+            boolean postOnly,
+            long expireMicros)
             implements Request {
         public NewOrder(
                 String id, String symbol, boolean buy, int price, long size, boolean immediate, long lastEntryMicros) {

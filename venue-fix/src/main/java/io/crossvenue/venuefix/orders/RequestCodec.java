@@ -24,10 +24,12 @@ public final class RequestCodec {
                     .number(Tag.ORDER_QTY, order.size())
                     .character(Tag.ORD_TYPE, LIMIT)
                     .decimal(Tag.PRICE, order.price(), Dialect.PRICE_DECIMALS)
-                    .character(Tag.TIME_IN_FORCE, order.immediate() ? IMMEDIATE : order.expireMicros() == 0 ? UNTIL_CANCELLED : UNTIL_DATE);
-if (order.expireMicros() != 0) {
-out.micros(Tag.EXPIRE_TIME, order.expireMicros());
-}
+                    .character(
+                            Tag.TIME_IN_FORCE,
+                            order.immediate() ? IMMEDIATE : order.expireMicros() == 0 ? UNTIL_CANCELLED : UNTIL_DATE);
+            if (order.expireMicros() != 0) {
+                out.micros(Tag.EXPIRE_TIME, order.expireMicros());
+            }
             if (order.postOnly()) {
                 out.character(Tag.EXEC_INST, PARTICIPATE_DONT_INITIATE);
             }
@@ -80,7 +82,7 @@ out.micros(Tag.EXPIRE_TIME, order.expireMicros());
         if (in.character(Tag.ORD_TYPE) != LIMIT) {
             throw new MalformedException("only limit orders (40=2) are taken");
         }
-boolean expires = in.character(Tag.TIME_IN_FORCE) == UNTIL_DATE;
+        boolean expires = in.character(Tag.TIME_IN_FORCE) == UNTIL_DATE;
         return new Request.NewOrder(
                 in.text(Tag.CL_ORD_ID),
                 in.text(Tag.SYMBOL),
@@ -89,7 +91,8 @@ boolean expires = in.character(Tag.TIME_IN_FORCE) == UNTIL_DATE;
                 in.number(Tag.ORDER_QTY),
                 !expires && Dialect.either(in, Tag.TIME_IN_FORCE, IMMEDIATE, UNTIL_CANCELLED),
                 in.has(Tag.VALID_UNTIL_TIME) ? in.micros(Tag.VALID_UNTIL_TIME) : 0,
-                in.has(Tag.EXEC_INST) && in.character(Tag.EXEC_INST) == PARTICIPATE_DONT_INITIATE, expires ? in.micros(Tag.EXPIRE_TIME) : 0);
+                in.has(Tag.EXEC_INST) && in.character(Tag.EXEC_INST) == PARTICIPATE_DONT_INITIATE,
+                expires ? in.micros(Tag.EXPIRE_TIME) : 0);
     }
 
     private static boolean buy(FixFields in) {

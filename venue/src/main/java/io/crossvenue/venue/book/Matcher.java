@@ -11,9 +11,9 @@ public final class Matcher {
     private final Predicate<VenueChild> expired;
     private final OtherFirms others;
 
-/** {@code expired} is given each resting child before it trades, and says whether it has removed it. */
+    /** {@code expired} is given each resting child before it trades, and says whether it has removed it. */
     public Matcher(Books books, Desk desk, Predicate<VenueChild> expired, OtherFirms others) {
-this.expired = expired;
+        this.expired = expired;
         this.books = books;
         this.desk = desk;
         this.others = others;
@@ -60,9 +60,9 @@ this.expired = expired;
         while (left > 0 && side.reachedBy(limit)) {
             int price = side.price(0);
             VenueChild maker = side.frontChild();
-if (maker != null && expired.test(maker)) {
-continue;
-}
+            if (maker != null && expired.test(maker)) {
+                continue;
+            }
             long traded = Math.min(left, side.frontSize());
             side.takeFront(traded);
             left -= traded;

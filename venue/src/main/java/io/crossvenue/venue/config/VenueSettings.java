@@ -34,7 +34,8 @@ public record VenueSettings(
         Faults faults,
         SelfTrade selfTrade,
         Map<String, ListingSettings> listings,
-        double feedEveryMs, Expiry expiry) {
+        double feedEveryMs,
+        Expiry expiry) {
     public VenueSettings {
         finality = Objects.requireNonNullElse(finality, Finality.ORDERED);
         tick = Objects.requireNonNullElse(tick, new BigDecimal("0.01"));
@@ -44,7 +45,7 @@ public record VenueSettings(
         faults = Objects.requireNonNullElse(faults, Faults.NONE);
         selfTrade = Objects.requireNonNullElse(selfTrade, SelfTrade.CANCEL_NEW);
         listings = Objects.requireNonNullElse(listings, Map.of());
-expiry = Objects.requireNonNullElse(expiry, Expiry.NONE);
+        expiry = Objects.requireNonNullElse(expiry, Expiry.NONE);
         Checks.decimal("tick", tick, 4, 0.0001, 0.25);
         Checks.millis("feedLagMs", feedLagMs);
         Checks.within("feedEveryMs", feedEveryMs, 0, 100);
@@ -81,7 +82,9 @@ expiry = Objects.requireNonNullElse(expiry, Expiry.NONE);
                 clockOffsetMs,
                 faults,
                 SelfTrade.CANCEL_NEW,
-                Map.of(), 0, Expiry.NONE);
+                Map.of(),
+                0,
+                Expiry.NONE);
     }
 
     /** These settings, with the keys that the change gives replaced. */
@@ -101,7 +104,8 @@ expiry = Objects.requireNonNullElse(expiry, Expiry.NONE);
                 faults,
                 selfTrade,
                 listings,
-feedEveryMs, expiry);
+                feedEveryMs,
+                expiry);
     }
 
     /** When the venue's "not found" is final. */
@@ -114,31 +118,31 @@ feedEveryMs, expiry);
         NONE
     }
 
-/** The expiries that a venue takes. It rejects any other as invalid. */
-public enum Expiry {
-@JsonProperty("none")
-NONE(0),
-/** An order that arrives after its expiry is rejected. */
-@JsonProperty("exact")
-EXACT(1),
-/** Whole seconds. An order that arrives after its expiry runs as an immediate one. */
-@JsonProperty("seconds")
-SECONDS(1_000_000);
+    /** The expiries that a venue takes. It rejects any other as invalid. */
+    public enum Expiry {
+        @JsonProperty("none")
+        NONE(0),
+        /** An order that arrives after its expiry is rejected. */
+        @JsonProperty("exact")
+        EXACT(1),
+        /** Whole seconds. An order that arrives after its expiry runs as an immediate one. */
+        @JsonProperty("seconds")
+        SECONDS(1_000_000);
 
-private final long stepMicros;
+        private final long stepMicros;
 
-Expiry(long stepMicros) {
-this.stepMicros = stepMicros;
-}
+        Expiry(long stepMicros) {
+            this.stepMicros = stepMicros;
+        }
 
-public long stepMicros() {
-return stepMicros;
-}
+        public long stepMicros() {
+            return stepMicros;
+        }
 
-public boolean takes(long expireMicros) {
-return expireMicros == 0 || (stepMicros != 0 && expireMicros % stepMicros == 0);
-}
-}
+        public boolean takes(long expireMicros) {
+            return expireMicros == 0 || (stepMicros != 0 && expireMicros % stepMicros == 0);
+        }
+    }
 
     /** What an ordered venue does with a logon for a session that is already connected. */
     public enum SecondLogon {

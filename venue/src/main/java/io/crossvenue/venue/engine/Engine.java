@@ -40,7 +40,7 @@ public final class Engine {
     private final Recorder recorder;
     private final FinishedChildren finished;
     private final Corrector corrector;
-private final ExpiryTimer expiries;
+    private final ExpiryTimer expiries;
     private final BiConsumer<VenueChild, EngineReport> unasked;
     private final Map<String, VenueChild> open = new LinkedHashMap<>();
     private final Map<String, NavigableMap<Long, VenueChild>> openBySession = new HashMap<>();
@@ -58,7 +58,7 @@ private final ExpiryTimer expiries;
             BiConsumer<VenueChild, EngineReport> unasked) {
         this.context = context;
         this.books = books;
-expiries = new ExpiryTimer(context, this::expire);
+        expiries = new ExpiryTimer(context, this::expire);
         this.matcher = new Matcher(books, this::filled, this::expireIfDue, others);
         this.recorder = recorder;
         this.finished = finished;
@@ -202,14 +202,15 @@ expiries = new ExpiryTimer(context, this::expire);
             context.host().count(VenueBranch.PAST_LAST_ENTRY);
             return Reason.TOO_LATE;
         }
-if (context.settings().expiry() == VenueSettings.Expiry.EXACT && expiries.due(child)) {
-return Reason.TOO_LATE;
-}
+        if (context.settings().expiry() == VenueSettings.Expiry.EXACT && expiries.due(child)) {
+            return Reason.TOO_LATE;
+        }
         if (open.containsKey(order.id())) {
             return Reason.DUPLICATE;
         }
         Listings.Terms terms = books.listings().of(child.contract());
-        if (!terms.validPrice(order.price()) || !context.settings().expiry().takes(order.expireMicros())
+        if (!terms.validPrice(order.price())
+                || !context.settings().expiry().takes(order.expireMicros())
                 || order.size() < (order.immediate() ? 1 : terms.minSize())
                 || order.size() > Books.SIZE_MAX) {
             return Reason.INVALID;
@@ -238,18 +239,18 @@ return Reason.TOO_LATE;
         return true;
     }
 
-private boolean expireIfDue(VenueChild resting) {
-boolean due = expiries.due(resting);
-if (due) {
-expire(resting);
-}
-return due;
-}
+    private boolean expireIfDue(VenueChild resting) {
+        boolean due = expiries.due(resting);
+        if (due) {
+            expire(resting);
+        }
+        return due;
+    }
 
-private void expire(VenueChild resting) {
-context.host().count(VenueBranch.CHILD_EXPIRED);
-unasked.accept(resting, withdraw(resting, Reason.EXPIRED));
-}
+    private void expire(VenueChild resting) {
+        context.host().count(VenueBranch.CHILD_EXPIRED);
+        unasked.accept(resting, withdraw(resting, Reason.EXPIRED));
+    }
 
     private void filled(VenueChild child, int price, long size, boolean maker) {
         long feeMicros = books.listings()
@@ -279,7 +280,7 @@ unasked.accept(resting, withdraw(resting, Reason.EXPIRED));
 
     private void rest(VenueChild child) {
         open.put(child.id(), child);
-expiries.add(child);
+        expiries.add(child);
         openOf(child.session()).put(child.arrival(), child);
         sideOf(child).add(child.order().price(), child, child.history().left());
     }
@@ -302,7 +303,7 @@ expiries.add(child);
         child.history().end(state, reason, atMicros);
         recorder.done(child, reason);
         open.remove(child.id(), child);
-expiries.remove(child);
+        expiries.remove(child);
         openOf(child.session()).remove(child.arrival());
         finished.add(child);
     }

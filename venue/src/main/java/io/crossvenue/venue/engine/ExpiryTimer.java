@@ -15,7 +15,8 @@ final class ExpiryTimer {
     private final Context context;
     private final Consumer<VenueChild> expire;
     private final NavigableSet<VenueChild> queue = new TreeSet<>(
-            Comparator.<VenueChild>comparingLong(child -> child.order().expireMicros()).thenComparingLong(VenueChild::arrival));
+            Comparator.<VenueChild>comparingLong(child -> child.order().expireMicros())
+                    .thenComparingLong(VenueChild::arrival));
     private Runnable cancelAlarm = () -> {};
 
     /** {@code expire} must {@link #remove} the child. */
@@ -25,11 +26,14 @@ final class ExpiryTimer {
     }
 
     boolean due(VenueChild child) {
-        return child.order().expireMicros() != 0 && context.clock().now() >= child.order().expireMicros();
+        return child.order().expireMicros() != 0
+                && context.clock().now() >= child.order().expireMicros();
     }
 
     void add(VenueChild child) {
-        if (child.order().expireMicros() != 0 && queue.add(child) && queue.first().equals(child)) {
+        if (child.order().expireMicros() != 0
+                && queue.add(child)
+                && queue.first().equals(child)) {
             wakeForFirst();
         }
     }
@@ -41,7 +45,9 @@ final class ExpiryTimer {
     }
 
     private void wakeForFirst() {
-        long waitMicros = Math.min(WAIT_MAX_MICROS, queue.first().order().expireMicros() - context.clock().now());
+        long waitMicros = Math.min(
+                WAIT_MAX_MICROS,
+                queue.first().order().expireMicros() - context.clock().now());
         cancelAlarm.run();
         cancelAlarm = context.loop().schedule(Math.max(0, waitMicros) * 1_000, this::expireSome)::cancel;
     }

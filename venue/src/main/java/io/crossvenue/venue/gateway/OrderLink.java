@@ -49,7 +49,11 @@ final class OrderLink implements FixConnection.Listener {
             toEngine(
                     joined,
                     () -> travel(outbound, () -> {
-                        Dialect.answerLogon(fix, context.config().name(), joined.name, context.settings().expiry().stepMicros());
+                        Dialect.answerLogon(
+                                fix,
+                                context.config().name(),
+                                joined.name,
+                                context.settings().expiry().stepMicros());
                         answered = true;
                     }));
         }

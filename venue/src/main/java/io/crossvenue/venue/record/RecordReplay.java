@@ -127,7 +127,10 @@ public final class RecordReplay {
                 text(line, "side").equals("buy"),
                 price(line),
                 line.required("size").asLong(),
-                text(line, "timeInForce").equals("ioc"), 0, false, line.path("expireTime").asLong());
+                text(line, "timeInForce").equals("ioc"),
+                0,
+                false,
+                line.path("expireTime").asLong());
         lastArrival = line.required("arrival").asLong();
         VenueChild child = new VenueChild(
                 lastArrival, text(line, "session"), VenueChild.NO_CONNECTION, order, context.contract(order.symbol()));

@@ -71,9 +71,9 @@ public final class Recorder {
             json.writeStringField("price", RecordFormat.dollars(order.price(), 4));
             json.writeNumberField("size", order.size());
             json.writeStringField("timeInForce", order.immediate() ? "ioc" : order.expireMicros() == 0 ? "gtc" : "gtd");
-if (order.expireMicros() != 0) {
-json.writeNumberField("expireTime", order.expireMicros());
-}
+            if (order.expireMicros() != 0) {
+                json.writeNumberField("expireTime", order.expireMicros());
+            }
             if (sentMicros != 0) {
                 json.writeNumberField("sent", sentMicros);
             }
