@@ -29,6 +29,10 @@ public final class ByteWriter {
         return Arrays.copyOf(bytes, size);
     }
 
+    public void copyTo(byte[] into, int at) {
+        System.arraycopy(bytes, 0, into, at, size);
+    }
+
     /** One byte. */
     public ByteWriter code(int code) {
         makeRoom(1);
@@ -89,10 +93,13 @@ public final class ByteWriter {
 
     /** Its length, then itself. */
     public ByteWriter block(byte[] block) {
-        number(block.length);
-        makeRoom(block.length);
-        System.arraycopy(block, 0, bytes, size, block.length);
-        size += block.length;
+        return number(block.length).raw(block, 0, block.length);
+    }
+
+    public ByteWriter raw(byte[] from, int start, int length) {
+        makeRoom(length);
+        System.arraycopy(from, start, bytes, size, length);
+        size += length;
         return this;
     }
 

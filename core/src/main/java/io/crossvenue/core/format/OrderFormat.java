@@ -18,17 +18,28 @@ public final class OrderFormat {
 
     private OrderFormat() {}
 
-    /** An order that stands alone, with its version byte. The writer is only a place to work in. */
-    public static byte[] pack(Order order, ByteWriter scratch) {
+    /** An order that stands alone, with its version byte, in place of what the writer held. */
+    public static ByteWriter pack(Order order, ByteWriter scratch) {
         scratch.truncate(0);
         write(scratch.code(VERSION), order);
-        return scratch.toBytes();
+        return scratch;
     }
 
     public static Order unpack(byte[] bytes) {
         ByteReader in = new ByteReader(bytes);
         ByteReader.require(in.code() == VERSION, "an order is in an unknown format");
         return in.whole(read(in));
+    }
+
+    /** Reads no more of a packed order than its key. */
+    public static OrderKey keyOf(byte[] packed) {
+        ByteReader in = new ByteReader(packed);
+        in.code();
+        in.text();
+        in.number();
+        in.number();
+        in.number();
+        return RequestFormat.key(in);
     }
 
     public static void write(ByteWriter out, Order order) {

@@ -41,9 +41,9 @@ final class Exposures {
         });
     }
 
-    void evict(EndedOrder ended) {
-        if (byContract.containsKey(ended.contract)) {
-            change(ended.contract, exposure -> exposure.removeFinished(ended.version));
+    void evict(String contract, long version) {
+        if (byContract.containsKey(contract)) {
+            change(contract, exposure -> exposure.removeFinished(version));
         }
     }
 

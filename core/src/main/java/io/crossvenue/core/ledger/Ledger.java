@@ -16,7 +16,6 @@ import io.crossvenue.core.order.Note;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.core.order.OrderKey;
-import io.crossvenue.core.order.PackedOrder;
 import io.crossvenue.core.order.Status;
 import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.Terms;
@@ -58,7 +57,7 @@ public final class Ledger {
         void changed(Order order);
 
         /** It follows {@link #changed} for each final version. */
-        default void ended(PackedOrder order) {}
+        default void ended(Order order) {}
 
         /** The order's newest child has passed every check. */
         default void accepted(Order order) {}
@@ -448,11 +447,11 @@ public final class Ledger {
 
     void put(Order order) {
         version = order.version();
-        byte[] bytes = orders.put(order);
+        orders.put(order);
         history.changed(order);
         listener.changed(order);
-        if (bytes != null) {
-            listener.ended(new PackedOrder(order, bytes));
+        if (order.isFinal()) {
+            listener.ended(order);
         }
     }
 

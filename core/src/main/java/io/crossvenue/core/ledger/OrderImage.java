@@ -4,20 +4,29 @@ import io.crossvenue.core.format.ByteWriter;
 import io.crossvenue.core.format.OrderFormat;
 import io.crossvenue.core.order.Order;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Objects;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The newest version of each order that a ledger held at one moment. It is immutable, so any thread may read it. */
+/** The orders that a ledger held at one moment. It is immutable, so any thread may read it. */
 public final class OrderImage {
-    public static final OrderImage EMPTY = new OrderImage(new Object[0][]);
+    public static final OrderImage EMPTY = new OrderImage(new Order[0][], new EndedOrders());
 
     private static final byte[] NO_ORDER = {};
 
-    private final @Nullable Object[][] pages;
+    private final @Nullable Order[][] pages;
+    private final EndedOrders ended;
 
-    OrderImage(@Nullable Object[][] pages) {
+    /** Hears an order's stored form, which it may not change. */
+    public interface StoredForm {
+        void accept(byte[] bytes, int start, int length);
+    }
+
+    OrderImage(@Nullable Order[][] pages, EndedOrders ended) {
         this.pages = pages;
+        this.ended = ended;
     }
 
     /** Every slot's number is below this. */
@@ -26,35 +35,40 @@ public final class OrderImage {
     }
 
     /**
-     * Gives the stored form of what is in each slot that may differ from an earlier image of the same ledger, or no bytes
+     * Gives the stored form of the open order in each slot that may differ from an earlier image of the same ledger, or no bytes
      * for a slot that is now empty.
      */
     @SuppressWarnings("ReferenceEquality") // What has not changed is the same object.
     public void forEachChangeSince(OrderImage earlier, ObjIntConsumer<byte[]> change) {
         ByteWriter scratch = new ByteWriter(0);
         for (int page = 0; page < pages.length; page++) {
-            @Nullable Object[] now = pages[page];
-            @Nullable Object[] before = page < earlier.pages.length ? earlier.pages[page] : new Object[now.length];
+            @Nullable Order[] now = pages[page];
+            @Nullable Order[] before = page < earlier.pages.length ? earlier.pages[page] : new Order[now.length];
             for (int place = 0; now != before && place < now.length; place++) {
-                if (now[place] != before[place]) {
-                    change.accept(bytesOf(now[place], scratch), page * OrderSlots.PAGE + place);
+                Order order = now[place];
+                if (order != before[place]) {
+                    change.accept(
+                            order == null
+                                    ? NO_ORDER
+                                    : OrderFormat.pack(order, scratch).toBytes(),
+                            page * OrderSlots.PAGE + place);
                 }
             }
         }
     }
 
-    /** In no particular order. */
-    Stream<Order> open() {
-        return Stream.of(pages)
-                .flatMap(Arrays::stream)
-                .filter(Order.class::isInstance)
-                .map(Order.class::cast);
+    /** Every final version, oldest first. */
+    public void forEachEnded(StoredForm visitor) {
+        ended.forEach(visitor);
     }
 
-    private static byte[] bytesOf(@Nullable Object held, ByteWriter scratch) {
-        if (held instanceof Order open) {
-            return OrderFormat.pack(open, scratch);
-        }
-        return held instanceof EndedOrder ended ? ended.bytes : NO_ORDER;
+    FrozenOrders orders() {
+        return new FrozenOrders(
+                Stream.of(pages)
+                        .flatMap(Arrays::stream)
+                        .filter(Objects::nonNull)
+                        .sorted(Comparator.comparingLong(Order::number))
+                        .toList(),
+                ended);
     }
 }

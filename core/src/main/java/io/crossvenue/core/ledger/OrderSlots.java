@@ -6,21 +6,21 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Numbered places, each with an open {@link Order}, an {@link EndedOrder} or nothing. They are in pages that are copied
+ * Numbered places, each with an open order or nothing. They are in pages that are copied
  * when first written after an {@link #image}, so an image costs next to nothing. The slot freed last is used first, which
  * keeps short-lived orders to few pages.
  */
 final class OrderSlots {
     static final int PAGE = 512;
 
-    private @Nullable Object[][] pages;
+    private @Nullable Order[][] pages;
     private boolean[] owned;
     private int[] free;
     private int freeCount;
     private int used;
 
     OrderSlots() {
-        pages = new Object[0][];
+        pages = new Order[0][];
         owned = new boolean[0];
         free = new int[PAGE];
     }
@@ -33,11 +33,7 @@ final class OrderSlots {
         used = other.used;
     }
 
-    OrderImage image() {
-        return new OrderImage(share());
-    }
-
-    Object get(int slot) {
+    Order get(int slot) {
         return Objects.requireNonNull(pages[slot / PAGE][slot % PAGE]);
     }
 
@@ -48,13 +44,13 @@ final class OrderSlots {
         }
         if (used == pages.length * PAGE) {
             pages = Arrays.copyOf(pages, pages.length + 1);
-            pages[pages.length - 1] = new Object[PAGE];
+            pages[pages.length - 1] = new Order[PAGE];
             owned = Arrays.copyOf(owned, pages.length);
         }
         return used++;
     }
 
-    void set(int slot, @Nullable Object order) {
+    void set(int slot, @Nullable Order order) {
         int page = slot / PAGE;
         if (!owned[page]) {
             pages[page] = pages[page].clone();
@@ -71,7 +67,9 @@ final class OrderSlots {
         free[freeCount++] = slot;
     }
 
-    private @Nullable Object[][] share() {
+    /** The pages as they are now, which will not change. */
+    @Nullable
+    Order[][] share() {
         Arrays.fill(owned, false);
         return pages.clone();
     }

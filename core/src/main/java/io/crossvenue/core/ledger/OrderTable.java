@@ -6,11 +6,11 @@ import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.PackedOrder;
 import io.crossvenue.core.order.Status;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -26,17 +26,23 @@ import org.jspecify.annotations.Nullable;
  * lazy, and good until the table next changes.
  */
 public final class OrderTable {
-    private static final int UNPACKED = 256;
+    private static final int UNPACKED = 64;
+    private static final long NOT_FINAL = -1;
 
     private final OrderSlots slots;
 
-    /** Each order's slot, with {@link #mark}. */
+    /**
+     * Where each order is, with whether it is open in the lowest bit, so that a walk need not look at the others. Above that
+     * bit, an open order has its slot and then its trader's number, and a finished one its place.
+     */
     private final SortedLongs byNumber;
 
     private final Map<String, TraderOrders> byTrader = new HashMap<>();
 
-    /** In version order. */
-    private final ArrayDeque<EndedOrder> finished;
+    /** By the traders' numbers. */
+    private final List<TraderOrders> traders = new ArrayList<>();
+
+    private final EndedOrders finished;
 
     /** The orders that finished or were unpacked last, which are the ones asked for next. */
     private final @Nullable Order[] unpacked = new Order[UNPACKED];
@@ -49,24 +55,28 @@ public final class OrderTable {
     OrderTable(Collection<Order> orders) {
         slots = new OrderSlots();
         byNumber = new SortedLongs();
-        List<EndedOrder> ended = new ArrayList<>();
-        for (Order order : sorted(orders.stream())) {
-            EndedOrder packed = pack(order);
-            if (packed != null) {
-                ended.add(packed);
-            }
-            index(order, packed);
+        finished = new EndedOrders();
+        // By number, which is the order in which the indexes grow cheaply.
+        List<Order> sorted = orders.stream()
+                .sorted(Comparator.comparingLong(Order::number).thenComparingLong(Order::version))
+                .toList();
+        Map<Order, Long> places = new IdentityHashMap<>();
+        sorted.stream()
+                .filter(Order::isFinal)
+                .sorted(Comparator.comparingLong(Order::version))
+                .forEachOrdered(order -> places.put(order, pack(order, ownerOf(order))));
+        for (Order order : sorted) {
+            index(order, byNumber.get(order.number()), ownerOf(order), places.getOrDefault(order, NOT_FINAL));
         }
-        ended.sort(Comparator.comparingLong(order -> order.version));
-        finished = new ArrayDeque<>(ended);
     }
 
     /** It copies arrays, and visits no order. */
     OrderTable(OrderTable other) {
         slots = new OrderSlots(other.slots);
         byNumber = new SortedLongs(other.byNumber);
-        other.byTrader.forEach((trader, orders) -> byTrader.put(trader, new TraderOrders(this, orders)));
-        finished = other.finished.clone();
+        other.traders.forEach(orders -> traders.add(new TraderOrders(this, orders)));
+        other.byTrader.forEach((trader, orders) -> byTrader.put(trader, traders.get(orders.trader)));
+        finished = new EndedOrders(other.finished);
         open = other.open;
         paused = other.paused;
     }
@@ -79,8 +89,7 @@ public final class OrderTable {
     /** Whether no later version of the order has been put here. */
     public boolean isNewest(Order order) {
         long marked = byNumber.get(order.number());
-        Object held = marked == SortedLongs.NONE ? order : slots.get((int) unmark(marked));
-        return order.version() == (held instanceof Order open ? open.version() : ((EndedOrder) held).version);
+        return marked == SortedLongs.NONE || order.version() == versionAt(marked);
     }
 
     public @Nullable Order byKey(OrderKey key) {
@@ -117,14 +126,25 @@ public final class OrderTable {
     /** It is good until the table next changes. */
     public TraderOrders indexesOf(String trader) {
         TraderOrders orders = byTrader.get(trader);
-        return orders == null ? new TraderOrders(this) : orders;
+        return orders == null ? new TraderOrders(this, -1) : orders;
     }
 
     /** In version order. */
-    public Stream<PackedOrder> finishedAfter(long version) {
-        return finished.stream()
-                .filter(order -> order.version > version)
-                .map(order -> new PackedOrder(unpack(order), order.bytes));
+    public Stream<Order> finishedAfter(long version) {
+        return LongStream.range(finished.first(), finished.end())
+                .filter(place -> finished.version(place) > version)
+                .mapToObj(this::unpack);
+    }
+
+    /** In version order. */
+    public Stream<PackedOrder> packed() {
+        return LongStream.range(finished.first(), finished.end())
+                .mapToObj(place -> new PackedOrder(unpack(place), finished.bytes(place)));
+    }
+
+    /** The order that became final last. */
+    public PackedOrder packedLast() {
+        return new PackedOrder(unpack(finished.end() - 1), finished.bytes(finished.end() - 1));
     }
 
     /**
@@ -133,14 +153,13 @@ public final class OrderTable {
      */
     public long evictableThrough(long versionMax, long nowMicros, long keptMicros, int ordersMax) {
         long through = 0;
-        int orders = 0;
-        for (EndedOrder order : finished) {
-            if (++orders > ordersMax
-                    || order.version > versionMax
-                    || Math.abs(nowMicros - order.updatedAtMicros) < keptMicros) {
+        long end = Math.min(finished.end(), finished.first() + ordersMax);
+        for (long place = finished.first(); place < end; place++) {
+            if (finished.version(place) > versionMax
+                    || Math.abs(nowMicros - finished.updatedAtMicros(place)) < keptMicros) {
                 break;
             }
-            through = order.version;
+            through = finished.version(place);
         }
         return through;
     }
@@ -158,37 +177,34 @@ public final class OrderTable {
     }
 
     public OrderImage image() {
-        return slots.image();
+        return new OrderImage(slots.share(), new EndedOrders(finished));
     }
 
     /** All that the constructor needs, as it is now. The work of listing it is left to whichever thread asks. */
     Supplier<List<Order>> frozen() {
-        OrderImage image = image();
-        Collection<EndedOrder> ended = finished.clone();
-        return () -> sorted(Stream.concat(image.open(), ended.stream().map(EndedOrder::unpack)));
+        return image()::orders;
     }
 
-    /** Returns the order's stored form if it is final. */
-    byte @Nullable [] put(Order order) {
-        EndedOrder packed = pack(order);
-        index(order, packed);
-        if (packed == null) {
-            return null;
-        }
-        finished.add(packed);
-        return packed.bytes;
+    void put(Order order) {
+        long marked = byNumber.get(order.number());
+        TraderOrders theirs = marked != SortedLongs.NONE && markedOpen(marked)
+                ? traders.get((int) (marked >>> Integer.SIZE))
+                : ownerOf(order);
+        index(order, marked, theirs, order.isFinal() ? pack(order, theirs) : NOT_FINAL);
     }
 
     void evict(long through) {
-        while (!finished.isEmpty() && finished.getFirst().version <= through) {
-            EndedOrder order = finished.removeFirst();
-            int slot = (int) unmark(byNumber.get(order.number));
-            if (slots.get(slot) instanceof EndedOrder newest && newest.version == order.version) {
-                slots.release(slot);
-                byNumber.remove(order.number);
-                indexesOf(order.trader).evict(order);
+        for (; finished.size() > 0 && finished.version(finished.first()) <= through; finished.removeFirst()) {
+            long place = finished.first();
+            if (byNumber.get(finished.number(place)) == place << 1) {
+                byNumber.remove(finished.number(place));
+                traders.get(finished.trader(place)).evict(finished, place);
             }
         }
+    }
+
+    long versionOf(long number) {
+        return versionAt(byNumber.get(number));
     }
 
     Order get(long number) {
@@ -200,61 +216,65 @@ public final class OrderTable {
         return SortedLongs.walk(from, next).mapToObj(this::get);
     }
 
-    /** The value, and in its lowest bit whether the order is open, so that a walk need not look at the others. */
-    static long mark(long value, Order order) {
-        return value << 1 | (order.isFinal() ? 0 : 1);
-    }
-
-    static boolean markedOpen(long marked) {
+    private static boolean markedOpen(long marked) {
         return (marked & 1) != 0;
     }
 
-    static long unmark(long marked) {
-        return marked >> 1;
-    }
-
-    private static List<Order> sorted(Stream<Order> orders) {
-        return orders.sorted(Comparator.comparingLong(Order::number).thenComparingLong(Order::version))
-                .toList();
-    }
-
-    private @Nullable EndedOrder pack(Order order) {
-        return order.isFinal() ? new EndedOrder(order, OrderFormat.pack(order, scratch)) : null;
+    private static int slotOf(long marked) {
+        return (int) marked >>> 1;
     }
 
     private Order at(long marked) {
-        Object held = slots.get((int) unmark(marked));
-        return held instanceof Order order ? order : unpack((EndedOrder) held);
+        return markedOpen(marked) ? slots.get(slotOf(marked)) : unpack(marked >> 1);
     }
 
-    private Order unpack(EndedOrder ended) {
-        int place = (int) (ended.number % UNPACKED);
-        Order order = unpacked[place];
-        if (order == null || order.version() != ended.version) {
-            order = ended.unpack();
-            unpacked[place] = order;
+    private long versionAt(long marked) {
+        return markedOpen(marked) ? slots.get(slotOf(marked)).version() : finished.version(marked >> 1);
+    }
+
+    private long pack(Order order, TraderOrders theirs) {
+        long place = finished.add(order, theirs.trader, OrderFormat.pack(order, scratch));
+        unpacked[(int) (place % UNPACKED)] = order;
+        return place;
+    }
+
+    private Order unpack(long place) {
+        Order order = unpacked[(int) (place % UNPACKED)];
+        if (order == null || order.version() != finished.version(place)) {
+            order = finished.unpack(place);
+            unpacked[(int) (place % UNPACKED)] = order;
         }
         return order;
     }
 
-    private void index(Order order, @Nullable EndedOrder packed) {
-        long marked = byNumber.get(order.number());
-        Order old = marked == SortedLongs.NONE ? null : at(marked);
-        int slot = old == null ? slots.take() : (int) unmark(marked);
-        slots.set(slot, packed == null ? order : packed);
-        if (mark(slot, order) != marked) {
-            byNumber.put(order.number(), mark(slot, order));
-        }
-        if (packed != null) {
-            unpacked[(int) (order.number() % UNPACKED)] = order;
-        }
-        open += (order.isFinal() ? 0 : 1) - (old == null || old.isFinal() ? 0 : 1);
-        paused += (order.status() == Status.PAUSED ? 1 : 0) - (old != null && old.status() == Status.PAUSED ? 1 : 0);
+    private TraderOrders ownerOf(Order order) {
         TraderOrders theirs = byTrader.get(order.key().trader());
         if (theirs == null) {
-            theirs = new TraderOrders(this);
+            theirs = new TraderOrders(this, traders.size());
+            traders.add(theirs);
             byTrader.put(order.key().trader(), theirs);
         }
+        return theirs;
+    }
+
+    private void index(Order order, long marked, TraderOrders theirs, long place) {
+        Order old = marked == SortedLongs.NONE ? null : at(marked);
+        boolean wasOpen = old != null && !old.isFinal();
+        if (place != NOT_FINAL) {
+            byNumber.put(order.number(), place << 1);
+            if (wasOpen) {
+                slots.release(slotOf(marked));
+                open--;
+            }
+        } else if (wasOpen) {
+            slots.set(slotOf(marked), order);
+        } else {
+            int slot = slots.take();
+            slots.set(slot, order);
+            byNumber.put(order.number(), (long) theirs.trader << Integer.SIZE | (long) slot << 1 | 1);
+            open++;
+        }
+        paused += (order.status() == Status.PAUSED ? 1 : 0) - (old != null && old.status() == Status.PAUSED ? 1 : 0);
         theirs.put(old, order);
     }
 }

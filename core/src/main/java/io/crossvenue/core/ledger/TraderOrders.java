@@ -1,5 +1,6 @@
 package io.crossvenue.core.ledger;
 
+import io.crossvenue.core.format.OrderFormat;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderKey;
@@ -14,9 +15,18 @@ import org.jspecify.annotations.Nullable;
 
 /** The indexes of one trader's orders in memory, for repeats, lists, streams and limits. Its streams are lazy. */
 public final class TraderOrders {
+    private static final long FINISHED = 0;
+    private static final long OPEN = 1;
+
+    /** So few orders are sorted afresh for each catch-up, which spares every change an index. */
+    private static final int SORTED_AFRESH_MAX = 64;
+
+    /** The trader's number in the table. */
+    final int trader;
+
     private final OrderTable table;
 
-    /** Each order's version, with {@link OrderTable#mark}. */
+    /** Whether each order is open. */
     private final SortedLongs byNumber;
 
     private final KeyHashes byKey;
@@ -24,13 +34,14 @@ public final class TraderOrders {
     /** Cancels may share an id, which then finds the latest of their orders. */
     private final Map<OrderKey, Long> byCancel;
 
-    /** Orders' numbers. Null until a stream first catches up. */
+    /** Orders' numbers. Null until a stream first catches up with many orders. */
     private @Nullable SortedLongs byVersion;
 
     /** Null until a position limit is first checked. */
     private @Nullable Exposures exposures;
 
-    TraderOrders(OrderTable table) {
+    TraderOrders(OrderTable table, int trader) {
+        this.trader = trader;
         this.table = table;
         byNumber = new SortedLongs();
         byKey = new KeyHashes();
@@ -38,6 +49,7 @@ public final class TraderOrders {
     }
 
     TraderOrders(OrderTable table, TraderOrders other) {
+        trader = other.trader;
         this.table = table;
         byNumber = new SortedLongs(other.byNumber);
         byKey = new KeyHashes(other.byKey);
@@ -47,7 +59,7 @@ public final class TraderOrders {
 
     /** With numbers below this one, highest first. */
     public Stream<Order> below(long number, boolean openOnly) {
-        LongPredicate wanted = openOnly ? OrderTable::markedOpen : marked -> true;
+        LongPredicate wanted = openOnly ? state -> state == OPEN : state -> true;
         return table.walk(number, from -> byNumber.keyBelow(from, wanted));
     }
 
@@ -60,12 +72,12 @@ public final class TraderOrders {
 
     /** Oldest first. */
     Stream<Order> all() {
-        return table.walk(0, from -> byNumber.keyAbove(from, marked -> true));
+        return table.walk(0, from -> byNumber.keyAbove(from, state -> true));
     }
 
     /** The number of the open order that follows this number, or {@link SortedLongs#NONE}. */
     long openAbove(long number) {
-        return byNumber.keyAbove(number, OrderTable::markedOpen);
+        return byNumber.keyAbove(number, state -> state == OPEN);
     }
 
     /** The number of the order that has this key, or 0. */
@@ -93,7 +105,9 @@ public final class TraderOrders {
 
     void put(@Nullable Order old, Order order) {
         long number = order.number();
-        byNumber.put(number, OrderTable.mark(order.version(), order));
+        if (old == null || old.isFinal() != order.isFinal()) {
+            byNumber.put(number, order.isFinal() ? FINISHED : OPEN);
+        }
         if (old == null) {
             byKey.add(KeyHashes.of(order.key()), number);
         }
@@ -113,30 +127,33 @@ public final class TraderOrders {
         }
     }
 
-    void evict(EndedOrder ended) {
-        byNumber.remove(ended.number);
-        byKey.remove(ended.keyHash, ended.number);
-        if (ended.hasOtherKeys) {
-            Order order = ended.unpack();
-            order.amendments().forEach(each -> byKey.remove(KeyHashes.of(order.keyOf(each)), ended.number));
-            byCancel.remove(order.key().ofCancel(order.timeline().cancelId()), ended.number);
+    void evict(EndedOrders ended, long place) {
+        long number = ended.number(place);
+        byNumber.remove(number);
+        byKey.remove(ended.keyHash(place), number);
+        if (ended.hasOtherKeys(place)) {
+            Order order = ended.unpack(place);
+            order.amendments().forEach(each -> byKey.remove(KeyHashes.of(order.keyOf(each)), number));
+            byCancel.remove(order.key().ofCancel(order.timeline().cancelId()), number);
         }
         if (byVersion != null) {
-            byVersion.remove(ended.version);
+            byVersion.remove(ended.version(place));
         }
         if (exposures != null) {
-            exposures.evict(ended);
+            exposures.evict(OrderFormat.keyOf(ended.bytes(place)).contract(), ended.version(place));
         }
     }
 
     private SortedLongs byVersion() {
-        if (byVersion == null) {
-            SortedLongs index = new SortedLongs();
-            LongStream.of(byNumber.values()).sorted().forEach(marked -> index.put(OrderTable.unmark(marked), 0));
-            SortedLongs.walk(0, from -> byNumber.keyAbove(from, marked -> true))
-                    .forEach(number -> index.put(OrderTable.unmark(byNumber.get(number)), number));
-            byVersion = index;
+        if (byVersion != null) {
+            return byVersion;
         }
-        return byVersion;
+        long[] numbers = SortedLongs.walk(0, from -> byNumber.keyAbove(from, state -> true))
+                .toArray();
+        SortedLongs index = new SortedLongs();
+        LongStream.of(numbers).map(table::versionOf).sorted().forEachOrdered(version -> index.put(version, 0));
+        LongStream.of(numbers).forEach(number -> index.put(table.versionOf(number), number));
+        byVersion = numbers.length > SORTED_AFRESH_MAX ? index : null;
+        return index;
     }
 }

@@ -128,6 +128,9 @@ public record Order(
 
     /** Its own key, one for each amendment, and one for its cancel if that has an id. */
     public List<OrderKey> keys() {
+        if (amendments.isEmpty() && timeline.cancelId().isEmpty()) {
+            return List.of(key);
+        }
         List<OrderKey> keys = new ArrayList<>(List.of(key));
         amendments.forEach(amendment -> keys.add(keyOf(amendment)));
         if (!timeline.cancelId().isEmpty()) {

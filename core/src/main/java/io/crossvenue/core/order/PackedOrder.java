@@ -1,5 +1,54 @@
 package io.crossvenue.core.order;
 
-/** A finished order with its stored form, which is made once and which nobody may change. */
-@SuppressWarnings("ArrayRecordComponent") // The bytes are shared on purpose, and follow from the order.
-public record PackedOrder(Order order, byte[] bytes) {}
+import java.util.List;
+
+/**
+ * A final version's stored form, which nobody may change, with all that an archive indexes. It waits for the archive in
+ * place of the order, whose dozens of objects each collection would have to copy.
+ *
+ * @param supersedes see {@link Order#supersedes}
+ * @param keys its own first
+ * @param netYesChange what it adds to the holding, beyond what the version that it supersedes did
+ * @param lastTradeMicros of its fills and corrections, or {@link #NO_TRADE}
+ */
+@SuppressWarnings("ArrayRecordComponent") // The bytes are shared on purpose.
+public record PackedOrder(
+        long number,
+        long version,
+        long supersedes,
+        List<OrderKey> keys,
+        long netYesChange,
+        long lastTradeMicros,
+        byte[] bytes) {
+    public static final long NO_TRADE = Long.MIN_VALUE;
+
+    public PackedOrder(Order order, byte[] bytes) {
+        this(
+                order.number(),
+                order.version(),
+                order.supersedes(),
+                order.keys(),
+                order.netYesSince(order.supersedes()),
+                lastTradeMicros(order),
+                bytes);
+    }
+
+    public OrderKey key() {
+        return keys.get(0);
+    }
+
+    public boolean corrected() {
+        return supersedes != 0;
+    }
+
+    private static long lastTradeMicros(Order order) {
+        long last = NO_TRADE;
+        for (int i = 0; i < order.fills().size(); i++) {
+            last = Math.max(last, order.fills().get(i).tradedAtMicros());
+        }
+        for (int i = 0; i < order.corrections().size(); i++) {
+            last = Math.max(last, order.corrections().get(i).trade().tradedAtMicros());
+        }
+        return last;
+    }
+}

@@ -168,9 +168,7 @@ final class TestShard implements Leader.Listener, Ledger.Listener {
 
     /** Moves every finished order out of the ledger. */
     void archive() {
-        ledger.orders()
-                .finishedAfter(0)
-                .forEach(ended -> archive.put(ended.order().number(), ended.order()));
+        ledger.orders().finishedAfter(0).forEach(ended -> archive.put(ended.number(), ended));
         leader.propose(new Command.Evict(ledger.version()));
         commit();
     }
@@ -223,7 +221,8 @@ final class TestShard implements Leader.Listener, Ledger.Listener {
     public void changed(Order order) {
         standby.follow(order);
         if (order.fills().size() + order.corrections().size() + order.children().size() < 50) {
-            assertThat(OrderFormat.unpack(OrderFormat.pack(order, new ByteWriter(0))))
+            assertThat(OrderFormat.unpack(
+                            OrderFormat.pack(order, new ByteWriter(0)).toBytes()))
                     .isEqualTo(order);
         }
     }

@@ -2,6 +2,7 @@ package io.crossvenue.core.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crossvenue.core.format.ByteWriter;
 import io.crossvenue.core.format.OrderFormat;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Arrival;
@@ -9,13 +10,13 @@ import io.crossvenue.core.order.GrowingList;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.Outcome;
-import io.crossvenue.core.order.PackedOrder;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Status;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TimeInForce;
 import io.crossvenue.core.order.Timeline;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -89,8 +90,52 @@ class OrderTableTest {
                             .map(OrderFormat::unpack)
                             .sorted(Comparator.comparingLong(Order::number))
                             .toList())
-                    .isEqualTo(List.copyOf(plain.values()));
+                    .isEqualTo(table.open().toList());
+            List<Order> ended = new ArrayList<>();
+            image.forEachEnded((bytes, start, length) ->
+                    ended.add(OrderFormat.unpack(Arrays.copyOfRange(bytes, start, start + length))));
+            assertThat(ended).isEqualTo(finished);
+            assertThat(table.all()).isEqualTo(List.copyOf(plain.values()));
         }
+    }
+
+    @Test
+    void aSnapshotWritesFinishedOrdersAsTheirFormatWould() {
+        IntStream.range(0, 3_000).forEach(step -> step(50));
+        evict(version / 2);
+        FrozenOrders frozen = table.image().orders();
+
+        ByteWriter quick = new ByteWriter(0);
+        frozen.write(quick);
+
+        assertThat(frozen).containsAll(finished).hasSize(finished.size() + table.openCount());
+        assertThat(quick.toBytes())
+                .isEqualTo(new ByteWriter(0).list(frozen, OrderFormat::write).toBytes());
+    }
+
+    @Test
+    void aCopyAndItsOriginalEachKeepWhatTheyFinishLater() {
+        put(order(1, new OrderKey("ann", "C", "shared"), List.of(), Status.FILLED));
+        OrderTable copy = new OrderTable(table);
+        Order ofCopy = order(2, new OrderKey("bob", "C", "of the copy"), List.of(), Status.FILLED);
+
+        copy.put(ofCopy);
+        put(order(2, new OrderKey("cy", "C", "of the original"), List.of(), Status.CANCELLED));
+
+        assertThat(copy.frozen().get()).containsExactly(finished.get(0), ofCopy);
+        assertThat(table.frozen().get()).isEqualTo(finished);
+    }
+
+    @Test
+    void aFinishedOrderMayBeLargerThanAnySlab() {
+        List<Amendment> many = IntStream.range(0, 50_000)
+                .mapToObj(i -> new Amendment("a".repeat(50) + i, 5, 0))
+                .toList();
+        for (List<Amendment> amendments : List.of(List.<Amendment>of(), many, List.<Amendment>of())) {
+            put(order(++number, new OrderKey("ann", "C", "o" + number), amendments, Status.FILLED));
+        }
+
+        assertThat(table.frozen().get()).isEqualTo(finished);
     }
 
     @Test
@@ -173,7 +218,7 @@ class OrderTableTest {
 
     private void check() {
         assertThat(table.all()).isEqualTo(List.copyOf(plain.values()));
-        assertThat(table.finishedAfter(0).map(PackedOrder::order).toList()).isEqualTo(finished);
+        assertThat(table.finishedAfter(0).toList()).isEqualTo(finished);
         assertThat(table.openCount()).isEqualTo(table.open().count());
         assertThat(plain.values())
                 .allMatch(order -> order.keys().stream().allMatch(key -> order.equals(table.byKey(key))));

@@ -1,7 +1,7 @@
 package io.crossvenue.router.archive;
 
-import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderKey;
+import io.crossvenue.core.order.PackedOrder;
 import io.crossvenue.platform.Tables;
 import io.crossvenue.platform.Tables.Change;
 import io.crossvenue.platform.Tables.Table;
@@ -12,14 +12,16 @@ import java.util.List;
 /** One atomic write to the store: orders, their keys and the position. */
 final class ArchiveBatch {
     final List<Change> changes = new ArrayList<>();
-    final List<Order> orders = new ArrayList<>();
+    final List<PackedOrder> orders = new ArrayList<>();
 
     private final Tables tables;
     private final ArchivePosition before;
     private final Unindexed recent;
     private final TradeTimes tradeTimes;
 
-    private final List<byte[]> row = new ArrayList<>();
+    /** The orders from here on are in no row yet. */
+    private int rowStart;
+
     private int rowBytes;
     private long rowStampMillis;
 
@@ -31,19 +33,20 @@ final class ArchiveBatch {
     }
 
     /** A corrected order's earlier versions stay in the series, since a peer that copies it needs them for its holdings. */
-    void add(Order order, byte[] encoded, long stampMillis) {
-        if (stampMillis != rowStampMillis || rowBytes + encoded.length > OrderRow.BYTES_AIMED_AT) {
+    void add(PackedOrder order, long stampMillis) {
+        int length = order.bytes().length;
+        if (stampMillis != rowStampMillis || rowBytes + length > OrderRow.BYTES_AIMED_AT) {
             endRow();
         }
         rowStampMillis = stampMillis;
-        rowBytes += encoded.length;
-        row.add(encoded);
+        rowBytes += length;
+
         orders.add(order);
 
         tradeTimes.add(order);
         byte[] version = Rows.version(order.version());
         for (OrderKey key : order.keys()) {
-            if (order.end() == null || !takenOver(key, order)) {
+            if (!order.corrected() || !takenOver(key, order)) {
                 changes.add(new Change(Table.FILTERED, Rows.byKey(key), version));
             }
         }
@@ -61,17 +64,17 @@ final class ArchiveBatch {
     }
 
     private void endRow() {
-        if (!row.isEmpty()) {
-            List<Order> inRow = orders.subList(orders.size() - row.size(), orders.size());
-            byte[] key = Rows.version(inRow.get(row.size() - 1).version());
-            changes.add(new Change(Table.SERIES, key, OrderRow.value(rowStampMillis, inRow, row)));
-            row.clear();
+        if (rowStart < orders.size()) {
+            byte[] key = Rows.version(orders.get(orders.size() - 1).version());
+            changes.add(new Change(
+                    Table.SERIES, key, OrderRow.value(rowStampMillis, orders.subList(rowStart, orders.size()))));
+            rowStart = orders.size();
             rowBytes = 0;
         }
     }
 
     /** A leader that had already forgotten this order may have let a newer one take its key. */
-    private boolean takenOver(OrderKey key, Order order) {
+    private boolean takenOver(OrderKey key, PackedOrder order) {
         byte[] holder = tables.get(Table.FILTERED, Rows.byKey(key));
         return holder != null && Rows.longAt(holder) > Math.max(order.supersedes(), before.removedThrough());
     }

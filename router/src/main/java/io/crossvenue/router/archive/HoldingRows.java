@@ -1,7 +1,7 @@
 package io.crossvenue.router.archive;
 
 import io.crossvenue.core.order.Holding;
-import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.PackedOrder;
 import io.crossvenue.platform.Tables;
 import io.crossvenue.platform.Tables.Change;
 import io.crossvenue.platform.Tables.Table;
@@ -34,8 +34,8 @@ final class HoldingRows {
     }
 
     /** What the order adds to its holding. */
-    long changeBy(Order order) {
-        long change = order.netYesSince(order.supersedes());
+    long changeBy(PackedOrder order) {
+        long change = order.netYesChange();
         if (change == 0 || (surveyFrom == null && order.version() > copiedThrough)) {
             return change;
         }

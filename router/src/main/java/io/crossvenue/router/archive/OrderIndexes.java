@@ -1,6 +1,6 @@
 package io.crossvenue.router.archive;
 
-import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.PackedOrder;
 import io.crossvenue.platform.Tables;
 import io.crossvenue.platform.Tables.Change;
 import io.crossvenue.platform.Tables.Table;
@@ -31,11 +31,11 @@ final class OrderIndexes {
 
     /** Adds the indexes' rows to a write. */
     record Writer(List<Change> changes) {
-        void alone(Order order) {
+        void alone(PackedOrder order) {
             byte[] version = Rows.version(order.version());
             put(Rows.byNumber(order.number()), version);
             put(Rows.byTraderAndNumber(order.key().trader(), order.number()), version);
-            if (order.end() != null) {
+            if (order.corrected()) {
                 put(Rows.superseded(order.supersedes()), Rows.version(order.supersedes()));
             }
         }

@@ -1,6 +1,7 @@
 package io.crossvenue.router.archive;
 
 import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.PackedOrder;
 import io.crossvenue.router.Codec;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -31,19 +32,24 @@ final class OrderRow {
         single = value[MARK_AT] != 0;
     }
 
-    static byte[] value(long stampMillis, List<Order> orders, List<byte[]> encoded) {
+    static byte[] value(long stampMillis, List<PackedOrder> orders) {
         int end = LIST_AT + ENTRY_BYTES * orders.size();
-        ByteBuffer row = ByteBuffer.allocate(
-                        end + encoded.stream().mapToInt(order -> order.length).sum())
+        int length = end;
+        long highest = 0;
+        for (PackedOrder order : orders) {
+            length += order.bytes().length;
+            highest = Math.max(highest, order.number());
+        }
+        ByteBuffer row = ByteBuffer.allocate(length)
                 .putLong(stampMillis)
                 .put((byte) 0)
-                .putLong(orders.stream().mapToLong(Order::number).max().orElseThrow())
+                .putLong(highest)
                 .putInt(orders.size());
-        for (int i = 0; i < orders.size(); i++) {
-            end += encoded.get(i).length;
-            row.putLong(orders.get(i).version()).putInt(end);
+        for (PackedOrder order : orders) {
+            end += order.bytes().length;
+            row.putLong(order.version()).putInt(end);
         }
-        encoded.forEach(row::put);
+        orders.forEach(order -> row.put(order.bytes()));
         return row.array();
     }
 

@@ -73,9 +73,9 @@ public final class OrderStore implements FinishedOrders, AutoCloseable {
         ArchiveBatch batch = newBatch();
         long through = position.through();
         for (PackedOrder packed : finished) {
-            if (packed.order().version() > through) {
-                batch.add(packed.order(), packed.bytes(), position.clockMillis());
-                through = packed.order().version();
+            if (packed.version() > through) {
+                batch.add(packed, position.clockMillis());
+                through = packed.version();
             }
         }
         write(batch, position.storedThrough(through));
@@ -245,7 +245,7 @@ public final class OrderStore implements FinishedOrders, AutoCloseable {
         for (ArchiveMessage.Aged aged : page.orders()) {
             Order order = Codec.decode(aged.order(), Order.class);
             if (order.version() > position.through()) {
-                batch.add(order, aged.order(), position.clockMillis() - aged.millis());
+                batch.add(new PackedOrder(order, aged.order()), position.clockMillis() - aged.millis());
             }
         }
         write(
@@ -283,7 +283,7 @@ public final class OrderStore implements FinishedOrders, AutoCloseable {
     private void rebuildRecent() {
         long[] last = {recent.after};
         series.ordersAfter(recent.after, (row, i) -> {
-            Order order = row.order(i);
+            PackedOrder order = new PackedOrder(row.order(i), row.encoded(i));
             recent.add(order, holdings.changeBy(order));
             last[0] = order.version();
             return true;

@@ -100,15 +100,14 @@ public final class ShardArchive implements Archive {
 
     @Override
     public void add(PackedOrder finished) {
-        if (finished.order().version()
+        if (finished.version()
                 <= (backlog.isEmpty()
                         ? Math.max(stored, copyThrough)
-                        : backlog.getLast().order().version())) {
+                        : backlog.getLast().version())) {
             return;
         }
         backlog.add(finished);
-        if (backlog.size() > options.backlogMax()
-                && backlog.getFirst().order().version() <= archivePeers.safeThrough()) {
+        if (backlog.size() > options.backlogMax() && backlog.getFirst().version() <= archivePeers.safeThrough()) {
             host.count(ArchiveEvent.BACKLOG_LEFT_TO_PEERS);
             leaveToPeers(archivePeers.safeThrough());
         }
@@ -127,9 +126,7 @@ public final class ShardArchive implements Archive {
         if (evictedThrough
                 > Math.max(
                         stored,
-                        backlog.isEmpty()
-                                ? copyThrough
-                                : backlog.getLast().order().version())) {
+                        backlog.isEmpty() ? copyThrough : backlog.getLast().version())) {
             LOG.info("Shard {} copies finished orders {} to {} from its peers", shard, stored + 1, evictedThrough);
             leaveToPeers(evictedThrough);
             advance();
@@ -210,7 +207,7 @@ public final class ShardArchive implements Archive {
 
     private void leaveToPeers(long through) {
         copyThrough = Math.max(copyThrough, through);
-        while (!backlog.isEmpty() && backlog.getFirst().order().version() <= copyThrough) {
+        while (!backlog.isEmpty() && backlog.getFirst().version() <= copyThrough) {
             backlog.removeFirst();
         }
     }

@@ -1,8 +1,6 @@
 package io.crossvenue.router.archive;
 
-import io.crossvenue.core.order.Correction;
-import io.crossvenue.core.order.Fill;
-import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.PackedOrder;
 import io.crossvenue.platform.Tables;
 import io.crossvenue.platform.Tables.Change;
 import io.crossvenue.platform.Tables.Table;
@@ -17,12 +15,10 @@ final class TradeTimes {
     /** A block is a few thousand orders. */
     private static final int BLOCK_BITS = 14;
 
-    private static final long NO_TRADE = Long.MIN_VALUE;
-
     private final Tables tables;
     private final List<Change> changes;
     private long block;
-    private long latestMicros = NO_TRADE;
+    private long latestMicros = PackedOrder.NO_TRADE;
 
     TradeTimes(Tables tables, List<Change> changes) {
         this.tables = tables;
@@ -36,27 +32,22 @@ final class TradeTimes {
         }
     }
 
-    void add(Order order) {
+    void add(PackedOrder order) {
         if (order.version() >> BLOCK_BITS != block) {
             endBlock();
             block = order.version() >> BLOCK_BITS;
         }
-        for (Fill fill : order.fills()) {
-            latestMicros = Math.max(latestMicros, fill.tradedAtMicros());
-        }
-        for (Correction correction : order.corrections()) {
-            latestMicros = Math.max(latestMicros, correction.trade().tradedAtMicros());
-        }
+        latestMicros = Math.max(latestMicros, order.lastTradeMicros());
     }
 
     void endBlock() {
-        if (latestMicros != NO_TRADE) {
+        if (latestMicros != PackedOrder.NO_TRADE) {
             byte[] stored = tables.get(Table.GENERAL, Rows.tradeTime(block));
             if (stored == null || Rows.longAt(stored) < latestMicros) {
                 changes.add(new Change(Table.GENERAL, Rows.tradeTime(block), Rows.version(latestMicros)));
             }
         }
-        latestMicros = NO_TRADE;
+        latestMicros = PackedOrder.NO_TRADE;
     }
 
     /** Removes the rows of the blocks that end between these versions. */

@@ -1,6 +1,6 @@
 package io.crossvenue.router.archive;
 
-import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.PackedOrder;
 import io.crossvenue.platform.Tables;
 import io.crossvenue.platform.Tables.Change;
 import io.crossvenue.platform.Tables.Table;
@@ -77,11 +77,11 @@ final class Unindexed {
     }
 
     /** Runs never overlap, so an order that stayed open for long, or was corrected, needs rows of its own. */
-    boolean fitsARun(Order order) {
-        return order.number() > highestInRuns && order.end() == null;
+    boolean fitsARun(PackedOrder order) {
+        return order.number() > highestInRuns && !order.corrected();
     }
 
-    synchronized void add(Order order, long netYesChange) {
+    synchronized void add(PackedOrder order, long netYesChange) {
         if (size == versions.length) {
             versions = Arrays.copyOf(versions, 2 * size);
             numbers = Arrays.copyOf(numbers, 2 * size);

@@ -5,7 +5,6 @@ import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.ledger.OrderTable;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderIds;
-import io.crossvenue.core.order.PackedOrder;
 import java.util.Iterator;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -63,10 +62,6 @@ public final class CommittedLedger {
 
     /** In version order. */
     Iterator<Order> finishedAfter(long version) {
-        return ledger.get()
-                .orders()
-                .finishedAfter(version)
-                .map(PackedOrder::order)
-                .iterator();
+        return ledger.get().orders().finishedAfter(version).iterator();
     }
 }

@@ -176,13 +176,8 @@ public final class Shard implements StateMachine {
         if (leading != null) {
             leading.term.applied();
         }
-        for (PackedOrder ended : applied.ended()) {
-            Order order = ended.order();
-            archive.add(ended);
-            if (order.end() == null) {
-                finished.accept(order);
-            }
-        }
+        applied.ended().forEach(archive::add);
+        applied.finished().forEach(finished);
         check.applied(applied.atMicros());
         reads.resume();
     }
@@ -201,7 +196,7 @@ public final class Shard implements StateMachine {
         standBy();
         check.restored(ledger);
         archive.restored(ledger.evictedThrough());
-        ledger.orders().finishedAfter(0).forEach(archive::add);
+        ledger.orders().packed().forEach(archive::add);
         followDesk();
         reads.restored();
         loop.execute(() -> {
@@ -373,6 +368,7 @@ public final class Shard implements StateMachine {
     private final class Effects implements Ledger.Listener {
         final List<Order> changed = new ArrayList<>();
         final List<Order> accepted = new ArrayList<>();
+        final List<Order> finished = new ArrayList<>();
 
         /** Every final version, even one that a later command of the entry has corrected. */
         final List<PackedOrder> ended = new ArrayList<>();
@@ -385,8 +381,11 @@ public final class Shard implements StateMachine {
         }
 
         @Override
-        public void ended(PackedOrder order) {
-            ended.add(order);
+        public void ended(Order order) {
+            ended.add(ledger.orders().packedLast());
+            if (order.end() == null) {
+                finished.add(order);
+            }
         }
 
         @Override
@@ -413,9 +412,15 @@ public final class Shard implements StateMachine {
         AppliedEntry take(long atMicros) {
             changed.removeIf(order -> !ledger.orders().isNewest(order));
             AppliedEntry applied = new AppliedEntry(
-                    atMicros, List.copyOf(changed), List.copyOf(accepted), List.copyOf(ended), rulesChanged);
+                    atMicros,
+                    List.copyOf(changed),
+                    List.copyOf(accepted),
+                    List.copyOf(finished),
+                    List.copyOf(ended),
+                    rulesChanged);
             changed.clear();
             accepted.clear();
+            finished.clear();
             ended.clear();
             rulesChanged = false;
             return applied;

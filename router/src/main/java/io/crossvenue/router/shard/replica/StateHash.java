@@ -10,8 +10,8 @@ import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
 
 /**
- * A hash of a ledger that costs only what has changed: the sum of one for each order, and one for each other part. It
- * depends on the state alone, not on whether that came from a snapshot or from the log. Used on one thread.
+ * A hash of a ledger: the sum of one for each order, and one for each other part. An open order costs nothing until it
+ * changes. The hash depends on the state alone, not on whether that came from a snapshot or from the log. Used on one thread.
  */
 final class StateHash {
     private OrderImage orders = OrderImage.EMPTY;
@@ -26,7 +26,7 @@ final class StateHash {
             bySlot = Arrays.copyOf(bySlot, 2 * newOrders.slots());
         }
         newOrders.forEachChangeSince(orders, (bytes, slot) -> {
-            long hash = ofBytes(bytes);
+            long hash = ofBytes(bytes, 0, bytes.length);
             ordersHash += hash - bySlot[slot];
             bySlot[slot] = hash;
         });
@@ -36,19 +36,22 @@ final class StateHash {
             deskHash = of(List.of(
                     desk.version(), desk.kills(), desk.limits(), desk.venues(), desk.contracts(), desk.traders()));
         }
-        return ordersHash + deskHash + of(rest);
+        long[] ended = {0};
+        newOrders.forEachEnded((bytes, start, length) -> ended[0] += ofBytes(bytes, start, length));
+        return ordersHash + ended[0] + deskHash + of(rest);
     }
 
     private static long of(Object value) {
-        return ofBytes(Codec.encode(value));
+        byte[] bytes = Codec.encode(value);
+        return ofBytes(bytes, 0, bytes.length);
     }
 
     /** Two checksums make 64 bits, which are 0 for no bytes. This guards against faults, not against forgery. */
-    private static long ofBytes(byte[] bytes) {
+    private static long ofBytes(byte[] bytes, int start, int length) {
         CRC32C high = new CRC32C();
         CRC32 low = new CRC32();
-        high.update(bytes);
-        low.update(bytes);
+        high.update(bytes, start, length);
+        low.update(bytes, start, length);
         return (high.getValue() << Integer.SIZE | low.getValue()) * 0x9E3779B97F4A7C15L;
     }
 }
