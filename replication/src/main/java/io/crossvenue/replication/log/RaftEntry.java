@@ -3,11 +3,19 @@ package io.crossvenue.replication.log;
 import io.crossvenue.replication.format.BinaryFields;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
-/** One proposal. An entry with no bytes opens a leader's term, and is not applied. */
+/**
+ * One proposal, whose bytes are part of an array that others may share. An entry with no bytes opens a leader's term, and
+ * is not applied.
+ */
 @SuppressWarnings("ArrayRecordComponent")
-public record RaftEntry(int term, byte[] bytes) {
+public record RaftEntry(int term, byte[] array, int start, int length) {
+    public RaftEntry(int term, byte[] bytes) {
+        this(term, bytes, 0, bytes.length);
+    }
+
     /** Reads the entries that follow one of the term given. */
     public static List<RaftEntry> readAll(ByteBuffer from, int termBefore) {
         List<RaftEntry> entries = new ArrayList<>();
@@ -24,7 +32,7 @@ public record RaftEntry(int term, byte[] bytes) {
     public static void writeAll(ByteBuffer to, List<RaftEntry> entries) {
         to.putInt(entries.size());
         for (RaftEntry entry : entries) {
-            BinaryFields.putBytes(to.putInt(entry.term), entry.bytes);
+            to.putInt(entry.term).putInt(entry.length).put(entry.array, entry.start, entry.length);
         }
     }
 
@@ -37,6 +45,11 @@ public record RaftEntry(int term, byte[] bytes) {
     }
 
     public int encodedBytes() {
-        return 2 * Integer.BYTES + bytes.length;
+        return 2 * Integer.BYTES + length;
+    }
+
+    /** A copy. */
+    public byte[] bytes() {
+        return Arrays.copyOfRange(array, start, start + length);
     }
 }

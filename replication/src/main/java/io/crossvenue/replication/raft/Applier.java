@@ -93,8 +93,8 @@ final class Applier implements io.microraft.statemachine.StateMachine {
     private void apply(long index, RaftEntry entry) {
         appliedIndex = index;
         appliedTerm = entry.term();
-        appliedBytes += entry.bytes().length;
-        if (entry.bytes().length > 0) {
+        appliedBytes += entry.length();
+        if (entry.length() > 0) {
             machine.apply(entry.term(), entry.bytes());
         }
     }

@@ -41,6 +41,7 @@ final class MicroRaftNode {
     private final RaftGroupMembersView members;
     private final LeaderClock clock = new LeaderClock();
     private final DurableLog log;
+    private final EntrySlabs slabs = new EntrySlabs();
     /** When two snapshots come close together, MicroRaft moves the start of its log back over entries that it has dropped. */
     private long compactedIndex;
 
@@ -81,7 +82,7 @@ final class MicroRaftNode {
     }
 
     void handle(int from, ReplicaMessage message) {
-        raft.handle(MicroRaftTranslator.toMicroRaft(new RaftMember(from), message));
+        raft.handle(MicroRaftTranslator.toMicroRaft(new RaftMember(from), message, slabs));
     }
 
     int term() {
@@ -180,7 +181,7 @@ final class MicroRaftNode {
 
     /** Returns false if the log has no room. */
     boolean append(byte[] entry) {
-        return !raft.replicate(new RaftEntry(term(), entry)).isCompletedExceptionally();
+        return !raft.replicate(slabs.keep(new RaftEntry(term(), entry))).isCompletedExceptionally();
     }
 
     /** Has the {@link Applier} run the task once a majority confirms the leader. False if too many such tasks wait. */

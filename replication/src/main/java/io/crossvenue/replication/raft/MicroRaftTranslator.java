@@ -46,7 +46,7 @@ final class MicroRaftTranslator {
      * Answers come with flow number 0, which MicroRaft never uses. It therefore waits for ever for the answer to its own
      * first append, and leaves the sending to {@link FollowerReplicator}.
      */
-    static RaftMessage toMicroRaft(RaftMember sender, ReplicaMessage message) {
+    static RaftMessage toMicroRaft(RaftMember sender, ReplicaMessage message, EntrySlabs slabs) {
         if (message instanceof Append m) {
             return MODELS.createAppendEntriesRequestBuilder()
                     .setSender(sender)
@@ -54,7 +54,8 @@ final class MicroRaftTranslator {
                     .setPreviousLogTerm(m.base().term())
                     .setPreviousLogIndex(m.base().index())
                     .setCommitIndex(m.commitIndex())
-                    .setLogEntries(logEntries(m.base(), m.entries()))
+                    .setLogEntries(logEntries(
+                            m.base(), m.entries().stream().map(slabs::keep).toList()))
                     .setQuerySequenceNumber(m.query())
                     .setFlowControlSequenceNumber(m.flow())
                     .build();
