@@ -5,6 +5,7 @@ import io.crossvenue.core.format.ByteReader;
 import io.crossvenue.core.format.ByteWriter;
 import io.crossvenue.core.format.EncodingException;
 import io.crossvenue.core.format.RequestFormat;
+import io.crossvenue.core.format.SessionFormat;
 import io.crossvenue.core.order.OrderRef;
 
 /** The binary form of the calls that come with every order or read. */
@@ -15,6 +16,7 @@ final class CallFormat {
     private static final int READ_INDEX = 4;
     private static final int SHOW_DESK = 5;
     private static final int ABANDON = 6;
+    private static final int SAVE_SESSIONS = 7;
 
     private CallFormat() {}
 
@@ -37,6 +39,8 @@ final class CallFormat {
             out.code(SHOW_DESK);
         } else if (call instanceof Call.Abandon) {
             out.code(ABANDON);
+        } else if (call instanceof Call.SaveSessions save) {
+            out.code(SAVE_SESSIONS).list(save.sessions(), SessionFormat::write);
         } else {
             return false;
         }
@@ -62,6 +66,7 @@ final class CallFormat {
             case AMEND -> new Call.Amend(in.text(), ref(in), RequestFormat.amendment(in));
             case READ_INDEX -> new Call.ReadIndex();
             case SHOW_DESK -> new Call.ShowDesk();
+            case SAVE_SESSIONS -> new Call.SaveSessions(in.list(SessionFormat::read));
             case ABANDON -> new Call.Abandon();
             default -> throw new EncodingException("a call is unknown");
         };

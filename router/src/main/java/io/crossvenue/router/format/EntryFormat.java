@@ -5,6 +5,7 @@ import io.crossvenue.core.format.ByteWriter;
 import io.crossvenue.core.format.ChildFormat;
 import io.crossvenue.core.format.EncodingException;
 import io.crossvenue.core.format.RequestFormat;
+import io.crossvenue.core.format.SessionFormat;
 import io.crossvenue.core.format.StoredCodes;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.ledger.CommandBatch;
@@ -25,6 +26,7 @@ public final class EntryFormat {
     private static final int EVICT = 10;
     private static final int ANNOTATE = 11;
     private static final int MARK_UNANSWERED = 12;
+    private static final int SAVE_SESSIONS = 13;
 
     private EntryFormat() {}
 
@@ -72,6 +74,8 @@ public final class EntryFormat {
             out.code(ANNOTATE).number(annotate.order()).text(annotate.note());
         } else if (command instanceof Command.MarkUnanswered mark) {
             out.code(MARK_UNANSWERED).number(mark.order()).flag(mark.unanswered());
+        } else if (command instanceof Command.SaveSessions save) {
+            out.code(SAVE_SESSIONS).list(save.sessions(), SessionFormat::write);
         } else {
             out.code(OTHER).block(Cbor.encode(command));
         }
@@ -106,6 +110,7 @@ public final class EntryFormat {
             case EVICT -> new Command.Evict(in.number());
             case ANNOTATE -> new Command.Annotate(in.number(), in.text());
             case MARK_UNANSWERED -> new Command.MarkUnanswered(in.number(), in.flag());
+            case SAVE_SESSIONS -> new Command.SaveSessions(in.list(SessionFormat::read));
             case OTHER -> Cbor.decode(in.block(), Command.class);
             default -> throw new EncodingException("a command is unknown");
         };

@@ -61,7 +61,7 @@ public final class OrderStoreBenchmark {
         if (store.unindexed() >= ArchiveOptions.DEFAULT.unindexedMax()) {
             store.index();
         }
-        if (batch.get(0).order().number() / BATCH % BATCHES_FOR_EACH_SYNC == 0) {
+        if (batch.get(0).number() / BATCH % BATCHES_FOR_EACH_SYNC == 0) {
             store.sync();
         }
     }
@@ -72,8 +72,7 @@ public final class OrderStoreBenchmark {
         long[] needless = {0};
         for (long n = 0; n < orders; n += BATCH) {
             List<PackedOrder> batch = nextBatch(store);
-            checking.of(() -> batch.forEach(
-                    each -> needless[0] += store.mayHold(each.order().key()) ? 1 : 0));
+            checking.of(() -> batch.forEach(each -> needless[0] += store.mayHold(each.key()) ? 1 : 0));
             writing.of(() -> write(store, batch));
         }
         store.sync();
