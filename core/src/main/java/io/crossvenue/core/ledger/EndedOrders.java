@@ -89,7 +89,7 @@ final class EndedOrders {
         slab.rows[row + UPDATED_AT] = order.updatedAtMicros();
         slab.rows[row + KEY_HASH] = KeyHashes.of(order.key());
         slab.rows[row + TRADER] = (long) trader << 1 | (otherKeys ? 1 : 0);
-        slab.rows[row + BYTES_END] = start + packed.size();
+        slab.rows[row + BYTES_END] = (long) start + packed.size();
         return end++;
     }
 

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Numbered places, each with an open order or nothing. They are in pages that are copied
- * when first written after an {@link #image}, so an image costs next to nothing. The slot freed last is used first, which
+ * when first written after an {@link OrderImage} is taken, so that costs next to nothing. The slot freed last is used first, which
  * keeps short-lived orders to few pages.
  */
 final class OrderSlots {

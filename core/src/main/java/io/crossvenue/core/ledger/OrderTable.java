@@ -60,7 +60,7 @@ public final class OrderTable {
         List<Order> sorted = orders.stream()
                 .sorted(Comparator.comparingLong(Order::number).thenComparingLong(Order::version))
                 .toList();
-        Map<Order, Long> places = new IdentityHashMap<>();
+        IdentityHashMap<Order, Long> places = new IdentityHashMap<>();
         sorted.stream()
                 .filter(Order::isFinal)
                 .sorted(Comparator.comparingLong(Order::version))

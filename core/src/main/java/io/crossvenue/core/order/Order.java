@@ -64,7 +64,7 @@ public record Order(
     }
 
     public long feesMicros() {
-        return fills.stream().mapToLong(Fill::feeMicros).sum();
+        return Traded.of(terms.side(), fills).feesMicros();
     }
 
     /** What a contract cost or brought on average, net of fees, to the nearest millionth. 0 if nothing has filled. */
