@@ -11,6 +11,7 @@ public final class Dollars {
     public static final long MICROS_PER_PRICE_UNIT = 100;
 
     private static final int WHOLE_DIGITS_MAX = 12;
+    private static final int TEXT_LENGTH_MAX = 21;
 
     private Dollars() {}
 
@@ -57,6 +58,18 @@ public final class Dollars {
             units /= 10;
             decimals--;
         }
-        return BigDecimal.valueOf(units, decimals).toPlainString();
+        char[] text = new char[TEXT_LENGTH_MAX];
+        int at = text.length;
+        long rest = units;
+        for (int place = 0; place <= decimals || rest != 0; place++, rest /= 10) {
+            if (place == decimals) {
+                text[--at] = '.';
+            }
+            text[--at] = (char) ('0' + Math.abs(rest % 10));
+        }
+        if (units < 0) {
+            text[--at] = '-';
+        }
+        return new String(text, at, text.length - at);
     }
 }

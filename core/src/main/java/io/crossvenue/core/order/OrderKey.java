@@ -30,8 +30,12 @@ public record OrderKey(String trader, String contract, String clientOrderId) {
         if (id.isEmpty() || id.length() > ID_LENGTH_MAX) {
             throw new Refusal(Refusal.Kind.INVALID, field + " must have 1 to " + ID_LENGTH_MAX + " characters");
         }
-        if (id.codePoints().anyMatch(c -> Character.isISOControl(c) || Character.getType(c) == Character.SURROGATE)) {
-            throw new Refusal(Refusal.Kind.INVALID, field + " must be text without control characters");
+        for (int at = 0; at < id.length(); ) {
+            int c = id.codePointAt(at);
+            if (Character.isISOControl(c) || Character.getType(c) == Character.SURROGATE) {
+                throw new Refusal(Refusal.Kind.INVALID, field + " must be text without control characters");
+            }
+            at += Character.charCount(c);
         }
     }
 }

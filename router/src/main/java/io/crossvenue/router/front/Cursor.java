@@ -2,7 +2,6 @@ package io.crossvenue.router.front;
 
 import io.crossvenue.core.Refusal;
 import java.util.List;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -29,9 +28,11 @@ public record Cursor(List<Long> positions) {
     }
 
     public String text() {
-        return positions.stream()
-                .map(position -> Long.toString(position, RADIX))
-                .collect(Collectors.joining("."));
+        StringBuilder text = new StringBuilder();
+        for (long position : positions) {
+            text.append(text.isEmpty() ? "" : ".").append(Long.toString(position, RADIX));
+        }
+        return text.toString();
     }
 
     /** Whether a stream resumed from here has already told of this version of a shard's orders. */

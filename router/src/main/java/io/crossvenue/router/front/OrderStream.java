@@ -5,9 +5,7 @@ import io.crossvenue.router.call.Call;
 import io.crossvenue.router.call.Notice;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 
 /** One trader's stream: a follower on each shard, and the cursor that they make together. */
 final class OrderStream implements Front.Subscription {
@@ -149,13 +147,24 @@ final class OrderStream implements Front.Subscription {
         }
     }
 
+    /** There are at most {@link #HELD_MAX} older ones. */
     private static List<Order> replacing(List<Order> older, List<Order> newer) {
-        Map<Long, Order> byNumber = new LinkedHashMap<>();
-        older.forEach(order -> byNumber.put(order.number(), order));
-        for (Order order : newer) {
-            byNumber.remove(order.number());
-            byNumber.put(order.number(), order);
+        List<Order> all = new ArrayList<>(older.size() + newer.size());
+        for (Order order : older) {
+            if (!hasStateOf(newer, order)) {
+                all.add(order);
+            }
         }
-        return List.copyOf(byNumber.values());
+        all.addAll(newer);
+        return all;
+    }
+
+    private static boolean hasStateOf(List<Order> orders, Order wanted) {
+        for (Order order : orders) {
+            if (order.number() == wanted.number()) {
+                return true;
+            }
+        }
+        return false;
     }
 }
