@@ -36,6 +36,8 @@ public final class Refusal extends RuntimeException {
         NOT_ALLOWED,
         /** The trader's message rate. */
         TOO_FAST,
+        /** The shard is flooded, so no router would take the submit now. It was not looked at, and may be a repeat. */
+        FLOODED,
         /** No leader, no venue contact, or no capacity. */
         UNAVAILABLE,
         /** It may have been saved. Repeating it is safe. */

@@ -6,8 +6,9 @@ package io.crossvenue.router;
  * @param inFlood so many may wait in a flood
  * @param burst so many may always wait otherwise; more are a flood, unless the leader is fast or new
  * @param backlog a leader's first so many orders may all wait, since it inherits all that came while there was none
+ * @param usualPerSec a longer queue is still no flood if its orders came no faster than this
  * @param waitMaxMillis an order that has waited longer is refused, while its front still listens
  */
-public record QueueLimits(int inFlood, int burst, int backlog, long waitMaxMillis) {
-    public static final QueueLimits DEFAULT = new QueueLimits(128, 1_500, 10_000, 3_000);
+public record QueueLimits(int inFlood, int burst, int backlog, int usualPerSec, long waitMaxMillis) {
+    public static final QueueLimits DEFAULT = new QueueLimits(128, 1_500, 10_000, 2_000, 3_000);
 }

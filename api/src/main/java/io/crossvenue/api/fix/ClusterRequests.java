@@ -16,7 +16,7 @@ record ClusterRequests(SessionTasks tasks, ReportedOrders reportedOrders, Report
     /** Whether asking again later could give another answer. */
     static boolean passing(Refusal refusal) {
         return switch (refusal.kind()) {
-            case TOO_FAST, UNAVAILABLE, OUTCOME_UNKNOWN -> true;
+            case TOO_FAST, FLOODED, UNAVAILABLE, OUTCOME_UNKNOWN -> true;
             case INVALID, NOT_FOUND, CONFLICT, NOT_ALLOWED, NEVER_ENTERED, FORGOTTEN -> false;
         };
     }

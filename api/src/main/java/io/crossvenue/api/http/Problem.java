@@ -38,7 +38,7 @@ final class Problem extends RuntimeException {
             case CONFLICT -> 409;
             case NEVER_ENTERED -> 410;
             case NOT_ALLOWED -> 422;
-            case TOO_FAST -> 429;
+            case TOO_FAST, FLOODED -> 429;
             case UNAVAILABLE -> 503;
             case OUTCOME_UNKNOWN, FORGOTTEN -> 504;
         };

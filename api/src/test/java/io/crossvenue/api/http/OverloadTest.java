@@ -94,6 +94,7 @@ class OverloadTest {
         "CONFLICT,409",
         "NOT_ALLOWED,422",
         "TOO_FAST,429",
+        "FLOODED,429",
         "UNAVAILABLE,503",
         "OUTCOME_UNKNOWN,504"
     })

@@ -17,7 +17,7 @@ final class ReportText {
             report.byInterface().forEach((via, slice) -> times(out, "  over " + via, slice.timeToVenue()));
         }
         times(out, "to cancel", report.timeToCancel());
-        times(out, "to a 503", report.timeToRefusal());
+        times(out, "to a 429 or 503", report.timeToRefusal());
         report.timeToRead().forEach((what, ms) -> times(out, "to read a " + what, ms));
         times(out, "in the client itself", report.clientDelay());
         out.println();

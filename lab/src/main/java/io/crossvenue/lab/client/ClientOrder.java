@@ -234,6 +234,12 @@ final class ClientOrder {
             }
         }
 
+        @Override
+        public void tooFast(String reason) {
+            floor.record().unavailable(floor.now(), askedMicros);
+            refused(reason);
+        }
+
         /** It is recorded even after an acknowledgement, for the audit to condemn. */
         @Override
         public void neverEntered(String reason) {

@@ -111,7 +111,7 @@ public final class ClientRecord {
                 .end();
     }
 
-    /** One attempt at a submit has had a 503, or the like over FIX. */
+    /** One attempt at a submit has had a 429 or a 503, or the like over FIX. */
     void unavailable(long t, long askedMicros) {
         begin(t, "unavailable").value("asked", askedMicros).end();
     }

@@ -16,6 +16,11 @@ public interface ReplyListener {
     /** This request saved nothing, and asking again would not help. */
     void refused(String reason);
 
+    /** The same, because the trader has had its share. */
+    default void tooFast(String reason) {
+        refused(reason);
+    }
+
     /** This request saved nothing, because its router could not serve it. */
     void unavailable(String reason);
 

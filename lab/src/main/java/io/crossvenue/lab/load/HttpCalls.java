@@ -90,6 +90,8 @@ final class HttpCalls {
             answer.neverEntered(reason);
         } else if (status == 503) {
             answer.unavailable(reason);
+        } else if (status == 429) {
+            answer.tooFast(reason);
         } else if (status / 100 == 4) {
             answer.refused(reason);
         } else {

@@ -39,7 +39,8 @@ final class EventReader {
     private ScenarioEvent event(ObjectNode item, String path) {
         double atSec = item.path("atSec").asDouble(-1);
         check(atSec >= 0 && atSec <= 1e7, path + ".atSec", "must be a number of seconds, from 0");
-        checkContract(item, path);
+        checkName(item, path, "contract", "C", scenario.contracts());
+        checkName(item, path, "trader", "T", scenario.traders());
         return switch (item.path("do").asText()) {
             case "burst" -> binder.bind(item.without("do"), path, ScenarioEvent.Burst.class);
             case "rate" -> binder.bind(item.without("do"), path, ScenarioEvent.Rate.class);
@@ -98,12 +99,12 @@ final class EventReader {
         return new ScenarioEvent.AtVenues(atSec, venue, binder.bind(item, path, VenueEvent.class));
     }
 
-    private void checkContract(ObjectNode item, String path) {
-        String name = item.path("contract").asText("C0");
+    private void checkName(ObjectNode item, String path, String key, String letter, int count) {
+        String name = item.path(key).asText(letter + 0);
         check(
-                name.matches("C(0|[1-9][0-9]{0,8})") && Integer.parseInt(name.substring(1)) < scenario.contracts(),
-                path + ".contract",
-                "must be from C0 to " + Scenario.contractName(scenario.contracts() - 1) + ", not " + name);
+                name.matches(letter + "(0|[1-9][0-9]{0,8})") && Integer.parseInt(name.substring(1)) < count,
+                path + "." + key,
+                "must be from " + letter + "0 to " + letter + (count - 1) + ", not " + name);
     }
 
     private void check(boolean holds, String path, String otherwise) {

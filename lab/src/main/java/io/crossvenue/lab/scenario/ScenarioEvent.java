@@ -18,13 +18,14 @@ public sealed interface ScenarioEvent {
     /** Counted from the end of the warm-up. */
     double atSec();
 
-    /** Extra orders from different traders on one contract. What is absent is as under {@code orders}. */
+    /** Extra orders on one contract, from different traders unless it names one. What is absent is as under {@code orders}. */
     record Burst(
             double atSec,
             String contract,
             int orders,
             double withinMs,
             Sides side,
+            @Nullable String trader,
             OrderFlow.@Nullable Size size,
             @Nullable Double iocShare,
             @Nullable List<BigDecimal> reach)

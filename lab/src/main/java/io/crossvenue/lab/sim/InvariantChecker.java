@@ -125,7 +125,9 @@ final class InvariantChecker {
 
     /** A router may be unable to answer about an order that it has acknowledged, but may never deny it. */
     void denied(String kind, Order order, Refusal refusal) {
-        if (refusal.kind() != Refusal.Kind.UNAVAILABLE && refusal.kind() != Refusal.Kind.OUTCOME_UNKNOWN) {
+        if (refusal.kind() != Refusal.Kind.UNAVAILABLE
+                && refusal.kind() != Refusal.Kind.FLOODED
+                && refusal.kind() != Refusal.Kind.OUTCOME_UNKNOWN) {
             violations.add(kind, order.id() + ": " + refusal.detail());
         }
     }

@@ -90,10 +90,12 @@ final class Arrivals {
     private void addBurst(ScenarioEvent.Burst burst, RandomGenerator own) {
         OrderFlow flow = scenario.orders().during(burst);
         int contract = Integer.parseInt(burst.contract().substring(1));
-        int firstTrader = own.nextInt(scenario.traders());
+        String only = burst.trader();
+        int firstTrader = only == null ? own.nextInt(scenario.traders()) : Integer.parseInt(only.substring(1));
         for (int i = 0; i < burst.orders(); i++) {
             long at = scenario.sinceStartMicros(burst.atSec()) + (long) (own.nextDouble() * burst.withinMs() * 1000);
-            bursts.add(new Arrival(at, (firstTrader + i) % scenario.traders(), contract, flow, own, true));
+            int trader = only == null ? (firstTrader + i) % scenario.traders() : firstTrader;
+            bursts.add(new Arrival(at, trader, contract, flow, own, true));
         }
     }
 

@@ -24,20 +24,23 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class FloodTest {
+    private static final String FLOODED =
+            "FLOODED: shard 0 has more new orders than it can take, and you have had your share";
+
     private final Routers routers = Routers.trading(1);
 
     @Test
     void aFloodIsPartlyRefusedWhileACancelOvertakesItAndTradingThenGoesOn() {
-        flood(12_000, Refusal.Kind.UNAVAILABLE);
-        flood(7_000, Refusal.Kind.UNAVAILABLE); // The leader is no longer new.
+        flood(12_000, FLOODED);
+        flood(7_000, FLOODED); // The leader is no longer new.
     }
 
     @Test
     void aNewLeadersBacklogIsRefusedOnlyForItsTradersRate() {
-        flood(7_000, Refusal.Kind.TOO_FAST);
+        flood(7_000, "TOO_FAST: message rate is over the limit of 2000 a second");
     }
 
-    private void flood(int orders, Refusal.Kind refusal) {
+    private void flood(int orders, String refusal) {
         String resting = "resting" + orders;
         String prefix = "flood" + orders + "-";
         Terms low = new Terms(Side.BUY, Outcome.YES, 1, 1_000, TimeInForce.GTC, 0);
@@ -61,11 +64,11 @@ class FloodTest {
         assertThat(taken)
                 .filteredOn(order -> order.version() > cancel.order().version())
                 .hasSizeGreaterThan(taken.size() / 2);
-        Map<Refusal.Kind, List<Integer>> refused = IntStream.range(0, orders)
+        Map<String, List<Integer>> refused = IntStream.range(0, orders)
                 .filter(i -> flood.get(i).isCompletedExceptionally())
                 .boxed()
                 .collect(Collectors.groupingBy(i -> flood.get(i)
-                        .handle((none, thrown) -> ((Refusal) thrown).kind())
+                        .handle((none, thrown) -> ((Refusal) thrown).kind() + ": " + ((Refusal) thrown).detail())
                         .join()));
         assertThat(refused).containsOnlyKeys(refusal);
         refused.values()

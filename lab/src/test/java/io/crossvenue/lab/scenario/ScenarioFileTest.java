@@ -91,6 +91,7 @@ class ScenarioFileTest {
             cluster: {replicas: 2}                          | s.yaml:2: cluster.replicas must be odd
             seed: 2                                         | s.yaml:2: seed is given twice
             market: [                                       | s.yaml:2:
+            events:~- {atSec: 1, do: burst, trader: ann}    | s.yaml:3: events.0.trader must be from T0 to T
             events:~- {atSec: 1, do: explode}               | s.yaml:3: events.0.do must be one of burst,
             events:~- {do: resend, venue: all}              | s.yaml:3: events.0.atSec must be a number
             events:~- {atSec: 1, do: resend, venue: oak}    | s.yaml:3: events.0.venue must be all or one of alder,

@@ -66,6 +66,14 @@ class TrafficTest {
     }
 
     @Test
+    void aBurstThatNamesATraderIsAllTheirs() {
+        List<PlannedOrder> orders = orders(
+                "events: [{atSec: 1, do: burst, trader: T5, contract: C7, orders: 50, withinMs: 100, side: sell}]");
+
+        assertThat(orders).filteredOn(PlannedOrder::burst).hasSize(50).allMatch(order -> order.trader() == 5);
+    }
+
+    @Test
     void aBurstAddsOrdersFromDifferentTradersAndChangesNoOther() {
         List<PlannedOrder> orders = orders(
                 "events: [{atSec: 1, do: burst, contract: C7, orders: 500, withinMs: 100, side: sell, iocShare: 1}]");

@@ -71,7 +71,8 @@ final class LeaderCalls {
         this.links = links;
         leaderlessSinceNs = loop.nowNs();
         throttle = new Throttle(loop.nowNs());
-        overloaded = new Refusal(Kind.UNAVAILABLE, "shard " + shard + " has more new orders than it can take");
+        overloaded = new Refusal(
+                Kind.FLOODED, "shard " + shard + " has more new orders than it can take, and you have had your share");
     }
 
     <T> CompletableFuture<T> call(String by, Call call, Function<Notice, T> result) {
@@ -102,7 +103,8 @@ final class LeaderCalls {
             return new Refusal(Kind.UNAVAILABLE, "this router has too many calls waiting for shard " + shard);
         } else if (givenUp()) {
             return noLeader();
-        } else if (call instanceof Call.Submit && !throttle.admits(submits, nowNs)) {
+        } else if (call instanceof Call.Submit submit
+                && !throttle.admits(submit.key().trader(), submits, nowNs)) {
             host.count(RouterEvent.OVERLOADED);
             return overloaded;
         }

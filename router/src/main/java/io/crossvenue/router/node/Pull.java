@@ -7,6 +7,7 @@ import io.crossvenue.router.RouterSettings;
 import io.crossvenue.router.front.Front;
 import io.crossvenue.router.shard.leader.RouterContext;
 import io.crossvenue.router.venues.PullReport;
+import io.crossvenue.router.venues.ReportBacklog;
 import io.crossvenue.router.venues.SessionPull;
 import java.util.List;
 import java.util.Objects;
@@ -81,6 +82,6 @@ final class Pull implements Time {
                 cluster,
                 shard,
                 context.settings().membership().shards(),
-                context.dialer(loop, shard, venue, terms.logonName()));
+                context.dialer(loop, shard, venue, terms.logonName(), new ReportBacklog(loop::nowNs)));
     }
 }

@@ -15,12 +15,17 @@ import java.util.function.Supplier;
  * that falls through thousands of resting children brings their fills all at once, and a new order needs several turns.
  * The part is one of time, so a long message that is still incomplete holds up nothing.
  */
-public record MeteredNetwork(Network real, LongSupplier nowNs) implements Network {
+public record MeteredNetwork(Network real, LongSupplier nowNs, ReportBacklog backlog) implements Network {
     /** About fifteen FIX reports. */
     static final int PIECE_BYTES = 4 << 10;
 
     /** After this long no further piece is begun. */
     static final long TURN_NS = 300_000;
+
+    /** Where turns are long, a connection that is behind gets this part of the time that it waited, up to a bound. */
+    static final int WAIT_PER_PART = 16;
+
+    private static final long TURN_MAX_NS = 5_000_000;
 
     /** A child's answers are several times its own length. They are not timed, so they keep up with any rate of orders. */
     static final int BYTES_PER_BYTE_SENT = 8;
@@ -32,22 +37,26 @@ public record MeteredNetwork(Network real, LongSupplier nowNs) implements Networ
 
     @Override
     public void connect(Loop loop, Address address, Connection.Handler handler) {
-        real.connect(loop, address, new Metered(loop, handler, nowNs));
+        real.connect(loop, address, new Metered(loop, handler, nowNs, backlog));
     }
 
     private static final class Metered extends InterposedConnection {
         private final LongSupplier nowNs;
+        private final ReportBacklog backlog;
         /** The socket is not read while there is any. */
         private final Deque<ByteBuffer> held = new ArrayDeque<>();
 
         private long sentSinceTurn;
+        private long handedOverNs;
+        private boolean behind;
         private boolean paused;
         private boolean turnDue;
         private boolean closedHere;
 
-        Metered(Loop loop, Connection.Handler handler, LongSupplier nowNs) {
+        Metered(Loop loop, Connection.Handler handler, LongSupplier nowNs, ReportBacklog backlog) {
             super(loop, handler);
             this.nowNs = nowNs;
+            this.backlog = backlog;
         }
 
         @Override
@@ -68,6 +77,7 @@ public record MeteredNetwork(Network real, LongSupplier nowNs) implements Networ
             while (!held.isEmpty()) {
                 handler.received(held.remove());
             }
+            setBehind(false);
             handler.closed(why);
         }
 
@@ -81,6 +91,7 @@ public record MeteredNetwork(Network real, LongSupplier nowNs) implements Networ
         public void close() {
             closedHere = true;
             held.clear();
+            setBehind(false);
             socket().close();
         }
 
@@ -95,7 +106,9 @@ public record MeteredNetwork(Network real, LongSupplier nowNs) implements Networ
                 return;
             }
             socket().pauseReading(paused || !held.isEmpty());
-            if (!paused && !held.isEmpty() && !turnDue) {
+            // It stays behind for a turn after its last piece, since the socket may hold much more.
+            setBehind(!paused && (behind || !held.isEmpty()));
+            if (behind && !turnDue) {
                 turnDue = true;
                 // A timer, unlike a task, lets the loop read its other sockets first.
                 loop.schedule(0, this::nextTurn);
@@ -105,22 +118,36 @@ public record MeteredNetwork(Network real, LongSupplier nowNs) implements Networ
         private void nextTurn() {
             turnDue = false;
             ByteBuffer first = held.peek();
-            if (first != null) {
+            if (first == null) {
+                setBehind(false);
+            } else {
                 handOver(first);
                 held.removeIf(bytes -> !bytes.hasRemaining());
                 goOn();
             }
         }
 
+        private void setBehind(boolean now) {
+            if (now && !behind) {
+                backlog.fellBehind();
+            } else if (behind && !now) {
+                backlog.caughtUp();
+            }
+            behind = now;
+        }
+
         private void handOver(ByteBuffer bytes) {
             long beganNs = nowNs.getAsLong();
+            long waitedNs = behind ? beganNs - handedOverNs : 0;
+            long partNs = Math.max(TURN_NS, Math.min(TURN_MAX_NS, waitedNs / WAIT_PER_PART));
             long mostBytes = PIECE_BYTES + BYTES_PER_BYTE_SENT * sentSinceTurn;
             sentSinceTurn = 0;
             while (bytes.hasRemaining() && !paused && !closedHere) {
                 ByteBuffer piece = bytes.slice(bytes.position(), (int) Math.min(mostBytes, bytes.remaining()));
                 bytes.position(bytes.position() + piece.remaining());
                 handler.received(piece);
-                if (!bytes.hasRemaining() || nowNs.getAsLong() - beganNs >= TURN_NS) {
+                handedOverNs = nowNs.getAsLong();
+                if (handedOverNs - beganNs >= partNs) {
                     return;
                 }
                 mostBytes = PIECE_BYTES;

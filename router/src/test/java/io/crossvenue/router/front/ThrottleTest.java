@@ -2,6 +2,10 @@ package io.crossvenue.router.front;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crossvenue.core.Time;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -10,35 +14,63 @@ class ThrottleTest {
 
     @Test
     void nothingIsHeldBackFromALeaderThatHasShedNothing() {
-        assertThat(throttle.admits(10_000, 0)).isTrue();
+        assertThat(throttle.admits("ann", 10_000, 0)).isTrue();
     }
 
     @Test
     void theWindowNarrowsAsTheLeaderShedsAndWidensAsItTakes() {
         throttle.shed(100, 0);
         throttle.shed(100, 0);
-        assertThat(throttle.admits(98, 0)).isTrue();
-        assertThat(throttle.admits(99, 0)).isFalse();
+        assertThat(throttle.admits("ann", 98, 0)).isTrue();
+        assertThat(throttle.admits("ann", 99, 0)).isFalse();
 
         IntStream.range(0, 15).forEach(each -> throttle.taken());
 
-        assertThat(throttle.admits(100, 0)).isTrue();
-        assertThat(throttle.admits(101, 0)).isFalse();
+        assertThat(throttle.admits("ann", 100, 0)).isTrue();
+        assertThat(throttle.admits("ann", 101, 0)).isFalse();
     }
 
     @Test
     void aDesksUsualOrdersAlwaysGetThrough() {
         IntStream.range(0, 100).forEach(each -> throttle.shed(0, 0));
 
-        assertThat(throttle.admits(Throttle.WINDOW_MIN - 1, 0)).isTrue();
+        assertThat(throttle.admits("ann", Throttle.WINDOW_MIN - 1, 0)).isTrue();
     }
 
     @Test
     void theLimitLastsAsLongAsTheFlood() {
         throttle.shed(1, 0);
 
-        assertThat(throttle.admits(50, Throttle.CALM_NS - 1)).isFalse();
-        assertThat(throttle.admits(50, 2 * Throttle.CALM_NS - 2)).isFalse();
-        assertThat(throttle.admits(50, 3 * Throttle.CALM_NS)).isTrue();
+        assertThat(throttle.admits("ann", 50, Throttle.CALM_NS - 1)).isFalse();
+        assertThat(throttle.admits("ann", 50, 2 * Throttle.CALM_NS - 2)).isFalse();
+        assertThat(throttle.admits("ann", 50, 3 * Throttle.CALM_NS)).isTrue();
+    }
+
+    @Test
+    void aQuietTraderGetsThroughAWindowThatAnotherHasFilled() {
+        throttle.shed(0, 0);
+        IntStream.range(0, 100).forEach(each -> throttle.admits("flooder", 0, 0));
+
+        assertThat(throttle.admits("flooder", Throttle.WINDOW_MIN, 0)).isFalse();
+        assertThat(throttle.admits("quiet", 10 * Throttle.WINDOW_MIN, 0)).isTrue();
+    }
+
+    @Test
+    void tradersWhoAllWantMoreShareMoreEvenlyThanTheySend() {
+        Random random = new Random(1);
+        Map<String, Integer> taken = new HashMap<>();
+        throttle.shed(0, 0);
+        for (long millis = 0; millis < 5_000; millis += 10) {
+            int unanswered = 0;
+            for (int order = 0; order < 200; order++) {
+                String trader = random.nextInt(10) == 0 ? "ann" : "bob";
+                if (throttle.admits(trader, unanswered, millis * Time.MILLIS)) {
+                    unanswered++;
+                    taken.merge(trader, 1, Integer::sum);
+                }
+            }
+        }
+
+        assertThat(taken.get("ann")).isGreaterThan(taken.get("bob") * 2 / 5);
     }
 }

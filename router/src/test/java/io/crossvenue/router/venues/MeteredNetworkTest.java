@@ -29,6 +29,8 @@ class MeteredNetworkTest {
     private End venue;
     private End router;
     private Loop loop;
+    private ReportBacklog backlog;
+    private long waitedNs;
     /** What the router's handler takes for each piece. */
     private long pieceNs = MeteredNetwork.TURN_NS;
 
@@ -75,6 +77,44 @@ class MeteredNetworkTest {
         assertThat(mostPiecesInATurn()).isEqualTo(1);
         pieceNs = 0;
         assertThat(mostPiecesInATurn()).isGreaterThan(5);
+    }
+
+    @Test
+    void aConnectionThatWaitsLongForItsTurnGetsALongerOne() {
+        List<Integer> inATurn = new ArrayList<>();
+        for (int seed = 0; seed < 20; seed++) {
+            connect(seed);
+            router.onPiece = () -> {
+                int before = router.pieces.size() - 1;
+                loop.execute(() -> {
+                    inATurn.add(router.pieces.size() - before);
+                    waitedNs += 3 * MeteredNetwork.WAIT_PER_PART * MeteredNetwork.TURN_NS;
+                });
+            };
+            flood();
+        }
+
+        assertThat(inATurn).anyMatch(pieces -> pieces >= 3);
+    }
+
+    @Test
+    void theBacklogShowsWhileReportsWaitAndEndsWithThemOrWithTheConnection() {
+        List<Long> lastedNs = new ArrayList<>();
+        for (int seed = 0; seed < 20; seed++) {
+            connect(seed);
+            boolean closes = seed % 2 == 0;
+            router.onPiece = () -> {
+                lastedNs.add(backlog.lastedNs());
+                if (closes && router.pieces.size() == 3) {
+                    router.connection.close();
+                }
+            };
+            flood();
+
+            assertThat(backlog.lastedNs()).isNegative();
+        }
+
+        assertThat(lastedNs).anyMatch(ns -> ns >= 0);
     }
 
     @Test
@@ -139,7 +179,9 @@ class MeteredNetworkTest {
         VirtualHost client = world.machine("router").start();
         server.network(null).listen(server.newLoop("main"), ADDRESS, () -> venue);
         loop = client.newLoop("main");
-        new MeteredNetwork(client.network(null), () -> router.pieces.size() * pieceNs).connect(loop, ADDRESS, router);
+        backlog = new ReportBacklog(loop::nowNs);
+        new MeteredNetwork(client.network(null), () -> router.pieces.size() * pieceNs + waitedNs, backlog)
+                .connect(loop, ADDRESS, router);
         settle();
     }
 

@@ -15,6 +15,7 @@ import io.crossvenue.platform.Loop;
 import io.crossvenue.replication.Replica;
 import io.crossvenue.router.RouterSettings;
 import io.crossvenue.router.clock.MajorityClock;
+import io.crossvenue.router.venues.ReportBacklog;
 import io.crossvenue.router.venues.VenueSession;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -35,6 +36,7 @@ public final class LeaderTerm implements Leader.Listener, Time {
     private static final int IN_FLIGHT_MAX = 5_000;
 
     public final Leader leader;
+    public final ReportBacklog reports = new ReportBacklog(this::nowNs);
 
     private final RouterContext context;
     private final Loop loop;
@@ -104,7 +106,7 @@ public final class LeaderTerm implements Leader.Listener, Time {
                                 context.host(),
                                 this,
                                 leader.gateway(name),
-                                context.dialer(loop, shard, venue, terms.logonName()),
+                                context.dialer(loop, shard, venue, terms.logonName(), reports),
                                 this::whenConfirmed,
                                 text -> alert(name, text)));
             }

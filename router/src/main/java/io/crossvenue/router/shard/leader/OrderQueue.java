@@ -2,27 +2,35 @@ package io.crossvenue.router.shard.leader;
 
 import io.crossvenue.core.Time;
 import io.crossvenue.router.QueueLimits;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /**
- * The queue in which new orders wait for a leader's thread. Only a slice of them is let in before the thread must see to
- * its sockets again, so Raft, cancels, venues' reports and feeds always come first, and new orders get the time left.
+ * The queue in which new orders wait for a leader's thread, with traders taking turns. Only a slice of them is let in
+ * before the thread must see to its sockets again, so Raft, cancels, venues' reports and feeds always come first, and new
+ * orders get the time left.
  *
- * <p>A flood is told from a stall by how many orders wait, not by how long: a cold or paused leader is slow, but its
- * queue grows only at the desk's usual pace. An order that finds the queue full is shed at once, and the queue is then
- * cut and kept short until the flood has passed.
+ * <p>A flood is told from a stall by how fast orders come: a cold or paused leader is slow, but its queue grows only
+ * at the desk's usual pace. In a flood the queue is cut and kept short, and a trader who has its share waiting is shed on
+ * arrival.
  */
 public final class OrderQueue<T> {
     static final int SLICE = 32;
     static final int SLICE_MAX = 256;
 
-    /** A flood has passed once no order has found the queue full for this long. */
+    /** While reports are behind, outside a flood. A price's fall brings thousands, and must not stop the desk. */
+    static final int SLICE_BEHIND = 8;
+
+    /** Outside a flood, reports that wait for less than this are no sign of too many orders. */
+    static final long BEHIND_NS = 20 * Time.MILLIS;
+
+    /** A flood has passed once no order has been shed for this long. */
     static final long CALM_NS = 1_000 * Time.MILLIS;
 
     /** As many may wait as were let in during the last period of this length. */
     static final long PERIOD_NS = 500 * Time.MILLIS;
+
+    /** A backlog that has not cleared in this time is a flood, however slowly it grew. */
+    static final long BACKLOG_MAX_NS = 10_000 * Time.MILLIS;
 
     /** Cold code makes turns long. The next slice has an order for each such time of the turn. */
     private static final long PACE_NS = 500_000;
@@ -32,28 +40,42 @@ public final class OrderQueue<T> {
 
     private final Time time;
     private final QueueLimits limits;
-    private final Consumer<T> admit;
-    private final Consumer<T> shed;
-    private final Deque<Waiting<T>> waiting = new ArrayDeque<>();
+    private final LongSupplier reportsBehindNs;
+    private final Outcomes<T> outcomes;
+    private RoundRobin<Waiting<T>> waiting = new RoundRobin<>();
     private int sliceLeft = SLICE;
     private long floodUntilNs;
+    private long backlogBeganNs;
+    private long offeredBeforeBacklog;
     private long periodBeganNs;
     private long offered;
     private int admitted;
     private int admittedLastPeriod;
 
-    private record Waiting<T>(T order, long sinceNs) {}
+    /** Each order that is offered ends in one of these. */
+    public interface Outcomes<T> {
+        void admit(T order);
 
-    public OrderQueue(Time time, QueueLimits limits, Consumer<T> admit, Consumer<T> shed) {
+        /** There is a flood, and no room for this order. */
+        void shed(T order);
+
+        /** It has waited for as long as any may. */
+        void timeOut(T order);
+    }
+
+    private record Waiting<T>(String trader, T order, long sinceNs) {}
+
+    /** @param reportsBehindNs for how long venues' reports have been waiting for the thread; negative if none is */
+    public OrderQueue(Time time, QueueLimits limits, LongSupplier reportsBehindNs, Outcomes<T> outcomes) {
         this.time = time;
         this.limits = limits;
-        this.admit = admit;
-        this.shed = shed;
+        this.reportsBehindNs = reportsBehindNs;
+        this.outcomes = outcomes;
         floodUntilNs = time.nowNs();
         periodBeganNs = floodUntilNs;
     }
 
-    public void offer(T order) {
+    public void offer(String trader, T order) {
         long nowNs = time.nowNs();
         if (nowNs - periodBeganNs >= PERIOD_NS) {
             periodBeganNs = nowNs;
@@ -61,23 +83,46 @@ public final class OrderQueue<T> {
             admitted = 0;
         }
         offered++;
-        if (waiting.size() >= room(nowNs)) {
+        if (waiting.size() <= limits.inFlood()) {
+            backlogBeganNs = nowNs;
+            offeredBeforeBacklog = offered - waiting.size();
+        } else if (backlogIsFlood(nowNs)) {
             floodUntilNs = nowNs + CALM_NS;
-            shed.accept(order);
-            while (waiting.size() > limits.inFlood()) {
-                shed.accept(waiting.removeLast().order);
-            }
+            cut();
+        }
+        if (flooded(nowNs) && !roomInFlood(trader)) {
+            floodUntilNs = nowNs + CALM_NS;
+            outcomes.shed(order);
         } else {
-            waiting.add(new Waiting<>(order, nowNs));
+            waiting.add(trader, new Waiting<>(trader, order, nowNs));
             drain();
         }
     }
 
-    private int room(long nowNs) {
-        if (flooded(nowNs)) {
-            return limits.inFlood();
+    private boolean backlogIsFlood(long nowNs) {
+        long lastedNs = nowNs - backlogBeganNs;
+        long atOnce = offered <= limits.backlog() ? limits.backlog() : Math.max(limits.burst(), admittedLastPeriod);
+        long atUsualPace = limits.usualPerSec() * (lastedNs / Time.MILLIS) / 1_000;
+        return lastedNs > BACKLOG_MAX_NS
+                || (waiting.size() >= atOnce && offered - offeredBeforeBacklog >= atOnce + atUsualPace);
+    }
+
+    /** Those who have orders waiting share half of the room, so the other half is there for those who have none. */
+    private boolean roomInFlood(String trader) {
+        return waiting.size() < limits.inFlood() && waiting.sizeOf(trader) * waiting.traders() < limits.inFlood() / 2;
+    }
+
+    private void cut() {
+        RoundRobin<Waiting<T>> all = waiting;
+        waiting = new RoundRobin<>();
+        while (all.size() > 0) {
+            Waiting<T> next = all.remove();
+            if (roomInFlood(next.trader)) {
+                waiting.add(next.trader, next);
+            } else {
+                outcomes.shed(next.order);
+            }
         }
-        return offered <= limits.backlog() ? limits.backlog() : Math.max(limits.burst(), admittedLastPeriod);
     }
 
     private boolean flooded(long nowNs) {
@@ -85,10 +130,10 @@ public final class OrderQueue<T> {
     }
 
     private void drain() {
-        while (!waiting.isEmpty()) {
+        while (waiting.size() > 0) {
             long nowNs = time.nowNs();
-            if (nowNs - waiting.getFirst().sinceNs > limits.waitMaxMillis() * Time.MILLIS) {
-                shed.accept(waiting.removeFirst().order);
+            if (nowNs - waiting.first().sinceNs > limits.waitMaxMillis() * Time.MILLIS) {
+                outcomes.timeOut(waiting.remove().order);
             } else if (sliceLeft == 0) {
                 return;
             } else {
@@ -97,15 +142,26 @@ public final class OrderQueue<T> {
                     time.after(0, () -> nextSlice(nowNs));
                 }
                 admitted++;
-                admit.accept(waiting.removeFirst().order);
+                outcomes.admit(waiting.remove().order);
             }
         }
     }
 
     private void nextSlice(long lastEndedNs) {
         long nowNs = time.nowNs();
-        long paced = (nowNs - lastEndedNs) / (flooded(nowNs) ? FLOOD_PACE_NS : PACE_NS);
-        sliceLeft = (int) Math.max(SLICE, Math.min(SLICE_MAX, paced));
+        long turnNs = nowNs - lastEndedNs;
+        long behindNs = reportsBehindNs.getAsLong();
+        if (flooded(nowNs)) {
+            sliceLeft = behindNs >= 0 ? 1 : slice(SLICE, turnNs / FLOOD_PACE_NS);
+        } else {
+            sliceLeft = behindNs >= BEHIND_NS
+                    ? slice(SLICE_BEHIND, turnNs / FLOOD_PACE_NS)
+                    : slice(SLICE, turnNs / PACE_NS);
+        }
         drain();
+    }
+
+    private static int slice(int least, long paced) {
+        return (int) Math.max(least, Math.min(SLICE_MAX, paced));
     }
 }

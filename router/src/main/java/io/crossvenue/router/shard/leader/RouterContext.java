@@ -12,6 +12,7 @@ import io.crossvenue.router.RouterSettings;
 import io.crossvenue.router.clock.ClusterClock;
 import io.crossvenue.router.feeds.Feeds;
 import io.crossvenue.router.venues.MeteredNetwork;
+import io.crossvenue.router.venues.ReportBacklog;
 import io.crossvenue.router.venues.SeverableNetwork;
 import java.util.Map;
 import java.util.Objects;
@@ -65,11 +66,14 @@ public record RouterContext(
 
     /** Opens connections for a shard's order session at a venue. */
     public Function<OrderSession.Listener, OrderSession> dialer(
-            Loop loop, int shard, RouterSettings.VenueEndpoint venue, String logonName) {
+            Loop loop, int shard, RouterSettings.VenueEndpoint venue, String logonName, ReportBacklog backlog) {
         return listener -> venue.adapter()
                 .openOrders(
                         new VenueAccess(
-                                venue.address(), loop, new MeteredNetwork(networkTo(venue), loop::nowNs), logonName),
+                                venue.address(),
+                                loop,
+                                new MeteredNetwork(networkTo(venue), loop::nowNs, backlog),
+                                logonName),
                         shard,
                         listener);
     }

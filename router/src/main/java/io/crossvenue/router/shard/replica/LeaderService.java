@@ -67,7 +67,7 @@ final class LeaderService {
         desk = new DeskKeeper(context, term);
         history = new HistoryCheck(context, term, committed, lookup);
         new VenueHalts(context, term, committed, lookup, history::unknownChild).start();
-        queue = new OrderQueue<>(term, context.settings().answers().queue(), this::serve, this::shed);
+        queue = new OrderQueue<>(term, context.settings().answers().queue(), term.reports::lastedNs, new Queued());
         confirmations = new SharedConfirmations(term, term::whenConfirmed);
         // Only then are this term's versions above those of any history that was lost.
         term.whenCommitted(confirmations::start);
@@ -80,7 +80,7 @@ final class LeaderService {
             if (history.reopening().closed()) {
                 history.reopening().await(caller, () -> take(caller));
             } else {
-                queue.offer(caller);
+                queue.offer(submit.key().trader(), caller);
             }
         } else if (caller.envelope().call() instanceof Call.Fence
                 && history.reopening().closed()) {
@@ -90,9 +90,23 @@ final class LeaderService {
         }
     }
 
-    private void shed(Caller caller) {
-        context.host().count(RouterEvent.OVERLOADED);
-        caller.tell(new Notice.Shed(caller.id()));
+    private final class Queued implements OrderQueue.Outcomes<Caller> {
+        @Override
+        public void admit(Caller caller) {
+            serve(caller);
+        }
+
+        @Override
+        public void shed(Caller caller) {
+            context.host().count(RouterEvent.OVERLOADED);
+            caller.tell(new Notice.Shed(caller.id()));
+        }
+
+        @Override
+        public void timeOut(Caller caller) {
+            context.host().count(RouterEvent.QUEUED_TOO_LONG);
+            caller.refuse(new Refusal(Kind.UNAVAILABLE, "the shard's leader is behind; try again shortly"));
+        }
     }
 
     private void serve(Caller caller) {

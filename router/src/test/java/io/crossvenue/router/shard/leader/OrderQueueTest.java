@@ -9,14 +9,16 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-class OrderQueueTest implements Time {
+class OrderQueueTest implements Time, OrderQueue.Outcomes<Integer> {
     private static final QueueLimits LIMITS = QueueLimits.DEFAULT;
 
     private final List<Long> offeredAtNs = new ArrayList<>();
     private final List<Runnable> timers = new ArrayList<>();
     private final List<Integer> admitted = new ArrayList<>();
     private final List<Integer> shed = new ArrayList<>();
-    private final OrderQueue<Integer> queue = new OrderQueue<>(this, LIMITS, admitted::add, this::shed);
+    private final List<Integer> timedOut = new ArrayList<>();
+    private long reportsBehindNs = -1;
+    private final OrderQueue<Integer> queue = new OrderQueue<>(this, LIMITS, () -> reportsBehindNs, this);
     private long nowNs;
     private long longestToShedNs;
 
@@ -101,6 +103,15 @@ class OrderQueueTest implements Time {
     }
 
     @Test
+    void aBacklogThatNeverClearsIsCutThoughItsOrdersComeAtTheUsualPace() {
+        offer(3_000);
+        run((int) (OrderQueue.BACKLOG_MAX_NS / MILLIS / 30) + 2, 30, 60);
+
+        assertThat(timedOut).isEmpty();
+        assertThat(waiting()).isLessThanOrEqualTo(LIMITS.inFlood());
+    }
+
+    @Test
     void aFastLeaderBearsAPauseAtItsOwnPace() {
         settleIn();
         run(1_100, 1, 20);
@@ -110,11 +121,11 @@ class OrderQueueTest implements Time {
     }
 
     @Test
-    void anOrderThatHasWaitedTooLongIsShed() {
+    void anOrderThatHasWaitedTooLongTimesOut() {
         offer(100);
         turn(LIMITS.waitMaxMillis() + 1);
 
-        assertThat(shed).hasSize(100 - OrderQueue.SLICE);
+        assertThat(timedOut).hasSize(100 - OrderQueue.SLICE);
     }
 
     @Test
@@ -128,6 +139,63 @@ class OrderQueueTest implements Time {
         offer(1_000);
 
         assertThat(shed).isNotEmpty().hasSize(shedInFlood);
+    }
+
+    @Test
+    void aLongQueueThatGrewAtTheUsualPaceIsWorkedOff() {
+        settleIn();
+        for (int tenth = 0; tenth < 25; tenth++) {
+            offer(90);
+            nowNs += 100 * MILLIS;
+        }
+        assertThat(waiting()).isGreaterThan(LIMITS.burst());
+
+        run(100, 10, 9);
+
+        assertThat(shed).isEmpty();
+        assertThat(timedOut).isEmpty();
+        assertThat(waiting()).isZero();
+    }
+
+    @Test
+    void aQuietTraderBesideAFloodGoesInWithTheNextSlice() {
+        settleIn();
+        for (int turn = 0; turn < 200; turn++) {
+            IntStream.range(0, 10 * OrderQueue.SLICE).forEach(each -> offerFrom("flooder"));
+            int quiet = offeredAtNs.size();
+            offerFrom("quiet");
+            turn(10);
+            assertThat(admitted).contains(quiet);
+        }
+
+        assertThat(shed).isNotEmpty();
+        assertThat(admitted).hasSize(201 * OrderQueue.SLICE);
+        assertThat(admitted.stream().filter(order -> order % (10 * OrderQueue.SLICE + 1) != 10 * OrderQueue.SLICE))
+                .isSorted();
+    }
+
+    @Test
+    void inAFloodVenuesReportsComeFirst() {
+        settleIn();
+        run(20, 10, 10 * OrderQueue.SLICE);
+        admitted.clear();
+
+        reportsBehindNs = 0;
+        run(10, 10, 10 * OrderQueue.SLICE);
+
+        assertThat(admitted).hasSize(10);
+    }
+
+    @Test
+    void outsideAFloodOnlyALastingBacklogOfReportsSlowsNewOrders() {
+        offer(1_000);
+        reportsBehindNs = OrderQueue.BEHIND_NS - 1;
+        turn(1);
+        assertThat(admitted).hasSize(2 * OrderQueue.SLICE);
+
+        reportsBehindNs = OrderQueue.BEHIND_NS;
+        turn(1);
+        assertThat(admitted).hasSize(2 * OrderQueue.SLICE + OrderQueue.SLICE_BEHIND);
     }
 
     private void settleIn() {
@@ -144,19 +212,32 @@ class OrderQueueTest implements Time {
     }
 
     private int waiting() {
-        return offeredAtNs.size() - admitted.size() - shed.size();
+        return offeredAtNs.size() - admitted.size() - shed.size() - timedOut.size();
     }
 
-    private void shed(int order) {
+    @Override
+    public void admit(Integer order) {
+        admitted.add(order);
+    }
+
+    @Override
+    public void timeOut(Integer order) {
+        timedOut.add(order);
+    }
+
+    @Override
+    public void shed(Integer order) {
         shed.add(order);
         longestToShedNs = Math.max(longestToShedNs, nowNs - offeredAtNs.get(order));
     }
 
     private void offer(int orders) {
-        IntStream.range(0, orders).forEach(each -> {
-            offeredAtNs.add(nowNs);
-            queue.offer(offeredAtNs.size() - 1);
-        });
+        IntStream.range(0, orders).forEach(each -> offerFrom("T" + offeredAtNs.size()));
+    }
+
+    private void offerFrom(String trader) {
+        offeredAtNs.add(nowNs);
+        queue.offer(trader, offeredAtNs.size() - 1);
     }
 
     /** One turn of the loop, which takes this long. */

@@ -1,0 +1,55 @@
+package io.crossvenue.router.shard.leader;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+
+/** A queue in which traders take turns. Each trader's items keep their order. */
+final class RoundRobin<T> {
+    private final Map<String, Line<T>> lines = new HashMap<>();
+    private final Deque<Line<T>> turns = new ArrayDeque<>();
+    private int size;
+
+    private record Line<T>(String trader, Deque<T> items) {}
+
+    int size() {
+        return size;
+    }
+
+    int sizeOf(String trader) {
+        Line<T> line = lines.get(trader);
+        return line == null ? 0 : line.items.size();
+    }
+
+    int traders() {
+        return turns.size();
+    }
+
+    void add(String trader, T item) {
+        Line<T> line = lines.get(trader);
+        if (line == null) {
+            line = new Line<>(trader, new ArrayDeque<>(1));
+            lines.put(trader, line);
+            turns.add(line);
+        }
+        line.items.add(item);
+        size++;
+    }
+
+    T first() {
+        return turns.getFirst().items.getFirst();
+    }
+
+    T remove() {
+        Line<T> line = turns.removeFirst();
+        T item = line.items.removeFirst();
+        size--;
+        if (line.items.isEmpty()) {
+            lines.remove(line.trader);
+        } else {
+            turns.add(line);
+        }
+        return item;
+    }
+}

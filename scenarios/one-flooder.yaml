@@ -1,0 +1,16 @@
+# One trader sends far more orders than the shard can take, for 15 s. The report has everyone else under otherContracts.
+warmupSec: 30
+durationSec: 25
+market: {updatesPerSec: 20000}
+faults: {lateAck: 0, lostAck: 0, lateOrder: 0, lostOrder: 0, lateAnswer: 0, lostAnswer: 0, lateReport: 0,
+         lostReport: 0, repeatedReport: 0, reject: 0, vagueReject: 0, partialFill: 0}
+orders: {perSec: 1000, rampSec: 10, skew: 0.5, traderSkew: 0.5, iocShare: 0.9, gtdLifeMs: [1000, 4000], cancelShare: 0.5, dropAfterMs: 100}
+venues:
+  alder:   {messagesPerSec: 100000}
+  birch:   {messagesPerSec: 100000}
+  cedar:   {messagesPerSec: 100000}
+  dogwood: {messagesPerSec: 100000}
+  elm:     {messagesPerSec: 100000}
+  fir:     {messagesPerSec: 100000}
+events:
+  - {atSec: 2, do: burst, trader: T1797, contract: C2999, orders: 180000, withinMs: 15000, side: both, size: {median: 1}, iocShare: 1}
