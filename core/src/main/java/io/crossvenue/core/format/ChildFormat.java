@@ -16,6 +16,7 @@ public final class ChildFormat {
     // The bits of an intent's flags.
     private static final int RESTS = 1;
     private static final int EXPIRES = 2;
+    private static final int LATE = 4;
 
     private ChildFormat() {}
 
@@ -23,7 +24,9 @@ public final class ChildFormat {
         Listing listing = intent.listing();
         out.text(listing.venue()).text(listing.symbol()).code(StoredCodes.OUTCOME.of(listing.outcome()));
         boolean expires = intent.expireMicros() != 0;
-        out.number(intent.price()).number(intent.size()).code((intent.resting() ? RESTS : 0) | (expires ? EXPIRES : 0));
+        out.number(intent.price())
+                .number(intent.size())
+                .code((intent.resting() ? RESTS : 0) | (expires ? EXPIRES : 0) | (intent.expiresLate() ? LATE : 0));
         out.time(intent.lastEntryMicros(), baseMicros).number(intent.tick()).text(intent.fence());
         if (expires) {
             out.time(intent.expireMicros(), baseMicros);
@@ -35,7 +38,7 @@ public final class ChildFormat {
         int price = in.intNumber();
         long size = in.number();
         int flags = in.code();
-        ByteReader.require(flags <= (RESTS | EXPIRES), "an intent has an unknown flag");
+        ByteReader.require(flags <= (RESTS | EXPIRES | LATE), "an intent has an unknown flag");
         return new Intent(
                 listing,
                 price,
@@ -44,7 +47,8 @@ public final class ChildFormat {
                 in.time(baseMicros),
                 in.intNumber(),
                 in.name(),
-                (flags & EXPIRES) == 0 ? 0 : in.time(baseMicros));
+                (flags & EXPIRES) == 0 ? 0 : in.time(baseMicros),
+                (flags & LATE) != 0);
     }
 
     public static void execution(ByteWriter out, Execution execution, long baseMicros) {

@@ -46,7 +46,10 @@ final class CancelLog {
     /** Call it before the child's end is proposed, which would free its size. */
     void cancelledOnRequest(Order order, Child child) {
         HistoryIntegrity history = proposals.ledger().history();
-        if (child.state().ended() || history.cancelLogged(order, child.id())) {
+        // An order that waits for a sweep is as good as stopped. That sweep may be for this very loss.
+        if (child.state().ended()
+                || history.cancelLogged(order, child.id())
+                || proposals.ledger().kills().by(order) != null) {
             return;
         }
         if (!history.cancelMayBeUnlogged(order, child.venue())) {

@@ -115,7 +115,7 @@ final class ChildRecalls {
         boolean leaving = false;
         for (Child child : order.unsettledChildren()) {
             if (rests(child) && !comingBack(child)) {
-                if (order.stop() == Stop.EXPIRY) {
+                if (order.stop() == Stop.EXPIRY && child.intent().expiresInTime()) {
                     liquidity.gateway(child).expire(child.id());
                 } else if (order.stop() != null || Hold.withdraws(order.hold())) {
                     liquidity.gateway(child).cancel(child.id());

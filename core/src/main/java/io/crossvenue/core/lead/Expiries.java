@@ -79,7 +79,7 @@ final class Expiries {
         if (order.stop() == null && !Hold.withdraws(order.hold())) {
             for (Child child : order.unsettledChildren()) {
                 if (child.intent().resting()
-                        && child.intent().expireMicros() == 0
+                        && !child.intent().expiresInTime()
                         && !child.state().ended()) {
                     return child.venue();
                 }

@@ -181,7 +181,7 @@ public final class Leader {
             toInherit = Collections.emptyIterator();
             toWatch = toInherit;
             restingOrders.start();
-            proposals.propose(new Command.SliceKills());
+            proposals.propose(new Command.SliceKills(true));
             if (inheritedMany) {
                 time.after(RECONSIDER_MANY_AFTER_NS, reconsidering::start);
             } else {

@@ -16,6 +16,7 @@ import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.settle.Availability;
 import io.crossvenue.core.settle.Gateway;
 import io.crossvenue.core.settle.Quantiles;
+import io.crossvenue.core.settle.VenueExpiry.Expiry;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -337,11 +338,20 @@ final class Routing {
         Gateway gateway = liquidity.gateway(book);
         long lastEntry = gateway.lastEntryMicros(2 * commits.at(0.99));
         int tick = liquidity.rules(book).tick();
-        long expiry = rests ? gateway.expireMicros(order.terms().expireAtMicros()) : 0;
+        Expiry expiry = rests ? gateway.expiryFor(order) : Expiry.NONE;
         try {
             proposals.propose(new Command.Route(
                     order.number(),
-                    new Intent(book.listing(), price, size, rests, lastEntry, tick, gateway.fence(), expiry)));
+                    new Intent(
+                            book.listing(),
+                            price,
+                            size,
+                            rests,
+                            lastEntry,
+                            tick,
+                            gateway.fence(),
+                            expiry.micros(),
+                            expiry.late())));
         } catch (Refusal bug) {
             events.accept(RoutingEvent.INTENT_REFUSED);
             scheduler.later(order, work, Gateway.STUCK_NS);

@@ -117,8 +117,8 @@ public sealed interface Command {
     /** Replaces the desk with the whole one that has been staged. */
     record AdoptDesk(long token, int slices) implements Command {}
 
-    /** From here on a kill switch only starts one of the {@link KillSweeps}. */
-    record SliceKills() implements Command {}
+    /** From here on a kill switch only starts one of the {@link KillSweeps}, and so does a loss of history if it says so. */
+    record SliceKills(boolean losses) implements Command {}
 
     /** The next of the {@link KillSweeps} stops at most this many orders. */
     record SweepKills(int orders) implements Command {}

@@ -300,7 +300,7 @@ public final class HistoryIntegrity {
     private void stopTrading(String why, long atMicros) {
         loss = new Note(atMicros, "shard " + ledger.ids().shard(), why + whatMayBeMissing());
         ledger.alert(loss);
-        ledger.sweeper().stopAll(order -> true, loss.by(), atMicros);
+        ledger.sweeper().lost(loss.by(), atMicros);
         ledger.rulesChanged();
     }
 

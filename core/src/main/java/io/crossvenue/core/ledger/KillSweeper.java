@@ -24,11 +24,20 @@ final class KillSweeper {
         return kills;
     }
 
-    /** From now on a switch stops its orders in slices. Returns whether that is new. */
-    boolean slice() {
-        boolean changes = !kills.sliced();
-        kills = new KillSweeps(true, kills.sweeps());
-        return changes;
+    /** Returns whether that is new. */
+    boolean slice(Command.SliceKills slice) {
+        KillSweeps before = kills;
+        kills = new KillSweeps(true, kills.sweeps(), kills.lossesSliced() || slice.losses());
+        return !kills.equals(before);
+    }
+
+    /** History was lost, so every open order is stopped. */
+    void lost(String by, long atMicros) {
+        if (kills.lossesSliced()) {
+            kills = kills.plus(Kill.DESK, by, ledger.lastNumber());
+        } else {
+            stopAll(order -> true, by, atMicros);
+        }
     }
 
     /** No order is entered under a switch that is on, and none loses its stop, so only a new switch has work to do. */
@@ -45,7 +54,7 @@ final class KillSweeper {
     }
 
     /** In one step. */
-    void stopAll(Predicate<Order> covered, String by, long atMicros) {
+    private void stopAll(Predicate<Order> covered, String by, long atMicros) {
         for (Order order : ledger.orders().open().filter(covered).toList()) {
             ledger.stop(order, Stop.KILL_SWITCH, by, atMicros);
         }

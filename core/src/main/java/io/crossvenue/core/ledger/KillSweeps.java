@@ -13,9 +13,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param sliced false until {@link Command.SliceKills}: in older logs a switch stopped all its orders in one step
  * @param sweeps in the order of their next turns, and at most one for a switch
+ * @param lossesSliced the same as {@code sliced}, for a loss of history
  */
-public record KillSweeps(boolean sliced, List<Sweep> sweeps) {
-    static final KillSweeps NONE = new KillSweeps(false, List.of());
+public record KillSweeps(boolean sliced, List<Sweep> sweeps, boolean lossesSliced) {
+    static final KillSweeps NONE = new KillSweeps(false, List.of(), false);
 
     /** The switch's orders with numbers above {@code after}, and up to {@code through}, are still to be stopped. */
     public record Sweep(Kill kill, String by, long after, long through) {}
@@ -43,7 +44,8 @@ public record KillSweeps(boolean sliced, List<Sweep> sweeps) {
         return new KillSweeps(
                 sliced,
                 Stream.concat(others, Stream.of(new Sweep(kill, by, 0, through)))
-                        .toList());
+                        .toList(),
+                lossesSliced);
     }
 
     /** The first sweep has come this far. It goes to the back, so that a large one holds up no other. */
@@ -53,6 +55,6 @@ public record KillSweeps(boolean sliced, List<Sweep> sweeps) {
                 ? Stream.of()
                 : Stream.of(new Sweep(first.kill, first.by, number, first.through));
         return new KillSweeps(
-                sliced, Stream.concat(sweeps.stream().skip(1), rest).toList());
+                sliced, Stream.concat(sweeps.stream().skip(1), rest).toList(), lossesSliced);
     }
 }

@@ -292,8 +292,8 @@ public final class Ledger {
             return sessions.save(save.sessions());
         } else if (command instanceof Command.OfHistory step) {
             return history.apply(step, atMicros);
-        } else if (command instanceof Command.SliceKills) {
-            return sweeper.slice();
+        } else if (command instanceof Command.SliceKills slice) {
+            return sweeper.slice(slice);
         } else if (command instanceof Command.SweepKills sweep) {
             return sweeper.sweep(sweep.orders(), atMicros);
         } else if (command instanceof Command.SkipTo skip) {

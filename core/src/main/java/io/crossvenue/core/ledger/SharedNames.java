@@ -34,6 +34,7 @@ final class SharedNames {
                         intent.lastEntryMicros(),
                         intent.tick(),
                         intent.fence(),
-                        intent.expireMicros());
+                        intent.expireMicros(),
+                        intent.expiresLate());
     }
 }

@@ -179,10 +179,11 @@ public final class Gateway {
                 : 0;
     }
 
-    /** For a resting child proposed now, of an order with this expiry. It is 0 if the order or the venue has none. */
-    public long expireMicros(long expireAtMicros) {
-        long stepMicros = expireAtMicros == 0 ? 0 : poller.guarantees().expiryStepMicros();
-        return stepMicros == 0 ? 0 : expiry.onVenueClock(expireAtMicros, stepMicros);
+    /** For a resting child of the order that is proposed now. */
+    public VenueExpiry.Expiry expiryFor(Order order) {
+        long stepMicros =
+                order.terms().expireAtMicros() == 0 ? 0 : poller.guarantees().expiryStepMicros();
+        return stepMicros == 0 ? VenueExpiry.Expiry.NONE : expiry.onVenueClock(order, stepMicros);
     }
 
     /** This shard's share of the venue's limit, as lowered by its refusals. */
@@ -314,7 +315,11 @@ public final class Gateway {
 
     /** The feed shows less at the child's price than we think it has there. Its fill may have been lost. */
     public void doubt(String childId) {
-        poller.doubt(childId);
+        ChildWatch watch = poller.watch(childId);
+        // The feed shows an expiry before its report has been read.
+        if (watch != null && !expiry.due(watch)) {
+            poller.doubt(watch);
+        }
     }
 
     /** The ledger has settled the child without the venue's help. */

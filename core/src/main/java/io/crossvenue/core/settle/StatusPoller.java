@@ -237,9 +237,8 @@ final class StatusPoller {
         }
     }
 
-    void doubt(String childId) {
-        ChildWatch watch = watches.get(childId);
-        if (watch != null && watch.quiet() && watch.expired == null && time.nowNs() - watch.heardNs > DOUBT_AGE_NS) {
+    void doubt(ChildWatch watch) {
+        if (watch.quiet() && time.nowNs() - watch.heardNs > DOUBT_AGE_NS) {
             listener.count(RoutingEvent.FILL_SUSPECTED_FROM_FEED);
             watch.doubted = true;
             active.add(watch);

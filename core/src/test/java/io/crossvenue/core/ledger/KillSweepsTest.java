@@ -46,8 +46,32 @@ class KillSweepsTest {
     }
 
     @Test
+    void inAnOlderLogALossOfHistoryStopsEveryOrderAtOnce() {
+        ledger.apply(new Command.SliceKills(false), 0);
+        submit("ann", 9);
+
+        ledger.apply(new Command.HistoryLost(0, 0, "a child is unknown"), 0);
+
+        assertThat(ledger.orders().openCount()).isZero();
+    }
+
+    @Test
+    void aLossOfHistoryBarsEveryOrderAtOnceAndStopsThemInSlices() {
+        ledger.apply(new Command.SliceKills(true), 0);
+        submit("ann", 9);
+
+        ledger.apply(new Command.HistoryLost(0, 0, "a child is unknown"), 0);
+        assertThatThrownBy(() -> ledger.apply(LedgerTest.route(5_000, 60), 0)).hasMessageContaining("kill switch");
+        ledger.apply(new Command.SweepKills(4), 0);
+        assertThat(ledger.orders().openCount()).isEqualTo(6);
+
+        sweepAll();
+        assertThat(ledger.orders().openCount()).isZero();
+    }
+
+    @Test
     void anOrderThatWaitsForItsTurnTakesNoChildAndNoAmendment() {
-        ledger.apply(new Command.SliceKills(), 0);
+        ledger.apply(new Command.SliceKills(true), 0);
         turn(Kill.DESK, true);
         turn(Kill.DESK, false);
 
@@ -58,7 +82,7 @@ class KillSweepsTest {
 
     @Test
     void aSweepOutlivesItsSwitchAndASnapshotAndSparesLaterOrders() {
-        ledger.apply(new Command.SliceKills(), 0);
+        ledger.apply(new Command.SliceKills(true), 0);
         submit("ann", 9);
         turn(Kill.DESK, true);
         ledger.apply(new Command.SweepKills(4), 0);
@@ -76,7 +100,7 @@ class KillSweepsTest {
 
     @Test
     void aSmallSweepNeitherWaitsForALargeOneNorStopsOthersOrders() {
-        ledger.apply(new Command.SliceKills(), 0);
+        ledger.apply(new Command.SliceKills(true), 0);
         submit("ann", 50);
         submit("bob", 2);
         turn(ANN, true);
@@ -92,7 +116,7 @@ class KillSweepsTest {
 
     @Test
     void aSwitchThatIsThrownAgainAlsoStopsWhatCameBetween() {
-        ledger.apply(new Command.SliceKills(), 0);
+        ledger.apply(new Command.SliceKills(true), 0);
         submit("ann", 5);
         turn(ANN, true);
         ledger.apply(new Command.SweepKills(1), 0);
