@@ -22,7 +22,16 @@ An order that is never amended, paused or left waiting on a cancel has no steps.
 its last step, so a flapping venue does not grow the order.
 
 Only a submit from this release starts a timeline. Had old entries started one, a replica that replayed them would differ from
-one that read an old snapshot, and the state's hash would say so. For older orders a session dates the steps by guess, as before.
+one that read an old snapshot, and the state's hash would say so. For older orders a session dates the steps by guess.
+
+A guess changes with the state that is seen, so one ExecID still got two sets of figures. A timeline begun at the upgrade would not date what came
+before it. So a guessed step's ExecID names the version and figures that it rests on, and a session that meets the order tells only its last Replaced.
+The cost is one Replaced too many after a Logon, until such orders have ended.
+
+## Mass status
+
+It stopped at the first order stamped over 24 hours ago, so one stamp from a slow clock hid every order before it. It now reads all of the trader's
+orders that are kept, as a trade capture does. Stopping after some number of old orders would be cheaper, and only make the fault rarer.
 
 ## A cancel's ClOrdID
 

@@ -94,17 +94,17 @@ public abstract class FixLink extends FixStream {
     }
 
     /** Starts a message under a number that has been used. The caller adds its OrigSendingTime. */
-    protected final FixWriter beginAgain(String type, long sequence) {
+    public final FixWriter beginAgain(String type, long sequence) {
         return header(writer.begin().text(Tag.MSG_TYPE, type), sequence).character(Tag.POSS_DUP_FLAG, 'Y');
     }
 
     /** The SendingTime of the last message begun. */
-    protected final long sendingMicros() {
+    public final long sendingMicros() {
         return sendingMicros;
     }
 
     /** Says that these messages will not come again. A {@code last} of 0 means all that have been sent. */
-    protected final void fillGap(long first, long last) {
+    public final void fillGap(long first, long last) {
         if (first < nextOut) {
             beginAgain("4", first)
                     .micros(Tag.ORIG_SENDING_TIME, sendingMicros)

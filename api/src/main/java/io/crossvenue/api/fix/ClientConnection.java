@@ -5,6 +5,8 @@ import io.crossvenue.api.fix.request.ApplicationRequest;
 import io.crossvenue.api.fix.session.AcceptorSession;
 import io.crossvenue.api.fix.session.Inbound;
 import io.crossvenue.api.fix.session.Logon;
+import io.crossvenue.api.fix.session.SessionApplication;
+import io.crossvenue.api.fix.session.SessionClock;
 import io.crossvenue.config.Keys;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.Trader;
@@ -19,7 +21,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One connection, and whose key it showed. Nothing that the other end wrote is logged, so no key can be. */
-final class ClientConnection implements AcceptorSession.Application {
+final class ClientConnection implements SessionApplication {
     private static final Logger LOG = LoggerFactory.getLogger(ClientConnection.class);
 
     private final Host host;
@@ -52,7 +54,7 @@ final class ClientConnection implements AcceptorSession.Application {
         this.saver = saver;
         this.id = id;
         this.left = left;
-        session = new AcceptorSession(apiThread.loop(), front::clockMicros, this);
+        session = new AcceptorSession(apiThread.loop(), new SessionClock(front::clockMicros, front::latestClockMicros), this);
         tasks = new SessionTasks(host, apiThread.loop(), session);
         evict = () -> apiThread.loop().execute(() -> session.close("it had not logged on, and its place was needed"));
     }

@@ -6,7 +6,6 @@ import io.crossvenue.router.front.Cursor;
 import io.crossvenue.router.front.Front;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A long answer: it walks through a trader's orders no faster than the trader reads, and marks its last report. */
@@ -29,8 +28,8 @@ final class PagedAnswer {
         this.failed = failed;
     }
 
-    /** Visits orders, newest first, until there are no more or the visitor returns false. */
-    void walk(boolean openOnly, Predicate<Order> visitor, Runnable then) {
+    /** Visits orders, newest first. */
+    void walk(boolean openOnly, Consumer<Order> visitor, Runnable then) {
         page(openOnly, Cursor.START, visitor, then);
     }
 
@@ -50,14 +49,15 @@ final class PagedAnswer {
         return lines;
     }
 
-    private void page(boolean openOnly, Cursor from, Predicate<Order> visitor, Runnable then) {
+    private void page(boolean openOnly, Cursor from, Consumer<Order> visitor, Runnable then) {
         if (sessionContext.sink().crowded()) {
             sessionContext.calls().tasks().later(CROWDED_WAIT_NS, () -> page(openOnly, from, visitor, then));
             return;
         }
         Consumer<Front.Page> visit = page -> {
             Cursor next = page.next();
-            if (page.orders().stream().allMatch(visitor) && next != null) {
+            page.orders().forEach(visitor);
+            if (next != null) {
                 sessionContext.calls().tasks().soon(() -> page(openOnly, next, visitor, then));
             } else {
                 then.run();

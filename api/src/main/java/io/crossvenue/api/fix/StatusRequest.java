@@ -75,16 +75,14 @@ record StatusRequest(SessionContext sessionContext, Runnable done) {
                 order -> {
                     open.add(order.id());
                     report.accept(order);
-                    return true;
                 },
                 () -> listing.walk(
                         false,
                         order -> {
-                            boolean recent = order.createdAtMicros() >= sinceMicros;
-                            if (recent && !open.contains(order.id())) {
+                            // Stamps need not rise, so an old one says nothing of the orders before it.
+                            if (order.createdAtMicros() >= sinceMicros && !open.contains(order.id())) {
                                 report.accept(order);
                             }
-                            return recent;
                         },
                         end));
     }
@@ -112,7 +110,6 @@ record StatusRequest(SessionContext sessionContext, Runnable done) {
                             }
                         }
                     }
-                    return true;
                 },
                 () -> {
                     capture.completed(listing.end());

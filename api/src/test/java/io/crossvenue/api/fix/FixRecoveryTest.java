@@ -154,6 +154,32 @@ class FixRecoveryTest {
     }
 
     @Test
+    void anOrderStampedByASlowClockHidesNoOtherFromAMassStatus() {
+        cluster.slowMicros = 25 * 3_600_000_000L;
+        cluster.enter("slow", new Terms(Side.BUY, Outcome.YES, 1, 5_000, TimeInForce.GTC, 0));
+        cluster.slowMicros = 0;
+        RawTrader alice = caughtUp();
+
+        alice.send("AF", "584=m|585=7");
+
+        assertThat(alice.heard(11)).containsExactly("11=slow", "11=quiet", "11=open", "11=done");
+    }
+
+    @Test
+    void aTraderCanCancelWhileTheRoutersDoNotKnowTheTime() {
+        cluster.slowMicros = 3_600_000_000L;
+        cluster.inDoubt = true;
+        RawTrader alice = caughtUp();
+
+        alice.send("F", "11=c|41=quiet|55=SNOW|54=1");
+
+        assertThat(alice.take()).singleElement().satisfies(report -> {
+            assertThat(report).containsEntry(150, "4");
+            assertThat(report.get(52)).startsWith(alice.time(0).substring(0, 11));
+        });
+    }
+
+    @Test
     void aLongListWaitsForATraderWhoIsNotReading() {
         for (int i = 0; i < 12_000; i++) {
             cluster.enter("n" + i, new Terms(Side.BUY, Outcome.YES, 1, 5_000, TimeInForce.GTC, 0));

@@ -62,6 +62,10 @@ final class LedgerFront implements Front {
     /** The first submit of each id, saved or not, which a test may deliver late. */
     final Map<String, Terms> submitted = new HashMap<>();
 
+    /** How far the clock that decides is behind, and whether the routers know that it may be. */
+    long slowMicros;
+
+    boolean inDoubt;
     boolean cutOff;
     /** Sessions can be neither opened nor saved. */
     boolean sessionsDown;
@@ -168,7 +172,7 @@ final class LedgerFront implements Front {
     }
 
     boolean apply(Command command) {
-        return ledger.apply(command, loop.wallMicros());
+        return ledger.apply(command, clockMicros());
     }
 
     private void publish(Order order) {
@@ -340,7 +344,12 @@ final class LedgerFront implements Front {
 
     @Override
     public long clockMicros() {
-        return loop.wallMicros();
+        return loop.wallMicros() - slowMicros;
+    }
+
+    @Override
+    public long latestClockMicros() {
+        return inDoubt ? loop.wallMicros() : clockMicros();
     }
 
     @Override

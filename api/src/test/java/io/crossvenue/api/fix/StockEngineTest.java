@@ -109,6 +109,29 @@ class StockEngineTest {
     }
 
     @Test
+    void anOrderFromALogWithoutTimelinesNeverHasTwoSetsOfFiguresUnderOneExecId() {
+        Terms terms = cluster.named("a").submitted();
+        Command.Checked checked = new Command.Checked(0, Holding.NONE);
+        cluster.apply(new Command.Submit(new OrderKey("alice", "RAIN", "old"), terms, checked, Arrival.UNSEEN, false));
+        alice.take();
+        alice.send("G", "11=r1|41=old|" + BUY_100.replace("38=100", "38=90"));
+        alice.send("G", "11=r2|41=r1|" + BUY_100.replace("38=100", "38=80"));
+        List<String> told = alice.heard(17);
+        alice.send("5", "");
+        remember();
+        cluster.fill("old", "alder", 5_000, 30, 0);
+
+        logOnAgain();
+
+        assertThat(told).hasSize(2);
+        assertThat(alice.take())
+                .filteredOn(report -> "5".equals(report.get(150)))
+                .singleElement()
+                .satisfies(report -> assertThat(RawTrader.show(report, 11, 38, 14)).isEqualTo("11=r2 38=80 14=30"))
+                .satisfies(report -> assertThat(RawTrader.show(report, 17)).isNotIn(told));
+    }
+
+    @Test
     void aLogoutWaitsForALostCancelAndItsAnswer() {
         long cancel = alice.nextOut++;
         alice.take();

@@ -68,7 +68,18 @@ public final class ReportedOrder {
         if (!known.test(firstVersion)) {
             reports.add(event(ExecType.NEW, "new", step.atMicros(), clOrdId(), null, null));
         }
-        return catchUp(reports, known);
+        catchUp(reports, known);
+        if (!order.timeline().kept()) {
+            // Nothing shows which of these an earlier session told, and the last says all that is in force.
+            List<ExecutionReport> replacements = reports.stream()
+                    .filter(report -> report.type() == ExecType.REPLACED)
+                    .toList();
+            if (replacements.size() > 1) {
+                int first = reports.indexOf(replacements.get(0));
+                reports.subList(first, first + replacements.size() - 1).clear();
+            }
+        }
+        return reports;
     }
 
     /** The reports from the last state seen to this newer one. */
@@ -215,7 +226,7 @@ public final class ReportedOrder {
                     : asked.with(Math.max(asked.size(), filled - corrected), asked.limit());
             requested = Math.max(requested, replaced);
             endIfFilled(next, ends);
-            reports.add(event(
+            reports.add(stepEvent(
                     ExecType.REPLACED,
                     "replaced:" + replaced,
                     next.atMicros(),
@@ -237,18 +248,18 @@ public final class ReportedOrder {
         while (requested < next.requested()) {
             requested++;
             reports.add(
-                    event(ExecType.PENDING_REPLACE, "replacing:" + requested, at, clOrdId(requested), clOrdId(), null));
+                    stepEvent(ExecType.PENDING_REPLACE, "replacing:" + requested, at, clOrdId(requested), clOrdId(), null));
         }
         cancelling = next.cancelling();
         if (next.cancelNamed() && !step.cancelNamed()) {
-            reports.add(event(ExecType.PENDING_CANCEL, "cancelling:" + cancelId(), at, cancelId(), clOrdId(), null));
+            reports.add(stepEvent(ExecType.PENDING_CANCEL, "cancelling:" + cancelId(), at, cancelId(), clOrdId(), null));
         }
         // A step that changes nothing has overtaken a pause or its end, which the trader may have been told of.
         OrderStep.Pause pause = next.pause();
         if (!Objects.equals(pause, step.pause()) || next.sameButForPause(step)) {
             paused = pause != null;
             ExecType type = paused ? ExecType.SUSPENDED : ExecType.RESTATED;
-            reports.add(event(
+            reports.add(stepEvent(
                     type, "v" + next.version(), at, clOrdId(), null, pause != null ? Causes.of(pause) : "resumed"));
         }
     }
@@ -301,6 +312,13 @@ public final class ReportedOrder {
         return amendments == 0
                 ? order.key().clientOrderId()
                 : order.amendments().get(amendments - 1).id();
+    }
+
+    /** With no timeline, a step's figures depend on the state in which it was seen, so its ExecID names that state. */
+    private ExecutionReport stepEvent(
+            ExecType type, String name, long atMicros, String id, @Nullable String origId, @Nullable String text) {
+        String seen = order.timeline().kept() ? "" : ":" + order.version() + "." + filled + "." + ordStatus().ordinal();
+        return event(type, name + seen, atMicros, id, origId, text);
     }
 
     private ExecutionReport event(

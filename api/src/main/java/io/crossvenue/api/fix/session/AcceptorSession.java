@@ -7,11 +7,8 @@ import io.crossvenue.fix.FixSettings;
 import io.crossvenue.fix.FixWriter;
 import io.crossvenue.fix.Tag;
 import io.crossvenue.platform.Loop;
-import java.nio.charset.StandardCharsets;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 
 /**
  * The acceptor's side of the FIX 4.4 session layer, for one connection. No router stores a session's messages. After a
@@ -27,26 +24,19 @@ public final class AcceptorSession extends FixLink implements MessageSink {
     /** QuickFIX/J waits 2 s for the answer to its Logout. */
     private static final long LOGOUT_WAIT_NS = TimeUnit.MILLISECONDS.toNanos(1_500);
 
-    private static final int RESEND_WAIT_SEC = 10;
-    private static final String READ_THROUGH = "read:";
-
     private final Loop loop;
-    private final LongSupplier clockMicros;
-    private final Application application;
+    private final SessionClock clock;
+    private final SessionApplication application;
+    private final ResendRequests resendRequests;
     private SequenceNumbers sequenceNumbers = new SequenceNumbers();
     private InboundQueue inbound = new InboundQueue();
-    private SentMessages sent = new SentMessages();
+    private Resender resender = new Resender(this);
     private Stage stage = Stage.CONNECTED;
     private long logonIn;
     private long logonOut;
-    /** The trader has read all that we sent before this number. */
-    private long readThrough;
 
-    private long askedIfRead;
     private boolean loggingOut;
     private boolean ending;
-    private boolean paused;
-    private Loop.Timer gapTimer = () -> {};
 
     private enum Stage {
         CONNECTED,
@@ -57,10 +47,11 @@ public final class AcceptorSession extends FixLink implements MessageSink {
         RUNNING
     }
 
-    public AcceptorSession(Loop loop, LongSupplier clockMicros, Application application) {
-        super(loop, SETTINGS, clockMicros);
+    public AcceptorSession(Loop loop, SessionClock clock, SessionApplication application) {
+        super(loop, SETTINGS, clock::micros);
         this.loop = loop;
-        this.clockMicros = clockMicros;
+        this.clock = clock;
+        resendRequests = new ResendRequests(loop, this, () -> inbound);
         this.application = application;
     }
 
@@ -77,7 +68,7 @@ public final class AcceptorSession extends FixLink implements MessageSink {
         byte[] fields = message.record(body);
         message.send();
         if (!type.equals("1")) {
-            sent.add(new SentMessages.Sent(sequence, type, sendingMicros(), fields));
+            resender.keep(new SentMessages.Sent(sequence, type, sendingMicros(), fields));
             application.reported();
         }
     }
@@ -103,19 +94,17 @@ public final class AcceptorSession extends FixLink implements MessageSink {
 
     /** The number of this connection's last report or reject, or 0. */
     public long lastReport() {
-        return sent.last();
+        return resender.last();
     }
 
     /** Sends a TestRequest. An engine takes messages in order, so its answer shows that it has taken all before it. */
     public void askIfRead() {
-        askedIfRead = nextOut();
-        String id = READ_THROUGH + askedIfRead;
-        send("1", out -> out.text(Tag.TEST_REQ_ID, id));
+        resender.askIfRead();
     }
 
     /** Stops or resumes reading. */
     public void pause(boolean now) {
-        paused = now;
+        resendRequests.paused(now);
         pauseReading(now);
     }
 
@@ -130,7 +119,7 @@ public final class AcceptorSession extends FixLink implements MessageSink {
                 stage = Stage.RUNNING;
                 // An engine that sends NextExpectedMsgSeqNum reads ours as a ResendRequest.
                 if (inbound.next() < logonIn && inbound.takeGap()) {
-                    watchGap(ASK_WAIT_NS, this::askForResend);
+                    resendRequests.sendUnlessAnsweredIn(ASK_WAIT_NS);
                 }
                 drain();
             } else {
@@ -163,7 +152,7 @@ public final class AcceptorSession extends FixLink implements MessageSink {
 
     @Override
     protected void stopped(String why) {
-        gapTimer.cancel();
+        resendRequests.stop();
         application.closed(why);
     }
 
@@ -222,7 +211,7 @@ public final class AcceptorSession extends FixLink implements MessageSink {
         Refusal.require(message.type().equals("A"), "the first message must be a Logon");
         Refusal.require(senderCompId().equals(COMP_ID), "TargetCompID(56) must be " + COMP_ID);
         Header.checkForm(message);
-        Header.checkSender(message, targetCompId(), COMP_ID, clockMicros.getAsLong());
+        Header.checkSender(message, targetCompId(), COMP_ID, clock);
         Logon logon = Logon.read(message);
         sequenceNumbers.heard(logonIn);
         inbound.handled(logonIn);
@@ -279,7 +268,7 @@ public final class AcceptorSession extends FixLink implements MessageSink {
 
     private boolean fromTheTrader(Inbound message, long sequence) {
         try {
-            Header.checkSender(message, targetCompId(), COMP_ID, clockMicros.getAsLong());
+            Header.checkSender(message, targetCompId(), COMP_ID, clock);
             return true;
         } catch (BadField e) {
             if (stage == Stage.RUNNING) {
@@ -326,45 +315,19 @@ public final class AcceptorSession extends FixLink implements MessageSink {
             handle(message);
         }
         if (active() && inbound.takeGap()) {
-            askForResend();
+            resendRequests.send();
         }
-    }
-
-    private void askForResend() {
-        begin('2')
-                .number(Tag.BEGIN_SEQ_NO, inbound.next())
-                .number(Tag.END_SEQ_NO, 0)
-                .send();
-        awaitResend();
-    }
-
-    /** Everything behind a gap waits, cancels included, so a trader who does not fill it must be told. */
-    private void awaitResend() {
-        watchGap(
-                TimeUnit.SECONDS.toNanos(RESEND_WAIT_SEC),
-                () -> end("the ResendRequest from " + inbound.next() + " was not answered in " + RESEND_WAIT_SEC
-                        + " s; resend or gap fill, or log on with ResetSeqNumFlag(141)=Y"));
-    }
-
-    private void watchGap(long delayNs, Runnable ifStuck) {
-        long next = inbound.next();
-        gapTimer.cancel();
-        gapTimer = loop.schedule(delayNs, () -> {
-            if (active() && inbound.hasGap()) {
-                if (inbound.next() == next && !paused) {
-                    ifStuck.run();
-                } else {
-                    awaitResend();
-                }
-            }
-        });
     }
 
     private void handle(Inbound message) {
         orReject(message, () -> {
             Header.checkForm(message);
             switch (message.type()) {
-                case "0" -> heartbeat(message);
+                case "0" -> {
+                    if (resender.showsRead(message)) {
+                        application.read();
+                    }
+                }
                 case "1" -> {
                     String id = message.text(Tag.TEST_REQ_ID);
                     begin('0').text(Tag.TEST_REQ_ID, id).send();
@@ -372,7 +335,7 @@ public final class AcceptorSession extends FixLink implements MessageSink {
                 case "2" -> {
                     long first = message.number(Tag.BEGIN_SEQ_NO, 1, nextOut() - 1);
                     long last = message.number(Tag.END_SEQ_NO);
-                    resend(first, last < first ? nextOut() - 1 : Math.max(logonOut, Math.min(last, nextOut() - 1)));
+                    resender.resend(first, last < first ? nextOut() - 1 : Math.max(logonOut, Math.min(last, nextOut() - 1)));
                 }
                 case "3" -> {}
                 case "4" -> skipTo(message);
@@ -410,36 +373,9 @@ public final class AcceptorSession extends FixLink implements MessageSink {
                         address.writeTo(out).number(Tag.REF_SEQ_NUM, sequence).text(Tag.REF_MSG_TYPE, type)));
     }
 
-    private void heartbeat(Inbound heartbeat) {
-        if (askedIfRead != 0 && (READ_THROUGH + askedIfRead).equals(heartbeat.optionalText(Tag.TEST_REQ_ID))) {
-            readThrough = askedIfRead;
-            askedIfRead = 0;
-            application.read();
-        }
-    }
-
     private void skipTo(Inbound reset) {
         long least = reset.flag(Tag.GAP_FILL_FLAG) ? reset.sequence() + 1 : inbound.next();
         inbound.expect(Math.max(inbound.next(), reset.number(Tag.NEW_SEQ_NO, least, SequenceNumbers.SEQUENCE_MAX)));
-    }
-
-    private void resend(long first, long last) {
-        Refusal.require(
-                sent.hasAllFrom(first), "reports from " + first + " are no longer kept; log on again to recover them");
-        long next = first;
-        for (SentMessages.Sent message : sent.between(first, last)) {
-            if (message.sequence() > next) {
-                fillGap(next, message.sequence() - 1);
-            }
-            beginAgain(message.type(), message.sequence())
-                    .micros(Tag.ORIG_SENDING_TIME, Math.min(message.sendingMicros(), sendingMicros()))
-                    .recorded(message.fields())
-                    .send();
-            next = message.sequence() + 1;
-        }
-        if (next <= last) {
-            fillGap(next, last);
-        }
     }
 
     /** A Logon during the session. Reports that crossed it are lost to the trader, so all that may have are repeated. */
@@ -447,62 +383,18 @@ public final class AcceptorSession extends FixLink implements MessageSink {
         Refusal.require(
                 logon.flag(Tag.RESET_SEQ_NUM_FLAG) && logon.sequence() == 1,
                 "already logged on; a second Logon must have ResetSeqNumFlag(141)=Y and MsgSeqNum(34) 1");
-        Refusal.require(
-                sent.hasAllFrom(Math.max(1, readThrough)), "too many reports are on their way to reset; log on again");
+        resender.requireUnreadKept();
         int heartbeatSec = Logon.heartbeatSec(logon);
-        List<SentMessages.Sent> unread = sent.between(readThrough, Long.MAX_VALUE);
+        Resender before = resender;
+        resender = new Resender(this);
         sequenceNumbers = new SequenceNumbers();
         inbound = new InboundQueue();
-        sent = new SentMessages();
-        readThrough = 0;
-        askedIfRead = 0;
         logonIn = 1;
         sequenceNumbers.heard(1);
         inbound.expect(2);
         continueFrom(1);
         answer(heartbeatSec, true, false);
         application.renumbered();
-        for (SentMessages.Sent message : unread) {
-            boolean marked =
-                    new String(message.fields(), StandardCharsets.ISO_8859_1).startsWith(Tag.POSS_RESEND + "=");
-            if (!message.type().equals("3")) {
-                send(
-                        message.type(),
-                        out -> (marked ? out : out.character(Tag.POSS_RESEND, 'Y')).recorded(message.fields()));
-            }
-        }
-    }
-
-    /** What lies above the session layer. */
-    public interface Application {
-        /** Throws a {@link Refusal}, or later calls {@link #accept} or {@link #end}. */
-        void logon(Logon logon);
-
-        void logonRefused(String why);
-
-        /**
-         * Starts the session, but sends nothing before it returns. Gives the first of the trader's numbers that it wants,
-         * which is the Logon's if it wants none again.
-         *
-         * @param nextExpected the first of our numbers that the trader has not read; 0 if it did not say
-         */
-        long resume(long nextExpected);
-
-        /** An application message. It may throw {@link BadField}, before it has acted. */
-        void message(Inbound message);
-
-        /** A report or a reject has been sent. */
-        void reported();
-
-        /** The trader has answered the last {@link #askIfRead}. */
-        void read();
-
-        /** Both ends' numbers have begun again from 1. */
-        void renumbered();
-
-        /** The trader is logging out. Runs the task once its requests are answered and the session is saved. */
-        void finish(Runnable then);
-
-        void closed(String why);
+        before.repeatUnread();
     }
 }

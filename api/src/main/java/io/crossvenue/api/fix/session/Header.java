@@ -68,7 +68,7 @@ public final class Header {
     }
 
     /** What ends the session: another sender, or a wrong clock. A malformed field is left for {@link #checkForm}. */
-    static void checkSender(Inbound message, String theirs, String ours, long nowMicros) {
+    static void checkSender(Inbound message, String theirs, String ours, SessionClock clock) {
         try {
             if (!message.text(Tag.SENDER_COMP_ID).equals(theirs)
                     || !message.text(Tag.TARGET_COMP_ID).equals(ours)) {
@@ -78,7 +78,7 @@ public final class Header {
                         "CompID problem: SenderCompID(49) and TargetCompID(56) must be those of the Logon");
             }
             long sentMicros = message.micros(Tag.SENDING_TIME);
-            if (Math.abs(sentMicros - nowMicros) > AGE_MICROS_MAX) {
+            if (Math.abs(sentMicros - clock.nearest(sentMicros)) > AGE_MICROS_MAX) {
                 throw wrongTime(Tag.SENDING_TIME, "SendingTime(52) is over 2 minutes from the cluster's clock");
             }
             if (message.firstSentMicros() > sentMicros) {
