@@ -95,22 +95,28 @@ final class RareFaults {
         tell(Upheaval.MACHINE_REPLACED, old.machine() + " by " + router.machine());
         world.schedule(withinNs(1_000), restart);
         if (random.nextBoolean()) {
-            world.schedule(withinNs(2_000), () -> visit(Upheaval.OLD_MACHINE_BACK, old));
-            if (random.nextInt(3) == 0) {
+            long backInNs = withinNs(2_000);
+            boolean erased = random.nextInt(3) == 0;
+            if (erased) {
                 old.tamper(Storage::erase);
             }
+            Runnable gone = erased ? router.contest() : () -> {};
+            world.schedule(backInNs, () -> visit(Upheaval.OLD_MACHINE_BACK, old, gone));
         }
     }
 
     private void startStranger() {
-        visit(Upheaval.ROUTER_OF_ANOTHER_CLUSTER, cluster.stranger(random.nextInt(cluster.routers.size()), random));
+        visit(Upheaval.ROUTER_OF_ANOTHER_CLUSTER, cluster.stranger(random.nextInt(cluster.routers.size()), random), () -> {});
     }
 
-    private void visit(Upheaval kind, SimRouter visitor) {
+    private void visit(Upheaval kind, SimRouter visitor, Runnable gone) {
         long forNs = withinNs(4_000);
         tell(kind, visitor.machine() + " for " + forNs / MILLIS + " ms");
         visitor.start();
-        world.schedule(forNs, () -> visitor.kill());
+        world.schedule(forNs, () -> {
+            visitor.kill();
+            gone.run();
+        });
     }
 
     private void cutFromEveryVenue() {

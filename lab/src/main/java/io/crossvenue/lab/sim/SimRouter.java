@@ -41,6 +41,7 @@ final class SimRouter {
     private int holds;
     private long skewMillis;
     private boolean forgetful;
+    private int rivals;
     private boolean archiveDamaged;
 
     SimRouter(World world, Machine machine, RouterSettings settings, Policy policy, InvariantChecker checker) {
@@ -66,9 +67,21 @@ final class SimRouter {
         return stores;
     }
 
-    /** Whether it has lost data that it has not yet recovered. */
+    /** Whether it has lost data that it has not yet recovered, or an empty machine may have its place. */
     boolean forgetful() {
-        return forgetful;
+        return forgetful || rivals > 0;
+    }
+
+    /** An empty machine may take this router's number. Returns what says that it has gone; this one must then be ready again. */
+    Runnable contest() {
+        rivals++;
+        return () -> {
+            rivals--;
+            forgetful = true;
+            if (latest != null) {
+                awaitRecovery(latest);
+            }
+        };
     }
 
     /** Hears of each new process before that has done anything. */
