@@ -65,3 +65,17 @@ None of 0.2.0's scenario files has changed.
 A leader is new until it has been offered 10,000 orders. On a quiet desk that can be hours, and until then a flood is shed only once 10,000 wait.
 
 `flood.yaml` is new, and its traders drop what they cannot send in 100 ms. Its clean audit says nothing of traders who never do: [that run fails](overload.md).
+
+## The third review: `fill-after-expiry`
+The [excuse for a child that was held up](late-children.md) was reviewed as it stood at 143d0bc7, by reading it and by breaking each of its six conditions in turn.
+The check can fail, and the excuse has the right shape. Two things were wrong, and are mended.
+
+| Finding | Since |
+|---|---|
+| "Left in time" went by the child's TransactTime, which was the leader's own clock. The campaign sets that up to an hour off, so a slow leader's late child was excused, and a fast one's timely child was not. | Venues are sent the cluster's time. |
+| Five of the six breaks failed `PromisesTest`. With the sixth, a record that has no TransactTime was excused, and no test noticed. | It has a case. |
+
+It is still looser than the promise in three ways:
+- The promise allows such a fill only on a `none` venue, and the audit is not told finalities. The simulated venues of the other two kinds refuse such a child, unless the router gave it too late a last time of entry.
+- It takes the router's word for when the child left.
+- A late fill counts only once the shard has served that venue in three whole seconds since the expiry, and never once a cancel has reached the venue. So a clean audit does not show that no child filled late. Both were so before this change.

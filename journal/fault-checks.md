@@ -283,7 +283,7 @@ Handover and the second Three ran while a router did not touch its heap at the s
 | 12 | A router that started under load dropped its first connections with "Failed to register an accepted channel". | It accepts only once every API thread listens (4fe1a93). Not seen at 80fe366. |
 | 13 | A storm of reconnections logged bursts of "Result is already complete" from WebSocket upgrades. | Not seen at 80fe366. |
 | 14 | For 8 s after a router returned, 7 to 20% of `ioc` orders on all shards took over 500 ms, with no change of leader. When a shard was handed back to it, that shard was slow for 4 s. Its cold code is the likely cause. | One such second at 80fe366. |
-| 15 | An order for 80,424 reached its cap of 504 children, and the alert was logged three times in 23 ms. | Open. |
+| 15 | An order for 80,424 reached its cap of 504 children, and the alert was logged three times in 23 ms. | Each child that ended lifted the hold for a moment. A leader now alerts once for each cap. |
 
 These runs do not show five routers, an upgrade, or anything in the earlier list but a standing book and paused routers.
 
@@ -326,7 +326,35 @@ Both Three runs came back from their two outages more slowly than the one at 80f
 under 7% idle. Whether the code or the machines made the difference was not found out.
 
 The client's FIX engine logged "Logon state is not valid for message (MsgType=8)" three times in these runs, and twice at a811d31. No FIX promise broke.
-The client drops connections on purpose, which may be the cause; it was not looked into.
+The cause is in the client. When it drops a connection on purpose, QuickFIX/J forgets the Logon and still handles the reports that it had queued.
+Two stock QuickFIX/J 2.3.1 engines, with no router, log the same line on such a drop.
+
+## Samples tried by hand on 0.3.0
+
+Earlier faults were tried again on real processes, on one machine, with two venues and a still market. The driver was a script that shares no code with the tests:
+HTTP, raw FIX and WebSocket, and Chromium's WebDriver. Each was run once unless a count is given.
+
+| Sample | Result |
+|---|---|
+| All routers restart, one stays down, and one is an hour slow | A `gtd` order was withdrawn at its expiry and did not fill. A late submit got 503. A FIX trader logged on and cancelled. |
+| `/C12`, Enter and a buy, straight after signing in or reloading, with delays of up to 200 ms | Of 18 tries, 12 bought C12 and 6 bought nothing. |
+| The same while an amendment is sending (4), or from Reference (2) | Nothing was bought; C12 was bought. |
+| `until` or `10 s` in a drop-down list | The side and outcome stayed. |
+| Amend, log out, fill, log on; the status of a cancel's ClOrdID; a Logout after a lost cancel | One report; cancelled with 30 filled; a ResendRequest, and the order ended. |
+| A refused cancel, replayed across the upgrade from 0.1.0 | Refused again. The later order went on. |
+| An order amended under 0.1.0 or 0.2.0 fills after the upgrade | Its fill came under the old terms, before the Replaced. Mended. |
+| A stream that pings and never reads (3) | Cut off within 50 ms. The router grew by 3 MiB at most. |
+| A revoked key at a router that is cut off | 503 for a book and a stream. |
+| A venue halts itself | Named in health, metrics, the console and the order's reason. |
+| The kill switch, with 30,000 orders on one venue | All had ended in 2.6 s. |
+| A child settled by hand outlives retention and a restart of each router, or was settled under 0.1.0 | It alone was cancelled. No loss was declared. |
+| A reboot of all with a venue dead | An order that left it out went on. Another waited for `admin waive`. |
+| A restore of two shards with a venue away | Every submit got 503. When the venue returned, the loss was found. Nothing traded twice. |
+| A second cluster, under the same name and under another; an earlier cluster's child | An alert on both; no new alert; an alert. |
+| A kill during the first start (8) | Each started again, with no damage. |
+| The release unpacked over 0.1.0, and then the loopback trial as written | `buy` filled, and `admin pull` got the router's answer. |
+
+Not tried here: a power cut just after a copied folder's first start.
 
 ## Not fixed
 

@@ -28,6 +28,7 @@ final class FixOrderSession implements OrderSession, OrderClient.Listener {
         client = OrderClient.connect(
                 venue.network(),
                 venue.loop(),
+                venue.clockMicros(),
                 Objects.requireNonNull(venue.address().orders()),
                 senderCompId,
                 venue.address().name(),

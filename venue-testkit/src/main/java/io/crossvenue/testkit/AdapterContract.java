@@ -19,6 +19,7 @@ import io.crossvenue.core.venue.StatusPage;
 import io.crossvenue.core.venue.VenueOrder;
 import io.crossvenue.core.venue.VenueReport;
 import io.crossvenue.core.venue.VenueReport.Found;
+import io.crossvenue.platform.Loop;
 import io.crossvenue.platform.real.RealHost;
 import java.util.List;
 import java.util.Map;
@@ -56,8 +57,9 @@ public abstract class AdapterContract {
         venue = startVenue();
         adapter = newAdapter();
         adapter.check(venue.address());
+        Loop loop = host.newLoop("router");
         access = new VenueAccess(
-                venue.address(), host.newLoop("router"), host.network(null), VenueTerms.DEFAULT_LOGON_NAME);
+                venue.address(), loop, host.network(null), VenueTerms.DEFAULT_LOGON_NAME, loop::wallMicros);
     }
 
     @AfterEach

@@ -52,8 +52,8 @@ final class Rig {
         DeskConnection desk = new DeskConnection(
                 this,
                 loop,
-                listener ->
-                        OrderClient.connect(customers.network(null), loop, config.fix(), session, "alder", listener));
+                listener -> OrderClient.connect(
+                        customers.network(null), loop, loop::wallMicros, config.fix(), session, "alder", listener));
         world.runUntil(() -> desk.loggedOnMicros != 0 || desk.closed != null, Duration.ofSeconds(5));
         return desk;
     }

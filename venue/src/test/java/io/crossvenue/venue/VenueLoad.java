@@ -70,7 +70,13 @@ public final class VenueLoad {
         }
         loop.execute(() -> IntStream.range(0, shards)
                 .forEach(shard -> sessions.add(OrderClient.connect(
-                        host.network(null), loop, venue.fixAddress(), "S" + shard, "alder", new Timer()))));
+                        host.network(null),
+                        loop,
+                        loop::wallMicros,
+                        venue.fixAddress(),
+                        "S" + shard,
+                        "alder",
+                        new Timer()))));
         loop.schedule(2_000_000_000L, () -> {
             startNs = loop.nowNs();
             send(0);

@@ -54,7 +54,8 @@ final class ClientConnection implements SessionApplication {
         this.saver = saver;
         this.id = id;
         this.left = left;
-        session = new AcceptorSession(apiThread.loop(), new SessionClock(front::clockMicros, front::latestClockMicros), this);
+        session = new AcceptorSession(
+                apiThread.loop(), new SessionClock(front::clockMicros, front::latestClockMicros), this);
         tasks = new SessionTasks(host, apiThread.loop(), session);
         evict = () -> apiThread.loop().execute(() -> session.close("it had not logged on, and its place was needed"));
     }

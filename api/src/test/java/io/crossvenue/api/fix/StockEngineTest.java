@@ -124,11 +124,11 @@ class StockEngineTest {
         logOnAgain();
 
         assertThat(told).hasSize(2);
-        assertThat(alice.take())
-                .filteredOn(report -> "5".equals(report.get(150)))
-                .singleElement()
-                .satisfies(report -> assertThat(RawTrader.show(report, 11, 38, 14)).isEqualTo("11=r2 38=80 14=30"))
-                .satisfies(report -> assertThat(RawTrader.show(report, 17)).isNotIn(told));
+        List<Map<Integer, String>> again =
+                alice.take().stream().filter(message -> message.containsKey(17)).toList();
+        assertThat(again.stream().map(report -> RawTrader.show(report, 11, 150, 38, 14)))
+                .containsExactly("11=old 150=0 38=100 14=0", "11=r2 150=5 38=80 14=0", "11=r2 150=F 38=80 14=30");
+        assertThat(RawTrader.show(again.get(1), 17)).isNotIn(told);
     }
 
     @Test

@@ -106,7 +106,10 @@ final class RareFaults {
     }
 
     private void startStranger() {
-        visit(Upheaval.ROUTER_OF_ANOTHER_CLUSTER, cluster.stranger(random.nextInt(cluster.routers.size()), random), () -> {});
+        visit(
+                Upheaval.ROUTER_OF_ANOTHER_CLUSTER,
+                cluster.stranger(random.nextInt(cluster.routers.size()), random),
+                () -> {});
     }
 
     private void visit(Upheaval kind, SimRouter visitor, Runnable gone) {

@@ -75,13 +75,19 @@ final class SimRouter {
     /** An empty machine may take this router's number. Returns what says that it has gone; this one must then be ready again. */
     Runnable contest() {
         rivals++;
-        return () -> {
+        return this::awaitPlace;
+    }
+
+    /** A displaced router's replicas still call themselves ready, but it reaches no leader. */
+    private void awaitPlace() {
+        Incarnation now = running();
+        if (now != null && now.front.ready()) {
             rivals--;
             forgetful = true;
-            if (latest != null) {
-                awaitRecovery(latest);
-            }
-        };
+            awaitRecovery(now);
+        } else {
+            world.schedule(READY_POLL_NS, this::awaitPlace);
+        }
     }
 
     /** Hears of each new process before that has done anything. */

@@ -56,9 +56,10 @@ class PromisesTest {
         return filledAfterExpiry(served, 22, "ioc", 22);
     }
 
+    /** A negative {@code sentMs} leaves that time out of the venue's record. */
     private static RunRecords filledAfterExpiry(String served, long arrivalMs, String timeInForce, long sentMs) {
-        String terms = "'sent':" + sentMs * 1_000
-                + ",'contract':'C0','side':'buy','size':5,'price':'0.50','timeInForce':'" + timeInForce + "'";
+        String terms = (sentMs < 0 ? "" : "'sent':" + sentMs * 1_000 + ",")
+                + "'contract':'C0','side':'buy','size':5,'price':'0.50','timeInForce':'" + timeInForce + "'";
         RunRecords records = oneGoodOrder()
                 .submit(20, "L", 5, "'timeInForce':'gtd','expireAt':1000000")
                 .ack(21, "L", "L")
@@ -101,6 +102,9 @@ class PromisesTest {
                 arguments(
                         "fill-after-expiry",
                         filledAfterExpiry("birch", 5_999, "ioc", 5_998).venue(900, "birch", "query", "L-1", "")),
+                arguments(
+                        "fill-after-expiry",
+                        filledAfterExpiry("birch", 5_999, "ioc", -1).venue(900, "birch", "query", "L-1", "")),
                 arguments("fill-after-expiry", askedAbout(5_998, 5_999, "ioc")),
                 arguments("fill-after-expiry", askedAbout(900, 22, "ioc")),
                 arguments("fill-after-expiry", askedAbout(900, 5_999, "gtc")),

@@ -24,6 +24,7 @@ import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TimeInForce;
 import io.crossvenue.platform.Address;
+import io.crossvenue.platform.Disk;
 import io.crossvenue.platform.Host;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.replication.Membership;
@@ -52,6 +53,8 @@ import io.crossvenue.virtual.World;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.math.BigDecimal;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -208,6 +211,15 @@ final class Routers {
                         null,
                         free,
                         null));
+    }
+
+    /** Alder's record so far. */
+    String venueRecord() {
+        runFor(100);
+        Disk.File file = venueHost.disk().open(Path.of("/r"));
+        ByteBuffer bytes = ByteBuffer.allocate((int) file.size());
+        file.read(bytes, 0);
+        return new String(bytes.array(), StandardCharsets.UTF_8);
     }
 
     void offerAt(String price) {

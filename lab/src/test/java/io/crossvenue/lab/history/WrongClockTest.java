@@ -20,6 +20,8 @@ import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TimeInForce;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -95,6 +97,19 @@ class WrongClockTest {
         assertThat(order.createdAtMicros()).isCloseTo(now(), within(SECOND_MICROS));
         assertThat(desk.history().get(desk.history().size() - 1).atMicros()).isCloseTo(now(), within(SECOND_MICROS));
         assertThat(told).isCloseTo(now(), within(SECOND_MICROS));
+    }
+
+    /** A venue may refuse a message whose time is far off, and the audit judges by it when a child left. */
+    @ParameterizedTest
+    @ValueSource(longs = {HOUR_MILLIS, -HOUR_MILLIS})
+    void aVenueIsSentTheTrueTime(long skewMillis) {
+        skew(leader, skewMillis);
+
+        routers.trade("a", 100);
+
+        Matcher sent = Pattern.compile("\"sent\":(\\d+)").matcher(routers.venueRecord());
+        assertThat(sent.find()).isTrue();
+        assertThat(Long.parseLong(sent.group(1))).isCloseTo(now(), within(2 * SECOND_MICROS));
     }
 
     /** Numbers start each term from the cluster's age, at 100,000 a second. */

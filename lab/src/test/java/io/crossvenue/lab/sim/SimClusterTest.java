@@ -2,7 +2,6 @@ package io.crossvenue.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-
 import io.crossvenue.lab.policy.Policy;
 import io.crossvenue.lab.scenario.Scenario;
 import io.crossvenue.virtual.Storage;
@@ -28,7 +27,10 @@ class SimClusterTest {
         Runnable gone = replaced.contest();
         restart.run();
         world.runFor(Duration.ofSeconds(5));
+        restart = replaced.kill();
         old.start();
+        world.runFor(Duration.ofSeconds(4));
+        restart.run();
         world.runFor(Duration.ofSeconds(4));
         assertThat(cluster.mayForget(other)).isFalse();
 

@@ -103,8 +103,8 @@ public final class Rehearsal {
         for (int venue = 0; venue < Math.max(VENUES, kinds.size()); venue++) {
             String name = "venue" + venue;
             VenueAddress address = new VenueAddress(name, nowhere(name, 1), nowhere(name, 2), Map.of());
-            VenueAdapter adapter =
-                    kinds.get(venue % kinds.size()).open(new VenueAccess(address, host.loop, host.network(null), ""));
+            VenueAdapter adapter = kinds.get(venue % kinds.size())
+                    .open(new VenueAccess(address, host.loop, host.network(null), "", host.loop::wallMicros));
             FeeSchedule fee = new FeeSchedule(
                     venue % 3 == 0 ? new FeeRates(0, 10_000, 0) : new FeeRates(70_000, 0, 0),
                     FeeRates.FREE,

@@ -5,6 +5,7 @@ import io.crossvenue.adapter.VenueAccess;
 import io.crossvenue.adapter.VenueAddress;
 import io.crossvenue.platform.Address;
 import io.crossvenue.platform.Host;
+import io.crossvenue.platform.Loop;
 import java.util.List;
 import java.util.Map;
 import java.util.ServiceLoader;
@@ -22,6 +23,7 @@ public final class StandIns {
     /** Serves the first, which is the built-in adapter's, until the host closes. */
     public static void serve(Host host, Address orders, Address feed) {
         VenueAddress address = new VenueAddress("stand-in", orders, feed, Map.of());
-        kinds().get(0).open(new VenueAccess(address, host.newLoop("stand-in"), host.network(null), ""));
+        Loop loop = host.newLoop("stand-in");
+        kinds().get(0).open(new VenueAccess(address, loop, host.network(null), "", loop::wallMicros));
     }
 }

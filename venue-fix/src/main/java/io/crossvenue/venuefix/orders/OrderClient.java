@@ -7,12 +7,13 @@ import io.crossvenue.fix.Tag;
 import io.crossvenue.platform.Address;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.platform.Network;
+import java.util.function.LongSupplier;
 
 /** Connects to a venue's FIX port and logs on. It never reconnects, and never sends anything twice. */
 public final class OrderClient {
     private static final FixSettings SETTINGS = Dialect.settings(2000, 1);
 
-    private final Loop loop;
+    private final LongSupplier clockMicros;
     private final String senderCompId;
     private final String targetCompId;
     private final Listener listener;
@@ -22,18 +23,25 @@ public final class OrderClient {
     private boolean givesLists;
     private long expiryStepMicros;
 
-    private OrderClient(Loop loop, String senderCompId, String targetCompId, Listener listener) {
-        this.loop = loop;
+    private OrderClient(
+            Loop loop, LongSupplier clockMicros, String senderCompId, String targetCompId, Listener listener) {
+        this.clockMicros = clockMicros;
         this.senderCompId = senderCompId;
         this.targetCompId = targetCompId;
         this.listener = listener;
-        this.fix = new FixConnection(loop, SETTINGS, loop::wallMicros, new Inbound());
+        this.fix = new FixConnection(loop, SETTINGS, clockMicros, new Inbound());
     }
 
     /** The venue knows the session by {@code senderCompId}; {@code targetCompId} is the venue's name. */
     public static OrderClient connect(
-            Network network, Loop loop, Address address, String senderCompId, String targetCompId, Listener listener) {
-        OrderClient client = new OrderClient(loop, senderCompId, targetCompId, listener);
+            Network network,
+            Loop loop,
+            LongSupplier clockMicros,
+            Address address,
+            String senderCompId,
+            String targetCompId,
+            Listener listener) {
+        OrderClient client = new OrderClient(loop, clockMicros, senderCompId, targetCompId, listener);
         network.connect(loop, address, client.fix);
         return client;
     }
@@ -43,7 +51,7 @@ public final class OrderClient {
         if (!loggedOn) {
             throw new IllegalStateException("a request for " + request.id() + " before the logon was answered");
         }
-        RequestCodec.send(fix, request, loop.wallMicros());
+        RequestCodec.send(fix, request, clockMicros.getAsLong());
     }
 
     /** Whether the venue, at its logon, offered mass status and corrections. One that did not would hang up on them. */

@@ -174,14 +174,30 @@ public final class ReportedOrder {
         return news;
     }
 
-    /** When an order with no timeline changed. Wider terms go before the fills to be told, and tighter ones after. */
+    /** When an order with no timeline changed. Its terms go before the fills to be told, unless one would break them. */
     private long guessVersion(LongPredicate known) {
         return order.fills().stream()
                 .skip(fills)
                 .mapToLong(Fill::version)
-                .filter(version -> widens(terms, order.terms()) && !known.test(version))
+                .filter(version -> !known.test(version))
+                .findFirst()
+                .stream()
+                .filter(version -> goesBeforeFills(order.terms(), version))
                 .findFirst()
                 .orElse(order.ended().version());
+    }
+
+    /** No fill may seem to break the terms that it is reported under, so wider terms go first and tighter ones last. */
+    private boolean goesBeforeFills(Terms next, long version) {
+        return widens(terms, next) || (!order.timeline().kept() && allowsFillsFrom(next, version));
+    }
+
+    private boolean allowsFillsFrom(Terms next, long version) {
+        return order.filled() <= next.size()
+                && order.fills().stream()
+                        .skip(fills)
+                        .filter(fill -> fill.version() >= version)
+                        .allMatch(fill -> next.surplusMicros(fill.price(), fill.size(), fill.feeMicros()) >= 0);
     }
 
     private long nextFillAt() {
@@ -193,8 +209,7 @@ public final class ReportedOrder {
     }
 
     private void tellVersion(List<ExecutionReport> reports, long version, OrderStep next, boolean ends) {
-        // No fill may seem to break the terms that it is reported under, so wider terms go first and tighter ones last.
-        if (widens(terms, terms.with(next.size(), next.limit()))) {
+        if (next.replaced() > replaced && goesBeforeFills(terms.with(next.size(), next.limit()), version)) {
             tellTerms(reports, next, ends);
         }
         while (nextFillAt() == version) {
@@ -247,12 +262,13 @@ public final class ReportedOrder {
         long at = next.atMicros();
         while (requested < next.requested()) {
             requested++;
-            reports.add(
-                    stepEvent(ExecType.PENDING_REPLACE, "replacing:" + requested, at, clOrdId(requested), clOrdId(), null));
+            reports.add(stepEvent(
+                    ExecType.PENDING_REPLACE, "replacing:" + requested, at, clOrdId(requested), clOrdId(), null));
         }
         cancelling = next.cancelling();
         if (next.cancelNamed() && !step.cancelNamed()) {
-            reports.add(stepEvent(ExecType.PENDING_CANCEL, "cancelling:" + cancelId(), at, cancelId(), clOrdId(), null));
+            reports.add(
+                    stepEvent(ExecType.PENDING_CANCEL, "cancelling:" + cancelId(), at, cancelId(), clOrdId(), null));
         }
         // A step that changes nothing has overtaken a pause or its end, which the trader may have been told of.
         OrderStep.Pause pause = next.pause();
@@ -317,7 +333,7 @@ public final class ReportedOrder {
     /** With no timeline, a step's figures depend on the state in which it was seen, so its ExecID names that state. */
     private ExecutionReport stepEvent(
             ExecType type, String name, long atMicros, String id, @Nullable String origId, @Nullable String text) {
-        String seen = order.timeline().kept() ? "" : ":" + order.version() + "." + filled + "." + ordStatus().ordinal();
+        String seen = order.timeline().kept() ? "" : ":" + order.version() + "." + filled + "." + ordStatus().code;
         return event(type, name + seen, atMicros, id, origId, text);
     }
 

@@ -335,7 +335,8 @@ public final class AcceptorSession extends FixLink implements MessageSink {
                 case "2" -> {
                     long first = message.number(Tag.BEGIN_SEQ_NO, 1, nextOut() - 1);
                     long last = message.number(Tag.END_SEQ_NO);
-                    resender.resend(first, last < first ? nextOut() - 1 : Math.max(logonOut, Math.min(last, nextOut() - 1)));
+                    resender.resend(
+                            first, last < first ? nextOut() - 1 : Math.max(logonOut, Math.min(last, nextOut() - 1)));
                 }
                 case "3" -> {}
                 case "4" -> skipTo(message);

@@ -2,35 +2,35 @@ package io.crossvenue.api.fix.session;
 
 import io.crossvenue.core.Refusal;
 
-    /** What lies above the session layer. */
-    public interface SessionApplication {
-        /** Throws a {@link Refusal}, or later calls {@link AcceptorSession#accept} or {@link AcceptorSession#end}. */
-        void logon(Logon logon);
+/** What lies above the session layer. */
+public interface SessionApplication {
+    /** Throws a {@link Refusal}, or later calls {@link AcceptorSession#accept} or {@link AcceptorSession#end}. */
+    void logon(Logon logon);
 
-        void logonRefused(String why);
+    void logonRefused(String why);
 
-        /**
-         * Starts the session, but sends nothing before it returns. Gives the first of the trader's numbers that it wants,
-         * which is the Logon's if it wants none again.
-         *
-         * @param nextExpected the first of our numbers that the trader has not read; 0 if it did not say
-         */
-        long resume(long nextExpected);
+    /**
+     * Starts the session, but sends nothing before it returns. Gives the first of the trader's numbers that it wants,
+     * which is the Logon's if it wants none again.
+     *
+     * @param nextExpected the first of our numbers that the trader has not read; 0 if it did not say
+     */
+    long resume(long nextExpected);
 
-        /** An application message. It may throw {@link BadField}, before it has acted. */
-        void message(Inbound message);
+    /** An application message. It may throw {@link BadField}, before it has acted. */
+    void message(Inbound message);
 
-        /** A report or a reject has been sent. */
-        void reported();
+    /** A report or a reject has been sent. */
+    void reported();
 
-        /** The trader has answered the last {@link AcceptorSession#askIfRead}. */
-        void read();
+    /** The trader has answered the last {@link AcceptorSession#askIfRead}. */
+    void read();
 
-        /** Both ends' numbers have begun again from 1. */
-        void renumbered();
+    /** Both ends' numbers have begun again from 1. */
+    void renumbered();
 
-        /** The trader is logging out. Runs the task once its requests are answered and the session is saved. */
-        void finish(Runnable then);
+    /** The trader is logging out. Runs the task once its requests are answered and the session is saved. */
+    void finish(Runnable then);
 
-        void closed(String why);
-    }
+    void closed(String why);
+}

@@ -73,7 +73,9 @@ public record RouterContext(
                                 venue.address(),
                                 loop,
                                 new MeteredNetwork(networkTo(venue), loop::nowNs, backlog),
-                                logonName),
+                                logonName,
+                                // Not the shard's clock, which a pull with no majority may never have.
+                                clock.ofCluster()::micros),
                         shard,
                         listener);
     }
@@ -91,7 +93,9 @@ public record RouterContext(
         return new Feeds.Source(
                 venue.terms().name(),
                 listener -> venue.adapter()
-                        .openFeed(new VenueAccess(venue.address(), loop, networkTo(venue), ""), listener));
+                        .openFeed(
+                                new VenueAccess(venue.address(), loop, networkTo(venue), "", clock.ofCluster()::micros),
+                                listener));
     }
 
     private Network networkTo(RouterSettings.VenueEndpoint venue) {
