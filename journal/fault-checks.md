@@ -336,13 +336,13 @@ HTTP, raw FIX and WebSocket, and Chromium's WebDriver. Each was run once unless 
 
 | Sample | Result |
 |---|---|
-| All routers restart, one stays down, and one is an hour slow | A `gtd` order was withdrawn at its expiry and did not fill. A late submit got 503. A FIX trader logged on and cancelled. |
+| All routers restart, one stays down, and one is an hour slow | A `gtd` order was withdrawn at its expiry and did not fill. A late submit got 503. A FIX trader logged on and cancelled. An export had 12 of 12 fills. |
 | `/C12`, Enter and a buy, straight after signing in or reloading, with delays of up to 200 ms | Of 18 tries, 12 bought C12 and 6 bought nothing. |
 | The same while an amendment is sending (4), or from Reference (2) | Nothing was bought; C12 was bought. |
 | `until` or `10 s` in a drop-down list | The side and outcome stayed. |
 | Amend, log out, fill, log on; the status of a cancel's ClOrdID; a Logout after a lost cancel | One report; cancelled with 30 filled; a ResendRequest, and the order ended. |
 | A refused cancel, replayed across the upgrade from 0.1.0 | Refused again. The later order went on. |
-| An order amended under 0.1.0 or 0.2.0 fills after the upgrade | Its fill came under the old terms, before the Replaced. Mended. |
+| An order amended under 0.1.0 or 0.2.0 fills after the upgrade | Its fill came under the old terms, before the Replaced. Mended, and then right for both. |
 | A stream that pings and never reads (3) | Cut off within 50 ms. The router grew by 3 MiB at most. |
 | A revoked key at a router that is cut off | 503 for a book and a stream. |
 | A venue halts itself | Named in health, metrics, the console and the order's reason. |
