@@ -17,6 +17,9 @@ public interface Replica {
      */
     void confirmLeader(long term, Runnable task);
 
+    /** If this replica leads, tells the follower that {@link #handOver} would choose to {@linkplain StateMachine#mayLeadSoon get ready}. */
+    void announceHandOver();
+
     /** Asks the {@linkplain StateMachine#fitness fittest} caught-up follower to take over, if this replica leads. */
     void handOver();
 

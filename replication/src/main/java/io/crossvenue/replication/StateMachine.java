@@ -30,6 +30,9 @@ public interface StateMachine {
     /** An operator accepts the loss of whatever {@link #waitingFor} says that no replica has. */
     default void acceptLoss() {}
 
+    /** This replica is about to be asked to lead. It may not come to that. */
+    default void mayLeadSoon() {}
+
     /** This replica leads, and has applied every entry of earlier terms. Called at most once for a term. */
     void startLeading(long term);
 

@@ -93,7 +93,7 @@ final class FaultInjector {
                         kind,
                         victim.get(),
                         router -> router.skew((random.nextBoolean() ? 1 : -1) * between(10, 3_600_000) / MILLIS));
-            case HANDOVER -> () -> strike(kind, cluster.leader(shard), FaultInjector::handOver);
+            case HANDOVER -> () -> strike(kind, cluster.leader(shard), this::handOver);
             case SLOW_DISK -> () -> strike(kind, victim.get(), this::slowDisk);
             case FULL_DISK -> () -> strike(kind, victim.get(), FaultInjector::fillDisk);
             case OLD_DISK -> oldDisk(someone);
@@ -204,10 +204,12 @@ final class FaultInjector {
         };
     }
 
-    private static Runnable handOver(SimRouter router) {
+    /** The successor's early connections may be still opening, open, or given up. */
+    private Runnable handOver(SimRouter router) {
         Incarnation running = router.running();
         if (running != null) {
-            running.router.handOver();
+            running.router.announceHandOver();
+            world.schedule(random.nextBoolean() ? 0 : between(1, 1_100), running.router::handOver);
         }
         return () -> {};
     }

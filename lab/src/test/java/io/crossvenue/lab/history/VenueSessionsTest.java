@@ -15,6 +15,7 @@ import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Note;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.router.RouterEvent;
+import io.crossvenue.router.node.Router;
 import io.crossvenue.venue.config.Fault;
 import io.crossvenue.venue.config.Faults;
 import io.crossvenue.venue.config.VenueEvent;
@@ -64,6 +65,24 @@ class VenueSessionsTest {
         assertThat(routers.venue.stats().orderConnections())
                 .as("after a steady session")
                 .isOne();
+    }
+
+    @Test
+    void aSuccessorDialsEarlyButLeavesTheLeaderItsSession() {
+        Routers routers = Routers.trading(1);
+        Router leader = routers.leader().router;
+
+        leader.announceHandOver();
+        routers.runFor(100);
+        assertThat(routers.venue.stats().orderConnections()).isEqualTo(2);
+        assertThat(routers.trade("before", 100).filled()).isEqualTo(100);
+
+        leader.handOver();
+        routers.runFor(100);
+        assertThat(routers.leader().router).isNotSameAs(leader);
+        assertThat(routers.venue.stats().orderConnections()).as("the early one").isOne();
+        assertThat(routers.trade("after", 100).filled()).isEqualTo(100);
+        assertThat(routers.count(RouterEvent.VENUE_SESSION_LOST)).isZero();
     }
 
     @Test

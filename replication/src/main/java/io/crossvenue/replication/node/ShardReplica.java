@@ -97,6 +97,13 @@ final class ShardReplica implements Replica, AutoCloseable {
     }
 
     @Override
+    public void announceHandOver() {
+        if (raft != null) {
+            raft.announceHandOver();
+        }
+    }
+
+    @Override
     public void handOver() {
         if (raft != null) {
             raft.handOver();

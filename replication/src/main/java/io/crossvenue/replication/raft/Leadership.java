@@ -105,6 +105,10 @@ final class Leadership {
         }
     }
 
+    void announceHandOver() {
+        bestFirst().stream().limit(1).forEach(best -> links.send(best.follower(), new ReplicaMessage.GetReady()));
+    }
+
     /** Begins a handover to the best follower that is acceptable and keeps up. Returns whether this call began one. */
     boolean handOver(Predicate<Integer> acceptable) {
         if (successor != null) {

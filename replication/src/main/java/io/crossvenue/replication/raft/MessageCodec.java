@@ -9,6 +9,7 @@ import io.crossvenue.replication.log.RaftEntry;
 import io.crossvenue.replication.raft.ReplicaMessage.Append;
 import io.crossvenue.replication.raft.ReplicaMessage.Appended;
 import io.crossvenue.replication.raft.ReplicaMessage.Committed;
+import io.crossvenue.replication.raft.ReplicaMessage.GetReady;
 import io.crossvenue.replication.raft.ReplicaMessage.Greeting;
 import io.crossvenue.replication.raft.ReplicaMessage.Known;
 import io.crossvenue.replication.raft.ReplicaMessage.LogTail;
@@ -41,6 +42,7 @@ final class MessageCodec {
     private static final byte WANT_LOG = 12;
     private static final byte LOG_TAIL = 13;
     private static final byte SUCCESSORS = 14;
+    private static final byte GET_READY = 15;
     /** An append's fields before its entries. No other message is longer, before its lists. */
     private static final int FIXED_BYTES = 1 + Integer.BYTES + Position.BYTES + 3 * Long.BYTES;
 
@@ -109,6 +111,8 @@ final class MessageCodec {
             to.put(GREETING).putLong(m.mine()).putLong(m.yours());
         } else if (message instanceof Reclaim) {
             to.put(RECLAIM);
+        } else if (message instanceof GetReady) {
+            to.put(GET_READY);
         } else if (message instanceof Known m) {
             to.put(KNOWN).putInt(m.generations().size());
             m.generations().forEach(to::putLong);
@@ -148,6 +152,7 @@ final class MessageCodec {
             case OFFER -> new Offer(Position.read(from));
             case GREETING -> new Greeting(BinaryFields.naturalLong(from), BinaryFields.naturalLong(from));
             case RECLAIM -> new Reclaim();
+            case GET_READY -> new GetReady();
             case KNOWN ->
                 new Known(
                         Stream.generate(() -> BinaryFields.naturalLong(from))

@@ -31,6 +31,11 @@ final class PreferredLeader {
         return true;
     }
 
+    /** True on one beat, an election timeout before it asks. */
+    boolean asksSoon() {
+        return readyBeats == waitBeats - ReplicaGroup.BEATS_IN_TIMEOUT;
+    }
+
     /** The operator has moved leadership away, and probably means to stop this router. */
     void holdBack() {
         readyBeats = 0;

@@ -103,6 +103,11 @@ public final class RaftReplica {
         lead(term, leading -> leading.confirm(() -> lead(term, still -> task.run())));
     }
 
+    public void announceHandOver() {
+        preferredLeader.holdBack();
+        ifLeading(Leadership::announceHandOver);
+    }
+
     public void handOver() {
         preferredLeader.holdBack();
         lead(node.term(), leading -> leading.handOver(router -> true));
@@ -198,6 +203,8 @@ public final class RaftReplica {
         if (preferredLeader.beat(
                 node.leader() >= 0 && !node.leads() && waitingFor().isEmpty() && !isFitter(node.leader()))) {
             links.send(node.leader(), new ReplicaMessage.Reclaim());
+        } else if (preferredLeader.asksSoon()) {
+            machine.mayLeadSoon();
         }
         settle();
         group.loop().schedule(group.beatNs(), this::beat);
@@ -325,6 +332,8 @@ public final class RaftReplica {
                 raftSender.add(router, new ReplicaMessage.Vote(false, node.term(), false));
             } else if (message instanceof ReplicaMessage.Reclaim) {
                 ifLeading(leading -> leading.handOver(follower -> follower == router));
+            } else if (message instanceof ReplicaMessage.GetReady) {
+                machine.mayLeadSoon();
             } else if (message instanceof ReplicaMessage.Vote vote && vote.preVote() && !vote.granted()) {
                 elections.refused(router, vote);
             } else if (message instanceof ReplicaMessage.RequestVote request

@@ -43,6 +43,9 @@ sealed interface ReplicaMessage {
     /** Answers a request. */
     record Vote(boolean preVote, int term, boolean granted) implements ReplicaMessage {}
 
+    /** The leader will soon ask this follower to take over. */
+    record GetReady() implements ReplicaMessage {}
+
     /** The leader asks a follower whose log ends here to stand at once. */
     record TakeOver(int term, Position last) implements ReplicaMessage {}
 

@@ -35,7 +35,8 @@ class MessageCodecTest {
                 new ReplicaMessage.LogTail(position, 69, List.of(new RaftEntry(4, new byte[] {1, 2}))),
                 new ReplicaMessage.Known(
                         List.of(7L, 8L, 9L), Doubts.of(new HistoryDoubt(HistoryDoubt.Kind.LOSS, 5, "lost"))),
-                new ReplicaMessage.Reclaim());
+                new ReplicaMessage.GetReady(),
+ new ReplicaMessage.Reclaim());
     }
 
     @ParameterizedTest

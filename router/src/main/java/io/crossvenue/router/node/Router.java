@@ -173,6 +173,11 @@ public final class Router {
         return context.clock().wrong().warnings().size();
     }
 
+    /** Lets the successor of each shard that this router leads dial the venues. Follow it with {@link #handOver}. */
+    public void announceHandOver() {
+        eachReplica(Replica::announceHandOver);
+    }
+
     /** Asks another router to take over each shard that this one leads. */
     public void handOver() {
         eachReplica(Replica::handOver);

@@ -151,7 +151,8 @@ public final class Rehearsal {
                 leader.isolate(true);
                 host.loop.schedule(ISOLATION_NS, () -> leader.isolate(false));
             } else {
-                leader.handOver();
+                leader.announceHandOver();
+                host.loop.schedule(STEP_NS, leader::handOver);
             }
         });
     }

@@ -37,6 +37,9 @@ public final class RouterProcess implements AutoCloseable {
     private static final long REPLAY_PATIENCE_NS = 5 * SECOND_NS;
     private static final long POLL_NS = TimeUnit.MILLISECONDS.toNanos(10);
 
+    /** For TCP and TLS to every venue, while this router still trades. */
+    private static final long SUCCESSOR_DIALS_NS = TimeUnit.MILLISECONDS.toNanos(300);
+
     /** This router's traders move to the others only once its successor has logged on and served the calls that waited. */
     private static final long SUCCESSOR_SETTLES_NS = TimeUnit.MILLISECONDS.toNanos(250);
 
@@ -158,6 +161,10 @@ public final class RouterProcess implements AutoCloseable {
     private static void handOver(Router router) {
         LOG.info("Stopping, after handing over any shard that this router leads");
         boolean led = !othersLead(router);
+        if (led) {
+            router.announceHandOver();
+            LockSupport.parkNanos(SUCCESSOR_DIALS_NS);
+        }
         long deadlineNs = System.nanoTime() + SECOND_NS;
         do {
             // Again each time, as no follower may have caught up yet. It also keeps this router from asking to lead.

@@ -2,15 +2,18 @@ package io.crossvenue.router.shard.leader;
 
 import io.crossvenue.adapter.OrderSession;
 import io.crossvenue.adapter.VenueAccess;
+import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.lead.ShardHealth;
 import io.crossvenue.core.lead.Tactics;
+import io.crossvenue.platform.Address;
 import io.crossvenue.platform.Host;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.platform.Network;
 import io.crossvenue.router.RouterSettings;
 import io.crossvenue.router.clock.ClusterClock;
 import io.crossvenue.router.feeds.Feeds;
+import io.crossvenue.router.venues.EarlyDialNetwork;
 import io.crossvenue.router.venues.MeteredNetwork;
 import io.crossvenue.router.venues.ReportBacklog;
 import io.crossvenue.router.venues.SeverableNetwork;
@@ -40,7 +43,7 @@ public record RouterContext(
         Health health,
         AtomicBoolean folderCopied,
         AtomicBoolean venuesCut,
-        Map<String, Network> venueNetworks) {
+        Map<String, EarlyDialNetwork> venueNetworks) {
     public RouterContext(
             Host host,
             RouterSettings settings,
@@ -61,7 +64,7 @@ public record RouterContext(
                 folderCopied,
                 new AtomicBoolean(),
                 settings.venues().stream()
-                        .collect(Collectors.toMap(venue -> venue.terms().name(), venue -> host.network(venue.tls()))));
+                        .collect(Collectors.toMap(venue -> venue.terms().name(), venue -> new EarlyDialNetwork(host.network(venue.tls())))));
     }
 
     /** Opens connections for a shard's order session at a venue. */
@@ -101,6 +104,17 @@ public record RouterContext(
     private Network networkTo(RouterSettings.VenueEndpoint venue) {
         return new SeverableNetwork(
                 Objects.requireNonNull(venueNetworks.get(venue.terms().name())), venuesCut::get);
+    }
+
+    /** Opens the connections on which a shard would log on, should it lead in a moment. */
+    public void dialEarly(Loop loop, Desk desk) {
+        for (RouterSettings.VenueEndpoint venue : settings.venues()) {
+            String name = venue.terms().name();
+            Address orders = venue.address().orders();
+            if (orders != null && desk.venue(name) != null && !venuesCut.get()) {
+                Objects.requireNonNull(venueNetworks.get(name)).dialEarly(loop, orders);
+            }
+        }
     }
 
     /** Asks another shard's leader, from any thread. The answer comes on any thread, and is null if there is none. */

@@ -225,6 +225,11 @@ public final class Shard implements StateMachine {
     }
 
     @Override
+    public void mayLeadSoon() {
+        context.dialEarly(loop, ledger.desk());
+    }
+
+    @Override
     public void startLeading(long number) {
         feeds.leading(true);
         if (!context.clock().ofShard(ids.shard()).known()) {
