@@ -69,7 +69,7 @@ class LoneRouterTest {
         for (ServerSocket itsOwn : silent.subList(0, 3)) {
             itsOwn.close();
         }
-        router = RouterProcess.start(config, 0);
+        router = RouterProcess.start(folder.resolve("cluster.yaml"), 0);
     }
 
     @AfterEach

@@ -52,7 +52,7 @@ public final class ClassTour {
         String key = ClusterInit.inPlace(config).operatorKey();
         try (RealHost host = new RealHost()) {
             StandIns.serve(host, ports.get(3), ports.get(4));
-            try (RouterProcess unused = RouterProcess.start(config, 0)) {
+            try (RouterProcess unused = RouterProcess.start(file, 0)) {
                 new Rehearsal().run(() -> {});
                 return trade(new ApiClient(
                         List.of(config.httpUrl(0)), key, config.credentials().authority()));

@@ -1,6 +1,5 @@
 package io.crossvenue.server;
 
-import io.crossvenue.config.RouterConfig;
 import io.crossvenue.server.process.RouterProcess;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -22,9 +21,7 @@ final class RouterCommand implements Callable<Integer> {
     @Override
     public Integer call() throws InterruptedException {
         Lifetime.endWithParent();
-        RouterConfig config = RouterConfig.read(file);
-
-        RouterProcess process = RouterProcess.start(config, config.self(id));
+        RouterProcess process = RouterProcess.start(file, id);
         Lifetime.atExit(process::close);
 
         return Lifetime.untilSignalled();

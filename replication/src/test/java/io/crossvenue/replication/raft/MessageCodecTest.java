@@ -36,7 +36,7 @@ class MessageCodecTest {
                 new ReplicaMessage.Known(
                         List.of(7L, 8L, 9L), Doubts.of(new HistoryDoubt(HistoryDoubt.Kind.LOSS, 5, "lost"))),
                 new ReplicaMessage.GetReady(),
- new ReplicaMessage.Reclaim());
+                new ReplicaMessage.Reclaim());
     }
 
     @ParameterizedTest

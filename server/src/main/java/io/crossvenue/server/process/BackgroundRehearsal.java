@@ -4,43 +4,62 @@ import io.crossvenue.router.rehearsal.Rehearsal;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.MDC;
 
-/** Runs the {@link Rehearsal} in {@link SpareTime}, once the real router is ready. */
+/**
+ * Runs the {@link Rehearsal}. It begins at full speed, since a start keeps few cores busy, and so loads and links what
+ * the real router is about to need. The rest of it runs in {@link SpareTime}.
+ */
 final class BackgroundRehearsal implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(BackgroundRehearsal.class);
 
     /** {@code logback.xml} drops what a thread logs while this is set. */
     private static final String SILENCED = "rehearsal";
 
-    /** Made at once: a second kind of loop, loaded later, would undo compiled code that counts on there being one. */
-    private final Rehearsal rehearsal = new Rehearsal();
-
-    private final Thread thread;
-
     /** Nothing waits for it, and its failure would cost only speed, so it is not on one of the host's threads. */
-    BackgroundRehearsal(BooleanSupplier routerIsReady) {
-        thread = new Thread(() -> run(routerIsReady), "rehearsal");
+    private final Thread thread = new Thread(this::run, "rehearsal");
+
+    private volatile @Nullable BooleanSupplier resumesWhen;
+    private @Nullable SpareTime spareTime;
+
+    void start() {
         thread.setDaemon(true);
         thread.start();
     }
 
-    private void run(BooleanSupplier routerIsReady) {
+    /** Stands still until the condition holds, and from then on takes only spare time. */
+    void giveWayUntil(BooleanSupplier routerIsReady) {
+        resumesWhen = routerIsReady;
+    }
+
+    private void run() {
         try {
-            while (!routerIsReady.getAsBoolean()) {
-                SpareTime.nap();
-            }
             long startNs = System.nanoTime();
             try (var unused = MDC.putCloseable(SILENCED, "true")) {
-                rehearsal.run(new SpareTime()::await);
+                new Rehearsal().run(this::betweenSteps);
             }
             LOG.info("Rehearsed leading, in {} ms", TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs));
         } catch (CancellationException e) {
-            LOG.debug("The rehearsal ends with the router");
+            LOG.debug("The rehearsal was ended early");
         } catch (RuntimeException e) {
             LOG.warn("The rehearsal failed, so this router's first takeover will be slower", e);
+        }
+    }
+
+    private void betweenSteps() {
+        BooleanSupplier resumes = resumesWhen;
+        if (thread.isInterrupted()) {
+            throw new CancellationException();
+        } else if (spareTime != null) {
+            spareTime.await();
+        } else if (resumes != null) {
+            while (!resumes.getAsBoolean()) {
+                SpareTime.nap();
+            }
+            spareTime = new SpareTime();
         }
     }
 

@@ -25,6 +25,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,18 +46,20 @@ public final class RouterProcess implements AutoCloseable {
 
     private final RealHost host = new RealHost();
     private final List<OrderStore> stores = new CopyOnWriteArrayList<>();
+    private final BackgroundRehearsal rehearsal = new BackgroundRehearsal();
     /** What {@link #close} does, last started first. */
     private final Deque<Runnable> stops =
             new ArrayDeque<>(List.of(host::close, () -> stores.forEach(OrderStore::close)));
 
     private RouterProcess() {}
 
-    /** Returns once the ports are open; the router may not be ready yet. */
-    public static RouterProcess start(RouterConfig config, int id) {
-
+    /** Returns once the ports are open; the router may not be ready yet. With no id, the file must say which it is. */
+    public static RouterProcess start(Path file, @Nullable Integer id) {
         RouterProcess process = new RouterProcess();
         try {
-            process.open(config, id);
+            process.rehearsal.start();
+            RouterConfig config = RouterConfig.read(file);
+            process.open(config, config.self(id));
         } catch (RuntimeException e) {
             process.close();
             throw e;
@@ -101,6 +104,7 @@ public final class RouterProcess implements AutoCloseable {
         endSeconds(http.apiThreads().get(0).loop(), metrics);
 
         awaitReplay(router);
+        rehearsal.giveWayUntil(() -> all(router, ReplicaStatus::ready));
         FixAcceptor fix = FixAcceptor.start(host, http.apiThreads(), entry.fix(), fixTls, connections.fix());
         stops.push(fix::close);
         metrics.gauge("fix.sessions", "Traders' FIX sessions that are logged on", fix::sessions);
@@ -109,7 +113,8 @@ public final class RouterProcess implements AutoCloseable {
 
         if (config.membership(id).replicas() > 1) {
             stops.push(() -> handOver(router));
-            stops.push(new BackgroundRehearsal(() -> all(router, ReplicaStatus::ready))::close);
+        } else {
+            rehearsal.close();
         }
         LOG.info("Router {} serves {}, and FIX on {}", id, config.httpUrl(id), fix.address());
     }
@@ -185,6 +190,7 @@ public final class RouterProcess implements AutoCloseable {
     /** Hands over, lets requests in flight finish, and stops. Nothing that was acknowledged depends on it. */
     @Override
     public synchronized void close() {
+        rehearsal.close();
         while (!stops.isEmpty()) {
             stops.pop().run();
         }

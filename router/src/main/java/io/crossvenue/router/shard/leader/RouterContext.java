@@ -64,7 +64,9 @@ public record RouterContext(
                 folderCopied,
                 new AtomicBoolean(),
                 settings.venues().stream()
-                        .collect(Collectors.toMap(venue -> venue.terms().name(), venue -> new EarlyDialNetwork(host.network(venue.tls())))));
+                        .collect(Collectors.toMap(
+                                venue -> venue.terms().name(),
+                                venue -> new EarlyDialNetwork(host.network(venue.tls())))));
     }
 
     /** Opens connections for a shard's order session at a venue. */
