@@ -3,10 +3,12 @@ package io.crossvenue.core.lead;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.market.Book;
+import io.crossvenue.core.market.ClaimSweep;
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Order;
+import org.jspecify.annotations.Nullable;
 
 /** Draws the lessons from the way that a child ended: for the book, for its listing's terms, and for its order. */
 final class ChildEnds {
@@ -22,6 +24,7 @@ final class ChildEnds {
     private final ReservedPrices reserved;
     private final SteppingAside aside;
     private final Time time;
+    private final ClaimSweep claimSweep = new ClaimSweep();
 
     ChildEnds(
             Proposals proposals,
@@ -44,6 +47,10 @@ final class ChildEnds {
     void ended(long number, Child child, long venueMicros) {
         Order order = proposals.order(number);
         liquidity.ended(order, child, venueMicros);
+        Book book = liquidity.bookOf(order, child);
+        if (book != null) {
+            claimSweep.childEnded(liquidity.own(book), book.feed());
+        }
         if (!child.intent().resting()) {
             reserved.takerPassed(order.key().contract(), child.venue());
         }
@@ -51,7 +58,7 @@ final class ChildEnds {
         if (child.reason().equals(SELF_TRADE) && !child.intent().resting()) {
             aside.cancelledTheNewOrder(child.venue());
         } else if (child.reason().equals(INVALID)) {
-            learnTerms(order, child);
+            learnTerms(order, child, book);
         }
         if (!order.isFinal()) {
             inform(order, scheduler.workOf(order), child, asked);
@@ -81,8 +88,7 @@ final class ChildEnds {
         }
     }
 
-    private void learnTerms(Order order, Child child) {
-        Book book = liquidity.bookOf(order, child);
+    private void learnTerms(Order order, Child child, @Nullable Book book) {
         String lesson = book == null ? "" : liquidity.learnFromReject(book, child.intent());
         if (!lesson.isEmpty()) {
             proposals.propose(new Command.Alert(

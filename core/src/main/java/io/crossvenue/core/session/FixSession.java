@@ -76,4 +76,26 @@ public record FixSession(
                 : new FixSession(
                         id, newConnection, 0, origin, confirmed, null, nextOut, refusedThrough, refusing, refused);
     }
+
+    /** An equal session that brings no second copy of what has not changed, for the collector to move. */
+    FixSession sharingWith(FixSession before) {
+        return new FixSession(
+                before.id,
+                connection,
+                serial,
+                before.own(origin),
+                before.own(confirmed),
+                latest == null ? null : before.own(latest),
+                nextOut,
+                refusedThrough,
+                refusing,
+                refused);
+    }
+
+    private Checkpoint own(Checkpoint equal) {
+        if (latest != null && latest.equals(equal)) {
+            return latest;
+        }
+        return confirmed.equals(equal) ? confirmed : origin.equals(equal) ? origin : equal;
+    }
 }

@@ -49,7 +49,7 @@ public final class FixSessions {
         for (FixSession session : sessions) {
             FixSession before = get(session.id());
             if (before.connection() == session.connection() && before.serial() < session.serial()) {
-                of(session.id()).put(session.id(), session);
+                of(session.id()).put(session.id(), session.sharingWith(before));
                 changed = true;
             }
         }

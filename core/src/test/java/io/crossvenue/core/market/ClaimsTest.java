@@ -55,4 +55,22 @@ class ClaimsTest {
             }
         }
     }
+
+    @Test
+    void aSweepDropsOnlyTheClaimsThatTheFeedHasCaughtUpWith() {
+        VenueBooks feed = new Market(0, 1).feed("A");
+        OwnBook book = new OwnOrders().on("A");
+        book.markGone(Side.BUY, 5, 10);
+        book.markGone(Side.SELL, 4, 11);
+        feed.caughtUp(10);
+
+        ClaimSweep sweep = new ClaimSweep();
+        sweep.childEnded(book, feed);
+        for (int i = 0; i < ClaimSweep.DELAY; i++) {
+            sweep.childEnded(new OwnOrders().on("A"), feed);
+        }
+
+        assertThat(book.hasClaims(Side.BUY)).isFalse();
+        assertThat(book.hasClaims(Side.SELL)).isTrue();
+    }
 }

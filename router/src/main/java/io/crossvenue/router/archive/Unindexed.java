@@ -7,10 +7,10 @@ import io.crossvenue.platform.Tables.Table;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 
@@ -28,8 +28,8 @@ final class Unindexed {
     /** No {@link NumberRun} on disk has a higher number. */
     final long highestInRuns;
 
-    private final Names traders = new Names();
-    private final Names contracts = new Names();
+    private final Names traders;
+    private final Names contracts;
     private long[] versions;
     private long[] numbers;
     private long[] changes;
@@ -49,6 +49,12 @@ final class Unindexed {
     }
 
     Unindexed(long after, long highestInRuns, int room) {
+        this(after, highestInRuns, room, new Names(), new Names());
+    }
+
+    private Unindexed(long after, long highestInRuns, int room, Names traders, Names contracts) {
+        this.traders = traders;
+        this.contracts = contracts;
         this.after = after;
         this.highestInRuns = highestInRuns;
         through = after;
@@ -113,7 +119,11 @@ final class Unindexed {
     /** The empty one that takes over once this has been written. */
     synchronized Unindexed next() {
         return new Unindexed(
-                through, Arrays.stream(numbers, 0, size).reduce(highestInRuns, Math::max), size + size / 8);
+                through,
+                Arrays.stream(numbers, 0, size).reduce(highestInRuns, Math::max),
+                size + size / 8,
+                traders.carriedOn(),
+                contracts.carriedOn());
     }
 
     /** 0 if there is none. */
@@ -164,6 +174,9 @@ final class Unindexed {
         int[][] byTrader = byTrader();
         for (int id : traders.sorted()) {
             int[] own = byTrader[id];
+            if (own.length == 0) {
+                continue;
+            }
             String trader = traders.names.get(id);
             long[] sorted = new long[own.length];
             Arrays.setAll(sorted, i -> versions[own[i]]);
@@ -222,10 +235,17 @@ final class Unindexed {
         return new NumberRun(sorted, theirVersions);
     }
 
-    /** Small numbers for names. */
+    /** Small numbers for names. Only the writer adds, and any thread may {@link #find}. */
     private static final class Names {
-        private final Map<String, Integer> ids = new HashMap<>();
+        private static final int CARRIED_MAX = 10_000;
+
+        private final Map<String, Integer> ids = new ConcurrentHashMap<>();
         private final List<String> names = new ArrayList<>();
+
+        /** Much the same names come again, and the collector would move each new copy of them twice. */
+        Names carriedOn() {
+            return names.size() > CARRIED_MAX ? new Names() : this;
+        }
 
         int idOf(String name) {
             int id = find(name);

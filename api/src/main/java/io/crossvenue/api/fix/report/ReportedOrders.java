@@ -19,11 +19,10 @@ import org.jspecify.annotations.Nullable;
  * still arrive, from the stream or in the answer to a call that began before it finished.
  */
 public final class ReportedOrders {
-    private static final int KEYS_REMEMBERED = 64;
 
     private final Map<OrderRef, ReportedOrder> byRef = new HashMap<>();
     private final Deque<Finished> finished = new ArrayDeque<>();
-    private final Deque<OrderKey> forgotten = new ArrayDeque<>();
+    private final RecentKeys forgotten = new RecentKeys();
     /** Oldest first. */
     private final Set<Long> callsInFlight = new LinkedHashSet<>();
 
@@ -90,9 +89,6 @@ public final class ReportedOrders {
                 refsOf(order).forEach(byRef::remove);
             }
             forgotten.add(order.key());
-            if (forgotten.size() > KEYS_REMEMBERED) {
-                forgotten.removeFirst();
-            }
         }
     }
 
