@@ -10,7 +10,7 @@ import java.util.function.Consumer;
  * share one, and under a steady load rounds keep a gap. A quiet desk's reads wait for nothing but their round.
  */
 public final class SharedConfirmations {
-    static final long GAP_NS = 3 * Time.MILLIS;
+    static final long GAP_NS = Time.MILLIS / 2;
 
     /** So many rounds may follow each other with no gap. */
     static final int BURST = 32;
