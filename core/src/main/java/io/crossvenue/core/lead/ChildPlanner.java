@@ -17,22 +17,31 @@ import java.util.List;
  * level that has shrunk then costs another round trip. While that is happening often, an immediate order gives its
  * children some room instead. The allowances are in dollars for each order, so small orders go for speed and large ones
  * for price. None of this can break a limit: the ledger checks each child as usual.
+ *
+ * <p>An order's <i>horizon</i> is the usual round trip of its slowest venue. Any first round may take that long, so time
+ * within it is cheap, and time past it is dear.
  */
 final class ChildPlanner {
-    /** What a child may pay, in all, over the next best venue when its own level turns out short. */
+    /** What a child that is answered at the horizon may pay, in all, over the next best venue if its level is short. */
     private static final long SLACK_MICROS = 5_000_000;
 
     private static final long FIRST_ROUND_SLACK_EACH_MICROS = 10_000;
+    private static final double SLACK_SHARE_MAX = 1.5;
 
-    /** What a millisecond is worth when size is routed again, for each order and at most for each contract. */
+    /** What a millisecond is worth, for each order and at most for each contract. */
     private static final long MILLISECOND_MICROS = 300_000;
 
     private static final long MILLISECOND_EACH_MICROS = 667;
 
-    /** Unfilled size waits a millisecond for this many contracts, for the feeds to show what our children left. */
-    private static final long CONTRACTS_PER_MILLISECOND = 150;
+    /** Past the horizon it is worth so many times that, up to a bound on what each contract pays for speed. */
+    private static final int PAST_HORIZON_FACTOR = 8;
 
-    private static final long WAIT_MILLIS_MAX = 200;
+    private static final long PAST_HORIZON_EACH_MICROS_MAX = 50_000;
+
+    /** Unfilled size waits a millisecond for this many contracts, for the feeds to show what our children left. */
+    private static final long CONTRACTS_PER_MILLISECOND = 50;
+
+    private static final long WAIT_MILLIS_MAX = 300;
 
     private final Liquidity liquidity;
     private final Tactics tactics;
@@ -45,13 +54,16 @@ final class ChildPlanner {
         this.tactics = tactics;
     }
 
-    List<Shot> round(Order order, long free, List<Offer> offers) {
+    List<Shot> round(Order order, long free, List<Offer> offers, long wallMicros) {
         Terms terms = order.terms();
         boolean roomy = terms.immediate() && liquidity.shifting();
-        boolean again = roomy && !order.children().isEmpty();
+        boolean hurried = roomy && OrderWork.hurried(order);
+        boolean again = hurried && !order.children().isEmpty();
+        long ageNs = ageNs(order, wallMicros);
+        long horizonNs = hurried ? horizonNs(order) : 0;
         List<Offer> legs = tactics.split(offers, terms, free, offer -> {
             long trouble = terms.immediate() ? troubleMicros(offer.book(), free) : 0;
-            return trouble + (again ? delayMicros(offer.book(), free) : 0);
+            return trouble + (again ? pastHorizonMicros(offer.book(), free, horizonNs - ageNs) : 0);
         });
         for (Offer leg : legs) {
             if (leg.size() < leg.rules().minTakingSize()) {
@@ -60,7 +72,8 @@ final class ChildPlanner {
                         free,
                         offers.stream()
                                 .filter(offer -> !offer.book().equals(leg.book()))
-                                .toList());
+                                .toList(),
+                        wallMicros);
             }
         }
         long spare = free - Offer.size(legs);
@@ -71,7 +84,10 @@ final class ChildPlanner {
                 // Size that no venue shows is better placed where more may have come than left unsent.
                 long size = leg.size() + Math.min(leg.size(), spare / (legs.size() - shots.size()));
                 long slack = Math.min(SLACK_MICROS / size, again ? Long.MAX_VALUE : FIRST_ROUND_SLACK_EACH_MICROS);
-                shot = widen(order, shot, size, nextBestCost(terms, leg, offers, legs) + slack);
+                // The sooner a shortfall would be known, the less it is worth paying to prevent it.
+                double share =
+                        hurried ? Math.min(SLACK_SHARE_MAX, (double) (ageNs + roundTripNs(leg.book())) / horizonNs) : 0;
+                shot = widen(order, shot, size, nextBestCost(terms, leg, offers, legs) + (long) (share * slack));
                 spare -= shot.size - leg.size();
             }
             shots.add(shot);
@@ -81,15 +97,17 @@ final class ChildPlanner {
 
     /** Whether an immediate order that sees no free size should look again before it gives up. */
     boolean worthAnotherLook(Order order, long wallMicros) {
-        long ageMicros = Math.abs(wallMicros - order.createdAtMicros());
-        return ageMicros < 1_000 * Math.min(WAIT_MILLIS_MAX, order.free() / CONTRACTS_PER_MILLISECOND)
+        long ageNs = ageNs(order, wallMicros);
+        return ageNs < Time.MILLIS * Math.min(WAIT_MILLIS_MAX, order.free() / CONTRACTS_PER_MILLISECOND)
                 && liquidity.shifting()
+                // An order in a hurry stops while a quick venue could still fill it by the horizon.
+                && (!OrderWork.hurried(order) || ageNs < horizonNs(order) * 2 / 3)
                 && liquidity.awaitsFeeds(order);
     }
 
     /** What another round trip to the book's venue costs an immediate order. In a quiet market it costs nothing. */
     long roundTripMicros(Book book, long size) {
-        return liquidity.shifting() ? delayMicros(book, size) * size : 0;
+        return liquidity.shifting() ? waitMicros(roundTripNs(book), size) * size : 0;
     }
 
     /** What the present slowness and rejects of the book's venue cost each contract of an immediate order. */
@@ -102,8 +120,31 @@ final class ChildPlanner {
         return micros / MILLISECOND_MICROS * Time.MILLIS;
     }
 
-    private long delayMicros(Book book, long size) {
-        return waitMicros(liquidity.gateway(book).timing().roundTripNs(0.9), size);
+    /** What each contract pays for the part of a child's round trip that the time left does not cover. */
+    private long pastHorizonMicros(Book book, long size, long leftNs) {
+        long lateNs = Math.max(0, roundTripNs(book) - Math.max(0, leftNs));
+        return Math.min(PAST_HORIZON_EACH_MICROS_MAX, PAST_HORIZON_FACTOR * waitMicros(lateNs, size));
+    }
+
+    /** A venue that is away or sick does not count. It is never 0. */
+    private long horizonNs(Order order) {
+        long slowestNs = 1;
+        for (Book book : liquidity.books(order)) {
+            if (roundTripNs(book) > slowestNs
+                    && liquidity.ready(book)
+                    && !liquidity.gateway(book).sick()) {
+                slowestNs = roundTripNs(book);
+            }
+        }
+        return slowestNs;
+    }
+
+    private long roundTripNs(Book book) {
+        return liquidity.gateway(book).timing().roundTripNs(0.9);
+    }
+
+    private static long ageNs(Order order, long wallMicros) {
+        return Math.abs(wallMicros - order.createdAtMicros()) * 1_000;
     }
 
     private static long waitMicros(long waitNs, long size) {

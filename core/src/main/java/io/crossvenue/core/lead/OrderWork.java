@@ -16,6 +16,9 @@ final class OrderWork {
     /** An immediate order stops sending after this long, unless its trader gave another time. */
     private static final long WORK_FOR_NS = 5_000 * Time.MILLIS;
 
+    /** With this much still to place, an order has more at stake in its price than in its time. */
+    private static final long BLOCK_SIZE = 10_000;
+
     final Backoff backoff = new Backoff();
     /** Its legs that wait for the desk's resting orders to get out of their way. */
     final List<SteppingAside.Wait> waits = new ArrayList<>(0);
@@ -76,6 +79,11 @@ final class OrderWork {
     /** Whether the order waits for size that no book shows yet. */
     static boolean patient(Terms terms) {
         return !terms.immediate() || terms.options().workForMillis() > 0;
+    }
+
+    /** Whether time matters enough to the order that it may give up a little price for it. */
+    static boolean hurried(Order order) {
+        return !patient(order.terms()) && order.free() < BLOCK_SIZE;
     }
 
     boolean waitsAt(String venue) {

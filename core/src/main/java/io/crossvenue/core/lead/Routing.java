@@ -232,7 +232,7 @@ final class Routing {
 
     private void take(Order order, OrderWork work, long wanted, SteppingAside.Choice choice) {
         work.hadARound = true;
-        for (ChildPlanner.Shot shot : childPlanner.round(order, wanted, choice.offers())) {
+        for (ChildPlanner.Shot shot : childPlanner.round(order, wanted, choice.offers(), proposals.atMicros())) {
             Book book = shot.leg().book();
             // A child that tries a failing venue makes the others that fail wait their turn.
             if (work.backoff.allows(book.venue(), time.nowNs()) || !OrderWork.patient(order.terms())) {

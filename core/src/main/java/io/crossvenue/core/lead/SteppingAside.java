@@ -119,7 +119,7 @@ final class SteppingAside {
         long leftNs = work.timeLeftNs(order.terms(), time.nowNs());
         // Later rounds are the slowest orders', so such an order waits once at most, and only as its last resort.
         boolean mayWait = !work.hadARound
-                || OrderWork.patient(order.terms())
+                || !OrderWork.hurried(order)
                 || (!work.hasWaited
                         && liquidity
                                 .offers(order.key().contract(), order.terms(), wanted, usable)

@@ -28,6 +28,7 @@ class ChildPlannerTest {
                 shard.buy(IOC);
                 shard.waitMillis(venue == shard.a ? 30 : 1);
                 venue.reports(CANCELLED, 0);
+                shard.waitMillis(5); // The order gives up.
                 venue.feedCatchesUp();
             }
             venue.asks(5_000, 0);
@@ -67,11 +68,80 @@ class ChildPlannerTest {
 
         for (long size : new long[] {100, 10_000}) {
             buy(size, 6_000);
+            shard.waitMillis(30);
             shard.a.reports(ChildState.REJECTED, 0);
         }
 
         assertThat(shard.b.orders).extracting(VenueOrder::size).containsExactly(100L);
         assertThat(shard.a.orders).extracting(VenueOrder::size).containsExactly(100L, 10_000L, 10_000L);
+    }
+
+    @Test
+    void aRemainderThatCanStillMeetTheHorizonGoesByPrice() {
+        shard.a.asks(5_100, 100);
+        shard.b.asks(5_000, 100);
+        buy(100, 6_000);
+        shard.b.asks(5_200, 100);
+        shard.b.asks(5_000, 0);
+        shard.waitMillis(1);
+
+        shard.b.reports(ChildState.REJECTED, 0);
+
+        assertThat(shard.a.orders).extracting(VenueOrder::size).containsExactly(100L);
+    }
+
+    @Test
+    void aLateRemainderPaysUnderFiveCentsForTheQuickerVenue() {
+        shard.a.asks(5_000, 100_000);
+        shard.b.asks(5_600, 100_000);
+        buy(100, 6_000);
+        shard.waitMillis(30);
+        shard.a.reports(ChildState.REJECTED, 0);
+        assertThat(shard.b.orders).isEmpty();
+
+        shard.b.asks(5_400, 100_000);
+        shard.waitMillis(30);
+        shard.a.reports(ChildState.REJECTED, 0);
+
+        assertThat(shard.b.orders).extracting(VenueOrder::size).containsExactly(100L);
+    }
+
+    @Test
+    void aChildForAQuickVenueReachesNoFurtherThanTheNextBest() {
+        shard.b.asks(5_000, 100);
+        shard.a.asks(5_100, 100);
+
+        buy(100, 6_000);
+
+        assertThat(shard.b.orders).extracting(VenueOrder::price).containsExactly(5_100);
+    }
+
+    @Test
+    void anOrderThatWasGivenTimePaysNothingForSpeed() {
+        shard.a.asks(5_000, 100);
+        shard.b.asks(5_100, 100);
+        Terms terms = new Terms(Side.BUY, Outcome.YES, 100, 6_000, IOC, 0);
+
+        shard.submit(terms.with(terms.options().withWorkForMillis(3_000)));
+        shard.waitMillis(30);
+        shard.a.reports(ChildState.REJECTED, 0);
+
+        assertThat(shard.a.orders).extracting(VenueOrder::price).containsExactly(5_100, 5_100);
+        assertThat(shard.b.orders).isEmpty();
+    }
+
+    @Test
+    void aRemainderShortOfABlockWaitsForTheFeedOnlyWithinTheHorizon() {
+        shard.b.asks(5_000, 100);
+        long order = buy(9_000, 5_200);
+        shard.waitMillis(1);
+
+        shard.b.reports(CANCELLED, 100, ScriptedVenue.fill("x", 100));
+        shard.waitMillis(15);
+        assertThat(shard.order(order).isFinal()).isFalse();
+        shard.waitMillis(10);
+
+        assertThat(shard.order(order).status()).isEqualTo(Status.CANCELLED);
     }
 
     @Test

@@ -5,6 +5,7 @@ import io.crossvenue.api.fix.report.Reporter;
 import io.crossvenue.api.fix.request.Codes;
 import io.crossvenue.api.fix.session.AcceptorSession;
 import io.crossvenue.core.money.Dollars;
+import io.crossvenue.core.order.OrderOptions;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.fix.FixConnection;
 import io.crossvenue.fix.FixFields;
@@ -75,6 +76,9 @@ final class FixLine implements TraderLine, FixConnection.Listener {
             }
             if (terms.options().enterByMicros() != 0) {
                 out.micros(Tag.VALID_UNTIL_TIME, terms.options().enterByMicros());
+            }
+            if (terms.options().workForMillis() != OrderOptions.UNSET) {
+                out.number(Tag.WORK_FOR_MS, terms.options().workForMillis());
             }
         });
     }

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import io.crossvenue.api.json.Words;
 import io.crossvenue.core.money.Dollars;
+import io.crossvenue.core.order.OrderOptions;
 import io.crossvenue.core.order.Status;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.lab.client.OrderUpdate;
@@ -43,6 +44,9 @@ record OrderMessage(@Nullable OrderUpdate order, String cursor, boolean live, St
             }
             if (terms.options().enterByMicros() != 0) {
                 json.writeStringField("enterBy", Words.time(terms.options().enterByMicros()));
+            }
+            if (terms.options().workForMillis() != OrderOptions.UNSET) {
+                json.writeNumberField("workForMs", terms.options().workForMillis());
             }
             json.writeEndObject();
         } catch (IOException e) {

@@ -1,5 +1,6 @@
 package io.crossvenue.lab.scenario;
 
+import io.crossvenue.core.order.OrderOptions;
 import io.crossvenue.core.order.Terms;
 import java.math.BigDecimal;
 import java.util.List;
@@ -21,7 +22,8 @@ public record OrderFlow(
         double repeatShare,
         @Nullable Double enterWithinMs,
         double rampSec,
-        @Nullable Double dropAfterMs) {
+        @Nullable Double dropAfterMs,
+        @Nullable Integer workForMs) {
 
     static final double PER_SEC_MAX = 1e6;
 
@@ -40,6 +42,7 @@ public record OrderFlow(
         Bounds.within("enterWithinMs", enterWithinMs, 0, 86_400_000);
         Bounds.within("rampSec", rampSec, 0, 1e6);
         Bounds.within("dropAfterMs", dropAfterMs, 1, 86_400_000);
+        Bounds.within("workForMs", workForMs, 0, OrderOptions.WORK_FOR_MILLIS_MAX);
     }
 
     /** How a burst's orders behave: like these, except where the burst says. */
@@ -58,7 +61,8 @@ public record OrderFlow(
                 repeatShare,
                 enterWithinMs,
                 rampSec,
-                dropAfterMs);
+                dropAfterMs,
+                workForMs);
     }
 
     /** Log-normal, in contracts. Without a {@code p99} every order has the median size. */

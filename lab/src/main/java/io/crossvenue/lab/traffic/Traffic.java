@@ -58,6 +58,8 @@ public final class Traffic {
         long expireAt = ioc ? 0 : wholeMillis(due + life);
         Double enterWithinMs = flow.enterWithinMs();
         long enterBy = enterWithinMs == null ? 0 : wholeMillis(due + (long) (enterWithinMs * 1000));
+        Integer workForMs = flow.workForMs();
+        int workFor = ioc && workForMs != null ? workForMs : OrderOptions.UNSET;
 
         return new PlannedOrder(
                 due,
@@ -71,7 +73,7 @@ public final class Traffic {
                         limit,
                         ioc ? TimeInForce.IOC : TimeInForce.GTD,
                         expireAt,
-                        OrderOptions.NONE.withEnterByMicros(enterBy)),
+                        OrderOptions.NONE.withEnterByMicros(enterBy).withWorkForMillis(workFor)),
                 ioc ? 0 : cancelAt,
                 readAt,
                 random.nextDouble() < flow.repeatShare(),

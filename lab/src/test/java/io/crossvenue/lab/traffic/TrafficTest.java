@@ -61,6 +61,14 @@ class TrafficTest {
     }
 
     @Test
+    void onlyImmediateOrdersAreGivenATimeToWork() {
+        assertThat(orders("orders: {workForMs: 300}"))
+                .isNotEmpty()
+                .allSatisfy(order -> assertThat(order.terms().options().workForMillis())
+                        .isEqualTo(order.terms().immediate() ? 300 : -1));
+    }
+
+    @Test
     void aSeedGivesTheSameOrdersWhateverTheFaults() {
         assertThat(orders("faults: {lostAck: 1}")).isEqualTo(orders("")).isNotEqualTo(orders("seed: 2"));
     }
