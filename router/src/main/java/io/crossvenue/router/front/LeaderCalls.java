@@ -157,7 +157,7 @@ final class LeaderCalls {
         } else {
             remove(call);
             if (call.isSubmit()) {
-                throttle.taken();
+                throttle.taken(loop.nowNs() - call.sinceNs, loop.nowNs());
             }
             call.complete(notice);
         }

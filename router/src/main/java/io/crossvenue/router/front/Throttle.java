@@ -12,17 +12,27 @@ final class Throttle {
     static final long CALM_NS = 1_000 * Time.MILLIS;
 
     /** A desk at its peak has fewer on one front, so a flood's window does not outlive it. */
-    static final int WINDOW_MIN = 16;
+    static final int WINDOW_MIN = 8;
 
     /** So the window settles where the leader sheds about one order in ten. */
     private static final double GROWTH = 0.1;
 
+    /** The window also narrows with each answer that took this much longer than the quickest of late. */
+    static final long QUEUEING_NS = 20 * Time.MILLIS;
+
+    /** The quickest answer is remembered for one or two of these, so a disk that has slowed down becomes the norm. */
+    static final long PERIOD_NS = 5_000 * Time.MILLIS;
+
     private RecentShares shares;
+    private long periodBeganNs;
+    private long quickestNs = LeaderCalls.PATIENCE_NS;
+    private long quickestBeforeNs = LeaderCalls.PATIENCE_NS;
     private double window;
     private long refusedAtNs;
 
     Throttle(long nowNs) {
         refusedAtNs = nowNs - CALM_NS;
+        periodBeganNs = nowNs;
         shares = new RecentShares(nowNs);
     }
 
@@ -47,8 +57,16 @@ final class Throttle {
         refusedAtNs = nowNs;
     }
 
-    void taken() {
-        window += GROWTH;
+    /** Orders can also queue where the leader does not see them: in its sockets, for the log, or for this thread. */
+    void taken(long tookNs, long nowNs) {
+        if (nowNs - periodBeganNs >= PERIOD_NS) {
+            periodBeganNs = nowNs;
+            quickestBeforeNs = quickestNs;
+            quickestNs = tookNs;
+        }
+        quickestNs = Math.min(quickestNs, tookNs);
+        boolean queued = tookNs > Math.min(quickestNs, quickestBeforeNs) + QUEUEING_NS;
+        window = queued ? Math.max(WINDOW_MIN, window - GROWTH) : window + GROWTH;
     }
 
     private boolean calm(long nowNs) {

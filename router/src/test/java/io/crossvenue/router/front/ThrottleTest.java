@@ -24,10 +24,28 @@ class ThrottleTest {
         assertThat(throttle.admits("ann", 98, 0)).isTrue();
         assertThat(throttle.admits("ann", 99, 0)).isFalse();
 
-        IntStream.range(0, 15).forEach(each -> throttle.taken());
+        IntStream.range(0, 15).forEach(each -> throttle.taken(0, 0));
 
         assertThat(throttle.admits("ann", 100, 0)).isTrue();
         assertThat(throttle.admits("ann", 101, 0)).isFalse();
+    }
+
+    @Test
+    void slowAnswersNarrowTheWindowUntilTheyAreTheNorm() {
+        long slowNs = 2 * Throttle.QUEUEING_NS;
+        throttle.taken(Time.MILLIS, 0);
+        throttle.shed(100, 0);
+        IntStream.range(0, 500).forEach(each -> throttle.taken(slowNs, 0));
+        assertThat(throttle.admits("ann", 45, 0)).isTrue();
+        assertThat(throttle.admits("ann", 55, 0)).isFalse();
+
+        throttle.taken(slowNs, Throttle.PERIOD_NS);
+        long laterNs = 2 * Throttle.PERIOD_NS;
+        throttle.shed(50, laterNs);
+        IntStream.range(0, 500).forEach(each -> throttle.taken(slowNs, laterNs));
+
+        assertThat(throttle.admits("ann", 95, laterNs)).isTrue();
+        assertThat(throttle.admits("ann", 105, laterNs)).isFalse();
     }
 
     @Test
