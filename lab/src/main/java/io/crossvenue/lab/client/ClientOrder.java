@@ -234,10 +234,10 @@ final class ClientOrder {
             }
         }
 
+        /** It speaks only of this attempt, so an order in doubt is still repeated. */
         @Override
         public void tooFast(String reason) {
-            floor.record().unavailable(floor.now(), askedMicros);
-            refused(reason);
+            turnedAway(reason, 1);
         }
 
         /** It is recorded even after an acknowledgement, for the audit to condemn. */
@@ -263,8 +263,12 @@ final class ClientOrder {
         /** Before it counts as a refusal, it is tried as many times as there are routers. */
         @Override
         public void unavailable(String reason) {
+            turnedAway(reason, floor.routers());
+        }
+
+        private void turnedAway(String reason, int tries) {
             floor.record().unavailable(floor.now(), askedMicros);
-            if (givenUp || (inDoubt == 1 && submits - unsent >= floor.routers())) {
+            if (givenUp || (inDoubt == 1 && submits - unsent >= tries)) {
                 refused(reason);
             } else {
                 inDoubt--;

@@ -16,7 +16,7 @@ public interface ReplyListener {
     /** This request saved nothing, and asking again would not help. */
     void refused(String reason);
 
-    /** The same, because the trader has had its share. */
+    /** This request saved nothing, because the trader has had its share. */
     default void tooFast(String reason) {
         refused(reason);
     }

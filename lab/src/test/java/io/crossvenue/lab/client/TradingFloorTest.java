@@ -66,6 +66,25 @@ class TradingFloorTest implements Dialer {
     }
 
     @Test
+    void anOrderOverItsShareIsRefusedAtOnce() {
+        start("iocShare=1");
+
+        step(() -> last().answer.tooFast("429"));
+
+        assertThat(events()).containsExactly("submit", "unavailable", "refused");
+    }
+
+    @Test
+    void anOrderOverItsShareIsRepeatedWhileInDoubt() {
+        start("iocShare=1");
+
+        step(() -> last().answer.unknown("504"));
+        step(() -> last().answer.tooFast("429"));
+
+        assertThat(events()).containsExactly("submit", "retry", "unavailable", "retry");
+    }
+
+    @Test
     void anAttemptThatNeverLeftNeitherRaisesDoubtNorCountsAsARefusal() {
         start("iocShare=1");
 
