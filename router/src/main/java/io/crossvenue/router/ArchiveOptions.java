@@ -4,8 +4,7 @@ package io.crossvenue.router;
  * An archive's bounds.
  *
  * @param retentionMillis how long it keeps a finished order
- * @param backlogMax more orders than this wait for the disk only if no majority has them, and then the ledger holds the
- *     same objects
+ * @param backlogMax more orders than this wait for the disk only if no majority has them
  * @param readsMax reads of each kind that may wait for the disk
  * @param unindexedMax it writes its indexes and holdings at least once for this many orders
  */

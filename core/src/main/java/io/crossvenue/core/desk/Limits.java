@@ -33,6 +33,9 @@ public record Limits(
     }
 
     Limits orElse(Limits desk) {
+        if (equals(UNSET)) {
+            return desk;
+        }
         return new Limits(
                 orderSize != 0 ? orderSize : desk.orderSize,
                 orderValueMicros != 0 ? orderValueMicros : desk.orderValueMicros,

@@ -41,7 +41,9 @@ public record ListingRules(
     }
 
     public ListingRules withTick(int newTick) {
-        return new ListingRules(newTick, minRestingSize, minTakingSize, currentFees, possibleFees);
+        return newTick == tick
+                ? this
+                : new ListingRules(newTick, minRestingSize, minTakingSize, currentFees, possibleFees);
     }
 
     public ListingRules withSizesAtLeast(long resting, long taking) {

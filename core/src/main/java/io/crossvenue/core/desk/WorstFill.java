@@ -40,7 +40,8 @@ public final class WorstFill {
     public long sizeAt(int price, boolean resting, long wanted) {
         int own = ordered.price(price, listed);
         long size = own % tick == 0 && tradable(own) ? wanted : 0;
-        for (FeeSchedule fee : fees) {
+        for (int i = 0; i < fees.size(); i++) {
+            FeeSchedule fee = fees.get(i);
             if (resting) {
                 size = fee.sizeWithin(fee.maker(), own, marginMicros(own), size);
             }

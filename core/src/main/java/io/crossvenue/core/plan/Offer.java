@@ -68,8 +68,8 @@ public record Offer(Book book, ListingRules rules, List<Level> levels) {
 
     public long size() {
         long size = 0;
-        for (Level level : levels) {
-            size += level.size();
+        for (int i = 0; i < levels.size(); i++) {
+            size += levels.get(i).size();
         }
         return size;
     }
@@ -92,7 +92,8 @@ public record Offer(Book book, ListingRules rules, List<Level> levels) {
         long gross = 0;
         long fees = 0;
         long surplus = 0;
-        for (Level level : levels) {
+        for (int i = 0; i < levels.size(); i++) {
+            Level level = levels.get(i);
             int listedPrice =
                     terms.outcome().price(level.price(), book.listing().outcome());
             FeeSchedule fee = rules.takerFeeAt(listedPrice);
