@@ -2,7 +2,7 @@ package io.crossvenue.core.lead;
 
 import io.crossvenue.core.Time;
 
-/** How many cancels a second this leader can count on: half of what it commits while it has some to commit. */
+/** How many cancels a second this leader can count on: a part of what it commits while it has some to commit. */
 final class CancelRate {
     /** Until the first measurement, which a crowd that is too large for this rate brings about. */
     private static final double FIRST_PER_SEC = 1_000;
@@ -10,7 +10,8 @@ final class CancelRate {
     /** Commits that stall say nothing of the rate, and must not have a whole book withdrawn minutes early. */
     private static final double LEAST_PER_SEC = 250;
 
-    private static final double SLACK = 2;
+    /** Traders' orders may come to take much more of the thread before the expiry. */
+    private static final double SLACK = 3;
 
     /** A fall counts at once. A rise is believed only step by step, so the rate is measured again nearer the expiry. */
     private static final double GROWTH_MAX = 1.5;

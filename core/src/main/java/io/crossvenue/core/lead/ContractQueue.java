@@ -1,5 +1,6 @@
 package io.crossvenue.core.lead;
 
+import io.crossvenue.core.order.Hold;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.market.Ladder;
@@ -31,7 +32,7 @@ final class ContractQueue implements Book.Watcher {
     private final String contract;
     private final Context context;
     private final Sides all = new Sides();
-    /** Those that have size at no venue. */
+    /** Those that have size at no venue, and may yet place it. */
     private final Sides free = new Sides();
     /** Those that never take, and must stay short of the other side. */
     private final Sides posted = new Sides();
@@ -119,7 +120,7 @@ final class ContractQueue implements Book.Watcher {
     /** A place is null before the order is known, and once it has finished. */
     void follow(Order order, @Nullable Place from, @Nullable Place to) {
         Side side = order.terms().yesSide();
-        free.move(side, from, order.free() > 0 ? to : null);
+        free.move(side, from, order.free() > 0 && order.hold() != Hold.EXPIRING ? to : null);
         if (to == null || !to.equals(from)) {
             all.move(side, from, to);
             if (order.terms().options().postOnly()) {

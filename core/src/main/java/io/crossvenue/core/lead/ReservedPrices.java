@@ -1,5 +1,6 @@
 package io.crossvenue.core.lead;
 
+import io.crossvenue.core.order.Hold;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.market.OwnOrders;
 import io.crossvenue.core.market.OwnOrders.Own;
@@ -39,6 +40,9 @@ final class ReservedPrices {
 
     /** Keeps the price of a child that has just left, unless its order already keeps a bolder one. */
     void reserve(Order order, OrderWork work, Child child) {
+if (order.hold() == Hold.EXPIRING) {
+return; // It will not be back.
+}
         if (!shortOfReserved(order, work, child)) {
             release(order, work);
             if (liquidity.crossesDesk(order, child)) {
