@@ -5,9 +5,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Foresees how the cancels of expiring orders would queue at something that passes only so many a second. */
 final class CancelQueue {
-    private static final long GRACE_MICROS = 1_000_000;
-
     private final long gapMicros;
+    private final long graceMicros;
     private final long soonMicros;
     private @Nullable Due first;
     private long cancelledAtMicros;
@@ -24,14 +23,15 @@ final class CancelQueue {
         }
     }
 
-    CancelQueue(double perSec, long soonMicros) {
+    CancelQueue(double perSec, long graceMicros, long soonMicros) {
+this.graceMicros = graceMicros;
         gapMicros = (long) Math.ceil(1e6 / perSec);
         this.soonMicros = soonMicros;
     }
 
     /** Of this many orders, none that expires after this time could need withdrawing yet. It is 0 if none ever could. */
     long horizonMicros(int orders) {
-        return orders * gapMicros <= GRACE_MICROS ? 0 : soonMicros + orders * gapMicros;
+        return orders * gapMicros <= graceMicros ? 0 : soonMicros + orders * gapMicros;
     }
 
     /** Earliest first. */
@@ -41,7 +41,7 @@ final class CancelQueue {
             cancelledAtMicros = due.atMicros();
         }
         cancelledAtMicros += gapMicros;
-        long lateMicros = cancelledAtMicros - due.atMicros() - GRACE_MICROS;
+        long lateMicros = cancelledAtMicros - due.atMicros() - graceMicros;
         long surplus = (lateMicros - Math.max(0, first.atMicros() - soonMicros)) / gapMicros;
         if (surplus > (worst == null ? 0 : worst.surplus)) {
             worst = new Crowd(first, due, surplus);

@@ -21,6 +21,7 @@ final class CancelRate {
 
     private final Time time;
     private double perSec = FIRST_PER_SEC;
+    private boolean inBurst;
     private int uncommitted;
     private int committed;
     private long busyNs;
@@ -33,7 +34,14 @@ final class CancelRate {
     void proposed() {
         countTime();
         uncommitted++;
-    }
+inBurst = true;
+}
+
+/** Until now, the waits between its cancels have counted too. */
+void burstEnded() {
+countTime();
+inBurst = false;
+}
 
     void committed() {
         countTime();
@@ -55,7 +63,7 @@ final class CancelRate {
 
     private void countTime() {
         long nowNs = time.nowNs();
-        busyNs += uncommitted > 0 ? nowNs - countedNs : 0;
+        busyNs += inBurst || uncommitted > 0 ? nowNs - countedNs : 0;
         countedNs = nowNs;
     }
 }

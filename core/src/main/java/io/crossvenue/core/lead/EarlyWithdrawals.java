@@ -19,11 +19,17 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * On venues that take no expiry, withdraws orders ahead of time if more fall due together than the leader, or their venue,
- * could cancel within a second. It begins as late as it can, with those farthest from the market. The hold in the ledger
+ * could cancel at once. It begins as late as it can, with those farthest from the market. The hold in the ledger
  * is all that a successor needs.
  */
 final class EarlyWithdrawals {
     private static final long LOOK_MICROS = 250_000;
+
+    /** A child can fill for this long after its expiry, while it waits for the leader. */
+    private static final long LEADER_GRACE_MICROS = 250_000;
+
+    /** A venue's limit lets about this much of its rate through at once. */
+    private static final long VENUE_BURST_MICROS = 1_000_000;
 
     /** Other orders need messages too. */
     private static final double VENUE_SHARE = 0.5;
@@ -97,6 +103,9 @@ final class EarlyWithdrawals {
             withdrawing = true;
             decisions.endings.run(() -> {
                 withdrawing = step();
+if (!withdrawing) {
+rate.burstEnded();
+}
                 return withdrawing;
             });
         }
@@ -107,12 +116,12 @@ final class EarlyWithdrawals {
         long now = time.wallMicros();
         // Withdrawals end a look ahead of the expiry, so that none is left to compete with it.
         long soon = now + 2 * LOOK_MICROS;
-        CancelQueue atLeader = new CancelQueue(rate.measure(), soon);
+        CancelQueue atLeader = new CancelQueue(rate.measure(), LEADER_GRACE_MICROS, soon);
         long horizon = atLeader.horizonMicros(queue.size());
         Map<String, CancelQueue> atVenues = new LinkedHashMap<>();
         for (VenueTerms venue : proposals.ledger().desk().venues()) {
             CancelQueue cancels = new CancelQueue(
-                    VENUE_SHARE * liquidity.gateway(venue.name()).messagesPerSec(), soon);
+                    VENUE_SHARE * liquidity.gateway(venue.name()).messagesPerSec(), VENUE_BURST_MICROS, soon);
             atVenues.put(venue.name(), cancels);
             horizon = Math.max(horizon, cancels.horizonMicros(queue.size()));
         }

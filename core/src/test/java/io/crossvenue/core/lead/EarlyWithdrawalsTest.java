@@ -21,7 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** What a leader or a venue could not cancel in the second after the expiry is withdrawn before it. */
+/** What a leader or a venue could not cancel promptly at the expiry is withdrawn before it. */
 class EarlyWithdrawalsTest {
     private static final long SECOND = 1_000_000;
 
@@ -30,20 +30,20 @@ class EarlyWithdrawalsTest {
 
     @Test
     void theSurplusIsWithdrawnFarthestFirstAndStaysSoUnderANewLeader() {
-        List<Long> near = rest(900, 4_800, expiry);
-        List<Long> far = rest(1_200, 3_000, expiry);
-        near.addAll(rest(900, 4_800, expiry));
+        List<Long> near = rest(100, 4_800, expiry);
+        List<Long> far = rest(2_800, 3_000, expiry);
+        near.addAll(rest(100, 4_800, expiry));
         List<Long> others = rest(5, 1_000, expiry - SECOND / 10);
         others.addAll(rest(5, 1_000, expiry + 10 * SECOND));
         shard.a.shows(true, 5_000, 10);
         shard.b.shows(true, 5_000, 10);
 
-        runUntil(expiry - 3 * SECOND);
+        runUntil(expiry - 7 * SECOND / 2);
         assertThat(withdrawn()).isEmpty();
 
         runUntil(expiry - SECOND / 5);
         List<Long> withdrawn = withdrawn();
-        assertThat(withdrawn).hasSizeBetween(100, 1_020).isSubsetOf(far);
+        assertThat(withdrawn).hasSizeBetween(1_000, 2_750).isSubsetOf(far);
         assertThat(near).allMatch(number -> shard.order(number).free() == 0);
         assertThat(others).allMatch(number -> shard.order(number).free() == 0);
 
@@ -64,25 +64,28 @@ class EarlyWithdrawalsTest {
 
     @Test
     void asManyOrdersWhoseExpiriesAreSpreadOutRestToTheEnd() {
-        for (int part = 0; part < 4; part++) {
-            rest(500, 3_000, expiry + part * SECOND / 2);
+        for (int part = 0; part < 12; part++) {
+            rest(250, 3_000, expiry + part * SECOND / 4);
         }
-        for (int part = 0; part < 4; part++) {
-            runUntil(expiry + part * SECOND / 2 - SECOND / 50);
+        for (int part = 0; part < 12; part++) {
+            runUntil(expiry + part * SECOND / 4 - SECOND / 50);
             assertThat(withdrawn()).isEmpty();
         }
     }
 
     @Test
     void aVenueWithATightLimitIsLeftNoMoreThanItCanCancelInASecond() {
-        shard = withLimit(1_000);
-        rest(900, 3_000, expiry);
+        shard = withLimit(200);
+        for (int i = 0; i < 200; i++) {
+rest(1, 3_000, expiry);
+shard.waitMillis(10);
+}
 
         runUntil(expiry - 2 * SECOND);
         assertThat(withdrawn()).isEmpty();
         runUntil(expiry - SECOND / 50);
 
-        assertThat(900 - withdrawn().size()).isBetween(470, 500);
+        assertThat(200 - withdrawn().size()).isBetween(90, 100);
     }
 
     @Test
