@@ -79,8 +79,10 @@ At 5,000 orders a second with one router, the p99 to done was 27 ms with the bou
 A profile taken after a change of leader showed its ledger adding up each trader's orders again, at that trader's first submit. The copy now
 shares the follower's sums until either side changes them. The gain was not measured by itself.
 
-## Not fixed
+## Early withdrawal failed on a full machine
 
-Early withdrawal does not hold on a full machine. At `29823c7d`, with everything on 8 cores, `mass-expiry` passed on seeds 91602 and 96006. On 96003, on the
-slowest machine, 97 children filled after their orders had expired. The rate of 2,000 a second is assumed, not measured, and a saturated leader probably falls below it.
-Sending venues the expiry with each child would remove the race where they support it. That was not built.
+At `29823c7d`, with everything on 8 cores, `mass-expiry` filled 97 children after their expiry on seed 96003. [venue-expiry.md](venue-expiry.md) has the causes and the cure.
+
+## A loss of history
+
+It stopped every open order in one command. It now starts the same sweep as the desk's kill switch. A flag in the log says from where, so older entries replay as they did.

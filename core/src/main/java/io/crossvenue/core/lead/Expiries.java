@@ -110,7 +110,7 @@ final class Expiries {
 
     private void wake() {
         toCancel.wake();
-        if (!toCancel.working) {
+        if (!toCancel.working && !toCancel.hasDue()) {
             unhurried.wake();
         }
         early.watch();
@@ -129,7 +129,7 @@ final class Expiries {
     }
 
     private boolean closeNext() {
-        Due first = toCancel.working ? null : unhurried.takeDue();
+        Due first = toCancel.working || toCancel.hasDue() ? null : unhurried.takeDue();
         if (first != null) {
             expire(first.order, unhurried.jobs);
         }
@@ -166,9 +166,13 @@ final class Expiries {
             this.step = step;
         }
 
+boolean hasDue() {
+return !queue.isEmpty() && queue.first().atMicros <= clock.getAsLong();
+}
+
         @Nullable
         Due takeDue() {
-            return queue.isEmpty() || queue.first().atMicros > clock.getAsLong() ? null : queue.pollFirst();
+            return hasDue() ? queue.pollFirst() : null;
         }
 
         void wake() {

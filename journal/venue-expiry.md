@@ -1,0 +1,50 @@
+# Expiries at the venue
+
+50,000 orders that expire together need 50,000 cancels, and none leaves while the routers are down. Withdrawing them early at an assumed 2,000 a second
+[still filled 97 children late](large-jobs.md#early-withdrawal-failed-on-a-full-machine).
+
+## The venue ends the child
+
+| Question | Chosen | Why not the other |
+|---|---|---|
+| Who declares it | The session's `Guarantees`, from the venue's Logon | A term in the desk needs an operator's step on each existing cluster, and could be false. `Guarantees.ALL` leaves it out, because an older adapter may return that and would drop the expiry. |
+| Which clock | The venue's, unless it is within 100 ms of ours | Simulated venues are up to a minute off. Always translating would turn 16:00:00 into 15:59:59 on a venue of whole seconds. |
+| Whole seconds | Down. Up, with a cancel, if that costs a tenth of the order's life | Always up is always late. Always down leaves an order of 500 ms no life. |
+| An expiry that is past on arrival | Nothing is concluded | One venue rejects it, and another runs it as immediate. Both are simulated. |
+| No report comes | A query, and a cancel if the child still works | A cancel first costs two messages for each lost report. |
+| The flood of reports | Read at once, and given to the ledger as each order has its turn | Applying them as they are read would keep other traders' replies behind them for seconds. |
+
+An amendment cannot change an expiry, so a child's never goes out of date.
+
+## Venues that take none
+
+Single runs of seed 96003, with three routers, the venues and the load on four crowded cores. The traders log on a few seconds before the expiry.
+
+| Early withdrawal | Fills after the expiry | The latest | Audit |
+|---|--:|--:|---|
+| Half the measured rate, 32 orders for each commit to spare bystanders | 336 | 8.1 s | 148 violations |
+| Half the measured rate, 128 at once, two runs | 361, 597 | 3.2 s, 6.0 s | passed, 37 violations |
+| A third of it, and withdrawn orders left alone | 52 | 0.6 s | passed |
+
+Measuring was not enough. Withdrawn orders had free size, so each was decided for four times a second, and kept its price for two seconds. Tens of thousands of them
+took the thread from the cancels. That is probably also why withdrawals once went at half the pace of cancels. The 52 fills led to leaving the leader
+250 ms of cancels for the expiry itself, where it had been a second.
+
+## Bystanders
+
+Each run had eight cores of a 32-core machine to itself, beside three others. Seeds 96003 and 96004. Every run passed the audit.
+The first design was kept. The second put kill switches and expiries in the thread's `TimeBudget`, halved their windows, and read venues for 0.15 ms a turn.
+
+| | Own slices | One budget, half the windows |
+|---|--:|--:|
+| `mass-expiry`: p99 acknowledgement in the timed part, ms | 20, 17 | 13, 16 |
+| In its worst second, warm-up included | 76, 60 | 65, 50 |
+| Fills after the expiry, and the latest in ms | 9 (82), 1 (24) | 2 (32), 1 (10) |
+| `mass-expiry-at-venues`: p99 acknowledgement | 38, 45 | 39, 25 |
+| In its worst second | 76, 75 | 69, 51 |
+| p99 to done | 419, 461 | 618, 229 |
+| Fills after the expiry, and the latest in ms | 4 (11), 7 (13) | 0, 9 (20) |
+| `price-fall`: p99 acknowledgement | 42, 107 | 105, 32 |
+
+The second looks a little better for expiries, but it also changes the kill switch's pace, and the runs of `mass-kill` did not throw the switch. So there are still two slicers.
+On venues that keep expiries, the late fills can only be of children that take or were rounded up. They were not traced. On the others, most orders are still withdrawn up to about 22 s early.
