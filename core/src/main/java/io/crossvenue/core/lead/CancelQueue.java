@@ -24,7 +24,7 @@ final class CancelQueue {
     }
 
     CancelQueue(double perSec, long graceMicros, long soonMicros) {
-this.graceMicros = graceMicros;
+        this.graceMicros = graceMicros;
         gapMicros = (long) Math.ceil(1e6 / perSec);
         this.soonMicros = soonMicros;
     }

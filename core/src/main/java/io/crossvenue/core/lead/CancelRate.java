@@ -34,14 +34,14 @@ final class CancelRate {
     void proposed() {
         countTime();
         uncommitted++;
-inBurst = true;
-}
+        inBurst = true;
+    }
 
-/** Until now, the waits between its cancels have counted too. */
-void burstEnded() {
-countTime();
-inBurst = false;
-}
+    /** Until now, the waits between its cancels have counted too. */
+    void burstEnded() {
+        countTime();
+        inBurst = false;
+    }
 
     void committed() {
         countTime();

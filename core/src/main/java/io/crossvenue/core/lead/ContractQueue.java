@@ -1,12 +1,12 @@
 package io.crossvenue.core.lead;
 
-import io.crossvenue.core.order.Hold;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.market.Ladder;
 import io.crossvenue.core.market.OwnBook;
 import io.crossvenue.core.market.OwnLevel;
 import io.crossvenue.core.money.Dollars;
+import io.crossvenue.core.order.Hold;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Side;
 import java.util.List;

@@ -103,9 +103,9 @@ final class EarlyWithdrawals {
             withdrawing = true;
             decisions.endings.run(() -> {
                 withdrawing = step();
-if (!withdrawing) {
-rate.burstEnded();
-}
+                if (!withdrawing) {
+                    rate.burstEnded();
+                }
                 return withdrawing;
             });
         }

@@ -166,9 +166,9 @@ final class Expiries {
             this.step = step;
         }
 
-boolean hasDue() {
-return !queue.isEmpty() && queue.first().atMicros <= clock.getAsLong();
-}
+        boolean hasDue() {
+            return !queue.isEmpty() && queue.first().atMicros <= clock.getAsLong();
+        }
 
         @Nullable
         Due takeDue() {

@@ -1,11 +1,11 @@
 package io.crossvenue.core.lead;
 
-import io.crossvenue.core.order.Hold;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.market.OwnOrders;
 import io.crossvenue.core.market.OwnOrders.Own;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildState;
+import io.crossvenue.core.order.Hold;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Side;
 import java.util.HashMap;
@@ -40,9 +40,9 @@ final class ReservedPrices {
 
     /** Keeps the price of a child that has just left, unless its order already keeps a bolder one. */
     void reserve(Order order, OrderWork work, Child child) {
-if (order.hold() == Hold.EXPIRING) {
-return; // It will not be back.
-}
+        if (order.hold() == Hold.EXPIRING) {
+            return; // It will not be back.
+        }
         if (!shortOfReserved(order, work, child)) {
             release(order, work);
             if (liquidity.crossesDesk(order, child)) {

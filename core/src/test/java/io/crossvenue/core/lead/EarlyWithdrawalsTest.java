@@ -77,9 +77,9 @@ class EarlyWithdrawalsTest {
     void aVenueWithATightLimitIsLeftNoMoreThanItCanCancelInASecond() {
         shard = withLimit(200);
         for (int i = 0; i < 200; i++) {
-rest(1, 3_000, expiry);
-shard.waitMillis(10);
-}
+            rest(1, 3_000, expiry);
+            shard.waitMillis(10);
+        }
 
         runUntil(expiry - 2 * SECOND);
         assertThat(withdrawn()).isEmpty();

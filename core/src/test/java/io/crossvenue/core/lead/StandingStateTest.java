@@ -325,9 +325,13 @@ class StandingStateTest {
         TimeInForce timeInForce = expireAtMicros == 0 ? TimeInForce.GTC : TimeInForce.GTD;
         for (int i = 0; i < MANY; i++) {
             rest(new Terms(Side.BUY, Outcome.YES, 100, 4_000, timeInForce, expireAtMicros));
+            // The clock is slow meanwhile, so that the expiry comes without warning and no order is withdrawn before
+            // it.
+            shard.time.skewMicros = expireAtMicros == 0 ? 0 : -600_000_000;
             shard.waitMillis(1);
         }
         shard.waitMillis(1_100);
+        shard.time.skewMicros = 0;
     }
 
     /** For this long, both venues confirm each cancel at once. */
