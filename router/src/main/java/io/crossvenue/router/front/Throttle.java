@@ -12,7 +12,7 @@ final class Throttle {
     static final long CALM_NS = 1_000 * Time.MILLIS;
 
     /** A desk at its peak has fewer on one front, so a flood's window does not outlive it. */
-    static final int WINDOW_MIN = 8;
+    static final int WINDOW_MIN = 16;
 
     /** So the window settles where the leader sheds about one order in ten. */
     private static final double GROWTH = 0.1;
@@ -23,7 +23,14 @@ final class Throttle {
     /** The quickest answer is remembered for one or two of these, so a disk that has slowed down becomes the norm. */
     static final long PERIOD_NS = 5_000 * Time.MILLIS;
 
+    /** Delay narrows the window only while this share of orders is refused, or a slow leader would stay throttled for good. */
+    private static final double MOSTLY = 2.0 / 3;
+
+    /** The newest order's weight in that share. */
+    private static final double WEIGHT = 0.01;
+
     private RecentShares shares;
+    private double refusedShare;
     private long periodBeganNs;
     private long quickestNs = LeaderCalls.PATIENCE_NS;
     private long quickestBeforeNs = LeaderCalls.PATIENCE_NS;
@@ -39,12 +46,15 @@ final class Throttle {
     boolean admits(String trader, int unanswered, long nowNs) {
         if (calm(nowNs)) {
             return true;
-        } else if (unanswered * shares.relativeShare(trader) < window) {
-            shares.count(trader, nowNs);
-            return true;
         }
-        refusedAtNs = nowNs;
-        return false;
+        boolean fits = unanswered * shares.relativeShare(trader) < window;
+        refusedShare += WEIGHT * ((fits ? 0 : 1) - refusedShare);
+        if (fits) {
+            shares.count(trader, nowNs);
+        } else {
+            refusedAtNs = nowNs;
+        }
+        return fits;
     }
 
     /** {@code unanswered} no longer counts the order that was shed. */
@@ -65,7 +75,7 @@ final class Throttle {
             quickestNs = tookNs;
         }
         quickestNs = Math.min(quickestNs, tookNs);
-        boolean queued = tookNs > Math.min(quickestNs, quickestBeforeNs) + QUEUEING_NS;
+        boolean queued = refusedShare > MOSTLY && tookNs > Math.min(quickestNs, quickestBeforeNs) + QUEUEING_NS;
         window = queued ? Math.max(WINDOW_MIN, window - GROWTH) : window + GROWTH;
     }
 

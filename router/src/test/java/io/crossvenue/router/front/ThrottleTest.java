@@ -35,6 +35,7 @@ class ThrottleTest {
         long slowNs = 2 * Throttle.QUEUEING_NS;
         throttle.taken(Time.MILLIS, 0);
         throttle.shed(100, 0);
+        IntStream.range(0, 500).forEach(each -> throttle.admits("ann", 100, 0));
         IntStream.range(0, 500).forEach(each -> throttle.taken(slowNs, 0));
         assertThat(throttle.admits("ann", 45, 0)).isTrue();
         assertThat(throttle.admits("ann", 55, 0)).isFalse();
@@ -46,6 +47,23 @@ class ThrottleTest {
 
         assertThat(throttle.admits("ann", 95, laterNs)).isTrue();
         assertThat(throttle.admits("ann", 105, laterNs)).isFalse();
+    }
+
+    @Test
+    void aSlowLeaderThatShedsNoMoreIsSoonGivenAllOfADesksOrders() {
+        throttle.taken(Time.MILLIS, 0);
+        throttle.shed(0, 0);
+        int unanswered = 0;
+        for (long millis = 0; millis < 3_000; millis += 100) {
+            long nowNs = millis * Time.MILLIS;
+            IntStream.range(0, unanswered).forEach(each -> throttle.taken(100 * Time.MILLIS, nowNs));
+            unanswered = 0;
+            for (int order = 0; order < 40; order++) {
+                unanswered += throttle.admits("ann", unanswered, nowNs) ? 1 : 0;
+            }
+        }
+
+        assertThat(unanswered).isEqualTo(40);
     }
 
     @Test

@@ -29,7 +29,7 @@ public final class OrderQueue<T> {
     /** As many may wait as were let in during the last period of this length. */
     static final long PERIOD_NS = 500 * Time.MILLIS;
 
-    /** A backlog that has not cleared in this time is a flood, however slowly it grew. */
+    /** A long queue that has not cleared in this time is a flood, however slowly it grew. */
     static final long BACKLOG_MAX_NS = 10_000 * Time.MILLIS;
 
     /** Cold code makes turns long. The next slice has an order for each such time of the turn. */
@@ -103,8 +103,8 @@ public final class OrderQueue<T> {
         long lastedNs = nowNs - backlogBeganNs;
         long atOnce = offered <= limits.backlog() ? limits.backlog() : Math.max(limits.burst(), admittedLastPeriod);
         long atUsualPace = limits.usualPerSec() * (lastedNs / Time.MILLIS) / 1_000;
-        return lastedNs > BACKLOG_MAX_NS
-                || (waiting.size() >= atOnce && offered - offeredBeforeBacklog >= atOnce + atUsualPace);
+        return waiting.size() >= atOnce
+                && (offered - offeredBeforeBacklog >= atOnce + atUsualPace || lastedNs > BACKLOG_MAX_NS);
     }
 
     /** Those who have orders waiting share half of the room, so the other half is there for those who have none. */
@@ -154,9 +154,7 @@ public final class OrderQueue<T> {
         if (flooded(nowNs)) {
             sliceLeft = behindNs >= 0 ? 1 : slice(SLICE, turnNs / FLOOD_PACE_NS);
         } else {
-            sliceLeft = behindNs >= BEHIND_NS
-                    ? slice(SLICE_BEHIND, turnNs / FLOOD_PACE_NS)
-                    : slice(SLICE, turnNs / PACE_NS);
+            sliceLeft = slice(behindNs >= BEHIND_NS ? SLICE_BEHIND : SLICE, turnNs / PACE_NS);
         }
         drain();
     }
