@@ -53,6 +53,31 @@ The aim was 40 µs at 20,000 a second, which four cores cannot run. At 3,000, wr
 8%, writing JSON 7%, and FIX sessions 12%. No Java method has over 2%. The same host made the simulated venues cost 324 µs a parent,
 against 75 when their children came in batches, so the cost follows the batching and the host more than any code here.
 
+## A second search for whole passes
+
+One router took 4,000 a second on four cores, and its API threads were profiled again.
+
+| Suspect | Found |
+|---|---|
+| System calls | A third of the threads, with sleeping. An order needs two writes: its acknowledgement and its end. |
+| An order encoded and rendered more than once | A front's own replica hands it over as an object. Both renderings of the JSON are 7%, and they are of different states. |
+| Changes sent to fronts with no listener | None are. |
+| Vert.x | Submits already skip its router. Its request and response objects are about 7%, and carry the limits and pipelining. |
+| FIX's sent messages | 0.5%, in one array. |
+| Garbage | 13.5 KB a parent. Amounts through `BigDecimal`, ids and cursors through streams, and a map for held states made a seventh of it, and were rewritten. |
+
+The other design was longer naps: a front's of 1 ms for 0.4, and 0.5 ms for the load and the venues, which have none. In µs a parent:
+
+| | API | Load | Venues | Shards, for scale |
+|---|--:|--:|--:|--:|
+| One router, 5,000 a second on four cores, one pair: as it is | 134 | 84 | 186 | 130 |
+| Fronts nap 1 ms; the load and the venues 0.5 | 110 | 72 | 162 | 124 |
+| Three routers, 15,000 a second on 12 cores, the runs that refused nothing: as it is | 158 | 96 | 102 | 199 |
+| Fronts nap 1 ms; the load 0.5 | 157, 161 | 94, 96 | 103, 102 | 210, 203 |
+
+While there are cores to spare, naps save the API and the load about a tenth, and can add 2 ms to an order. Much of the venues' difference was their compilers. On a full machine, where the saving is needed, the threads hardly sleep and nothing is saved. They were not kept.
+Three of those six runs on 12 cores collapsed, two without the longer naps and one with, after a ramp of only 28 s beside another cluster. **The aim of 55 µs is missed.**
+
 ## Floods
 
 A refusal that passes through a `CompletableFuture` stage gets a stack trace, so submits take theirs from the front's own future. One

@@ -19,7 +19,7 @@ already timed out at its front. After a takeover, 600 streams had to follow agai
 Three details were decided while building it.
 
 - **Confirmations are paced at the leader.** Every book needs one, for its key. A gap at each front would still have left six fronts
-  asking for rounds of their own, so the leader keeps 3 ms between rounds after a burst of 32. A confirmation no longer hurries a log entry.
+  asking for rounds of their own, so the leader keeps a gap between rounds after a burst of 32. It was 3 ms, and is [now 0.5](#the-gap-between-rounds). A confirmation no longer hurries a log entry.
 - **Reads queue at the front.** A deadline on the replica cannot see time spent in a socket. With 32 of a kind in flight, the rest wait
   where their callers are known, and one that is abandoned costs nothing.
 - **Lag is judged by the front,** from the versions that all replicas announce ten times a second. A replica cannot know that it is behind.
@@ -73,6 +73,23 @@ for its key. It may also wait for the front's previous confirmation and for the 
 | Overlapping rounds at the leader | | | | Not built: MicroRaft lets a query join a round that began before it. |
 
 Those are one run each on one machine of 8 cores, with a fifth of the feed and no standing orders. Four may yet pay where the round trip is long.
+
+## The gap between rounds
+A book waited for its front's previous confirmation and then for its own, and the leader began one only every 3 ms. These are three alternating pairs of `standing-book`
+with 20,000 resting orders and 32 timed seconds, on routers of 4 cores. Another cluster filled the machine's other 12 cores, and in the first pair its host withheld CPU time.
+
+| p50 / p99 ms | Book | List | Acknowledgement | Done | The leader's thread; a follower's |
+|---|--:|--:|--:|--:|--:|
+| 3 ms | 8.0 / 44 | 6.6 / 37 | 6.7 / 35 | 28 / 94 | 0.89; 0.36 |
+| | 5.2 / 17.6 | 4.0 / 14.6 | 3.0 / 13.6 | 19 / 65 | 0.95; 0.40 |
+| | 5.4 / 20.3 | 4.3 / 15.8 | 3.5 / 16.7 | 20 / 70 | 0.96; 0.38 |
+| **0.5 ms** | 4.4 / 27 | 3.9 / 23 | 4.5 / 20 | 23 / 77 | 0.96; 0.41 |
+| | 3.1 / 18.6 | 3.0 / 16.4 | 3.6 / 16.0 | 21 / 70 | 0.97; 0.43 |
+| | 2.5 / 14.9 | 2.5 / 12.6 | 3.1 / 14.6 | 20 / 65 | 0.96; 0.43 |
+
+The shorter gap halves a book's median, and brings its p99 to within about 2 ms of an acknowledgement's, from 4. It costs each follower 0.04 of a core. The slowest reads are those
+of the second after the price jump, when the leader's turns are long. A front that trusted a confirmation for 100 ms would not wait for the leader at all. That was not built,
+since a frozen machine's clock would then let a revoked key read a book.
 
 ## Holding back passing states
 At 1,800 `ioc` orders a second, a third of them over FIX, holding states for 20 ms cut the messages that traders' streams and sessions received from 3.0 to 2.2 a parent.
