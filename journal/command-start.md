@@ -17,4 +17,33 @@ The empty desk was timed first, on colder JVMs. A full desk showed no cost. The 
 - The optimising compiler cost 200 ms, and a second of CPU. `jvm/client.options` turns it off.
 
 A class-data archive took `book` from 1.42 to 0.92 s before the first two changes. It is 16 MB, takes 3 s to make and fits one build's
-jars, so the launcher would need somewhere to write it and a way to renew it. It was not built.
+jars, so the launcher would need somewhere to write it and a way to renew it. It was not built then.
+
+## The archive after all
+
+Routers later got an archive, and with it a place to write one. These are medians of seven runs of `book`, on four crowded cores beside a small cluster, so each row is good to about 50 ms.
+
+| | ms |
+|---|--:|
+| As it was | 620 |
+| The routers' archive, without the launcher's 50 ms | 390, from 570 |
+| An archive of what the first command loaded, with its checksum checked at each start | 470 |
+| The same, synced once and not checked | 340 |
+
+A trader's machine has no router to make the routers' archive, and checking that it fits takes a JVM. So a command has its own, whose name is a checksum of the listing of the jars and of `java`.
+Only a command that got an answer leaves one, so that it holds the classes of HTTP and of TLS.
+
+TLS's set-up, Jackson's and picocli's took 70 to 110 ms each, one after another, and now start together. In a later and slower pair, that took 540 and 550 ms to 450.
+
+`crossvenue calls scenarios/order-path.yaml --set market.updatesPerSec=2000 --no-frugal --rounds 300` then gave this, in one run on the same four cores. Times are p50 / p99 in ms, and each command ran three times.
+
+| Desk | Door | Submit | Amend | Cancel | List | Book | Quote |
+|---|---|--:|--:|--:|--:|--:|--:|
+| Empty | HTTP | 2.9 / 9.1 | 2.5 / 6.7 | 2.1 / 6.9 | 3.1 / 7.0 | 1.4 / 5.9 | 2.1 / 7.1 |
+| | FIX | 1.6 / 6.9 | 1.5 / 4.7 | 1.5 / 3.8 | | | |
+| | Command | 310 / 314 | 327 / 349 | 338 / 352 | 347 / 369 | 348 / 352 | 336 / 337 |
+| 100,000 resting | HTTP | 1.6 / 7.4 | 1.4 / 4.4 | 1.2 / 4.8 | 2.3 / 2.8 | 0.9 / 1.6 | 1.3 / 2.4 |
+| | FIX | 0.9 / 1.6 | 0.8 / 2.7 | 0.9 / 1.6 | | | |
+| | Command | 321 / 330 | 315 / 399 | 323 / 370 | 350 / 381 | 359 / 376 | 351 / 383 |
+
+The command line is still the slowest door by far, and what remains is a JVM's start.

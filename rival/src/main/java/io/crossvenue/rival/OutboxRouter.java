@@ -23,8 +23,6 @@ import quickfix.field.Symbol;
  * it reads no feed, and has no books, fees, risk checks, queries or failover, so the comparison favours it.
  */
 public final class OutboxRouter {
-    private static final int CONNECTIONS = 4;
-
     private record OpenParent(Session trader, String key, int size, AtomicInteger filled) {}
 
     private final List<Outbox> outboxes;
@@ -32,15 +30,15 @@ public final class OutboxRouter {
     private final Map<Long, OpenParent> open = new ConcurrentHashMap<>();
     private long lastId;
 
-    private OutboxRouter(String url, int venuesPort) throws ConfigError, InterruptedException {
-        outboxes = Stream.generate(() -> new Outbox(url)).limit(CONNECTIONS).toList();
+    private OutboxRouter(String url, int venuesPort, int connections) throws ConfigError, InterruptedException {
+        outboxes = Stream.generate(() -> new Outbox(url)).limit(connections).toList();
         venues = FixPorts.dial(venuesPort, FixPorts.VENUES, (report, venue) -> filled(report));
     }
 
-    /** Takes the database's JDBC URL, the traders' port and the venues' port. */
+    /** Takes the database's JDBC URL, the traders' port, the venues' port and the number of connections. */
     public static void main(String[] args) throws SQLException, ConfigError, InterruptedException {
         Outbox.createTables(args[0]);
-        OutboxRouter router = new OutboxRouter(args[0], Integer.parseInt(args[2]));
+        OutboxRouter router = new OutboxRouter(args[0], Integer.parseInt(args[2]), Integer.parseInt(args[3]));
         FixPorts.listen(Integer.parseInt(args[1]), FixPorts.TRADER_SESSIONS, router::submit);
     }
 
@@ -83,6 +81,6 @@ public final class OutboxRouter {
     }
 
     private Outbox outboxOf(long parent) {
-        return outboxes.get((int) (parent % CONNECTIONS));
+        return outboxes.get((int) (parent % outboxes.size()));
     }
 }

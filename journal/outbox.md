@@ -1,0 +1,31 @@
+# The rival: a PostgreSQL outbox
+
+## The problem
+
+A rate means little without what a desk would otherwise build, and a slow rival would flatter us. So `rival/` is QuickFIX/J on a PostgreSQL outbox, as fast as we could make it
+while it is as durable as Crossvenue. A commit waits for the primary's disk and for one of two standbys'. A child leaves only after its row has committed, and a trader hears "done" only after the fills have.
+
+## The design
+
+- All that has queued commits in one statement, with an array for each column. A batch has no set size and waits for no timer: it is whatever came during the last commit.
+- Rows are only inserted. A child's fill is a row of its own, and no outbox row is updated or deleted.
+- The router sends children from memory after the commit. Nothing polls the outbox.
+- No checkpoint or vacuum falls in a run, and QuickFIX/J has no dictionary, store or log.
+
+[The benchmarks' page](../docs/benchmarks.md#against-an-outbox) lists what it leaves undone, all of which favours it.
+
+## How many connections
+
+The first design had four, so that a write need not wait for another's commit. Times are p50 / p99 to done in ms, one pair for each run, and every run was clean.
+The runs alternated, with everything on four cores of a crowded machine, a ramp of 15 s, and 30 timed seconds.
+
+| Connections | 8,000 a second | 13,000 a second |
+|---|---|---|
+| Four (`c728f146`) | 17 / 64, 16 / 42, 21 / 52 | 28 / 77, 20 / 54 |
+| Two | 6.9 / 30, 13 / 41, 13 / 40 | 14 / 47 |
+| **One** | 11 / 40, 8.5 / 31, 8.2 / 32 | 12 / 46, 9.6 / 37 |
+
+One connection was faster than four in every round, with about half the median, so it is the default. The likely reason is that four make four times the statements, syncs and messages to standbys for the same rows.
+
+That was measured only where cores were short. On twelve, or at rates that fill one server process, more may win, so `OUTBOX_CONNECTIONS=4 rival/compare` runs the old design.
+The outbox's figures in [throughput.md](throughput.md) that came before this are for four.
