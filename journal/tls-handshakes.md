@@ -53,6 +53,6 @@ kill of all: the compilers and the load's own handshakes took much of the machin
 ## Traps
 
 - With the library on the class path, Netty picks it in every process, which would have sped up the load too. Every context names its
-  provider, and only a router asks for BoringSSL.
+  provider, and the load does not ask for BoringSSL.
 - Netty chooses one folder to unpack libraries in, once. So a router tries the temporary folder before Netty does.
 - BoringSSL reports any bad certificate in the same words. The reason is in the exception's cause.

@@ -2,6 +2,7 @@ package io.crossvenue.venue;
 
 import io.crossvenue.platform.Address;
 import io.crossvenue.platform.real.RealHost;
+import io.crossvenue.platform.real.TlsProvider;
 import io.crossvenue.venue.config.VenueConfig;
 import java.util.concurrent.CompletableFuture;
 
@@ -20,6 +21,10 @@ public final class VenueProcess implements AutoCloseable {
     /** Returns once all three ports are bound and the books are filled. */
     public static VenueProcess start(VenueConfig config) {
         RealHost host = new RealHost();
+        if (config.tls() != null) {
+            // A venue has only the quick compiler, under which the JDK encrypts without the processor's help.
+            host.useTls(TlsProvider.fastest(config.record().resolveSibling(".")));
+        }
         try {
             VenueProcess process = new VenueProcess(host, config);
             process.flushRecord();
