@@ -25,6 +25,7 @@ Single runs of seed 96003, with three routers, the venues and the load on four c
 | Half the measured rate, 32 orders for each commit to spare bystanders | 336 | 8.1 s | 148 violations |
 | Half the measured rate, 128 at once, two runs | 361, 597 | 3.2 s, 6.0 s | passed, 37 violations |
 | A third of it, and withdrawn orders left alone | 52 | 0.6 s | passed |
+| **That, with 250 ms of cancels left for the expiry** | 21 | 0.25 s | passed |
 
 Measuring was not enough. Withdrawn orders had free size, so each was decided for four times a second, and kept its price for two seconds. Tens of thousands of them
 took the thread from the cancels. That is probably also why withdrawals once went at half the pace of cancels. The 52 fills led to leaving the leader
@@ -46,5 +47,6 @@ The first design was kept. The second put kill switches and expiries in the thre
 | Fills after the expiry, and the latest in ms | 4 (11), 7 (13) | 0, 9 (20) |
 | `price-fall`: p99 acknowledgement | 42, 107 | 105, 32 |
 
-The second looks a little better for expiries, but it also changes the kill switch's pace, and the runs of `mass-kill` did not throw the switch. So there are still two slicers.
+The second looks a little better for expiries, but it also changes the kill switch's pace, and `mass-kill` was not measured with it. So there are still two slicers.
+With the first, on four crowded cores, the switch ended its orders in 7 s, and the p99 acknowledgement was 81 ms.
 On venues that keep expiries, the late fills can only be of children that take or were rounded up. They were not traced. On the others, most orders are still withdrawn up to about 22 s early.
