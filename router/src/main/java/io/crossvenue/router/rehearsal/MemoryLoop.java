@@ -1,12 +1,12 @@
 package io.crossvenue.router.rehearsal;
 
+import io.crossvenue.platform.DueTask;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.platform.TimeBudget;
 import java.util.ArrayDeque;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.BooleanSupplier;
-import org.jspecify.annotations.Nullable;
 
 /** Every thread of a rehearsal, run on the caller's. Its clock jumps to the next timer, so nothing waits. */
 final class MemoryLoop implements Loop {
@@ -16,43 +16,19 @@ final class MemoryLoop implements Loop {
     private static final long TASK_NS = 1_000;
 
     private final Queue<Runnable> ready = new ArrayDeque<>();
-    private final Queue<Due> timers = new PriorityQueue<>();
+    private final Queue<DueTask> timers = new PriorityQueue<>();
     private final TimeBudget budget = new TimeBudget(this);
     private long nowNs;
     private long timersMade;
-
-    private static final class Due implements Timer, Comparable<Due> {
-        final long atNs;
-        final long serial;
-
-        @Nullable
-        Runnable task;
-
-        Due(long atNs, long serial, Runnable task) {
-            this.atNs = atNs;
-            this.serial = serial;
-            this.task = task;
-        }
-
-        @Override
-        public void cancel() {
-            task = null;
-        }
-
-        @Override
-        public int compareTo(Due other) {
-            return atNs != other.atNs ? Long.compare(atNs, other.atNs) : Long.compare(serial, other.serial);
-        }
-    }
 
     void runFor(long spanNs) {
         long endNs = nowNs + spanNs;
         while (nowNs < endNs) {
             Runnable task = ready.poll();
             if (task == null) {
-                Due next = timers.peek();
+                DueTask next = timers.peek();
                 nowNs = Math.max(nowNs, next == null ? endNs : Math.min(next.atNs, endNs));
-                task = next != null && next.atNs <= nowNs ? timers.remove().task : null;
+                task = next != null && next.atNs <= nowNs ? timers.remove() : null;
             }
             if (task != null) {
                 task.run();
@@ -83,7 +59,7 @@ final class MemoryLoop implements Loop {
 
     @Override
     public Timer schedule(long delayNs, Runnable task) {
-        Due due = new Due(nowNs + Math.min(delayNs, Long.MAX_VALUE / 2), timersMade++, task);
+        DueTask due = new DueTask(nowNs + Math.min(delayNs, Long.MAX_VALUE / 2), timersMade++, task);
         timers.add(due);
         return due;
     }
