@@ -53,7 +53,13 @@ final class ShardReplica implements Replica, AutoCloseable {
 
     private record Found(StoredLog stored, Witness.@Nullable Testimony testimony) {}
 
-    ShardReplica(ReplicaGroup group, PeerPort port, LogFolder folder, Witness witness, StateMachine machine, BooleanSupplier cold) {
+    ShardReplica(
+            ReplicaGroup group,
+            PeerPort port,
+            LogFolder folder,
+            Witness witness,
+            StateMachine machine,
+            BooleanSupplier cold) {
         this.cold = cold;
         this.group = group;
         this.port = port;
@@ -240,7 +246,8 @@ final class ShardReplica implements Replica, AutoCloseable {
     private void join(LogBatch installed, long serial) {
         recovery = null;
         log = new DurableLog(group, folder, diskWorker, witness, installed, serial);
-        raft = new RaftReplica(group, port, folder, diskWorker, log, installed, machine, new PreferredLeader(group, cold));
+        raft = new RaftReplica(
+                group, port, folder, diskWorker, log, installed, machine, new PreferredLeader(group, cold));
         raft.start(installed.commitIndex(), () -> {
             group.count(ReplicationEvent.SUPERSEDED);
             startAgain(

@@ -105,8 +105,8 @@ public final class RouterProcess implements AutoCloseable {
         stops.push(http::close);
         endSeconds(http.apiThreads().get(0).loop(), metrics);
 
-        awaitReplay(router);
         rehearsal.giveWayUntil(() -> all(router, ReplicaStatus::ready));
+        awaitReplay(router);
         FixAcceptor fix = FixAcceptor.start(host, http.apiThreads(), entry.fix(), fixTls, connections.fix());
         stops.push(fix::close);
         metrics.gauge("fix.sessions", "Traders' FIX sessions that are logged on", fix::sessions);
