@@ -50,3 +50,6 @@ The first design was kept. The second put kill switches and expiries in the thre
 The second looks a little better for expiries, but it also changes the kill switch's pace, and `mass-kill` was not measured with it. So there are still two slicers.
 With the first, on four crowded cores, the switch ended its orders in 7 s, and the p99 acknowledgement was 81 ms.
 On venues that keep expiries, the late fills can only be of children that take or were rounded up. They were not traced. On the others, most orders are still withdrawn up to about 22 s early.
+
+At `e182cd5f`, on a slower machine of 8 cores and seed 96003, one run of each passed the audit. `mass-expiry` had no fill after the expiry, and a p99 acknowledgement of 27 ms.
+`mass-expiry-at-venues` had two within 54 ms, and 51 ms.
