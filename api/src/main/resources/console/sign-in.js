@@ -1,12 +1,16 @@
 import { attempt } from "./net/api.js";
+import { routers } from "./net/routers.js";
 import { savedKey, saveKey } from "./net/session.js";
+import { ownReports } from "./operations/replica-table.js";
 import { byId, inputById, say } from "./ui/dom.js";
+import { redraw } from "./ui/redraw.js";
 
 const HEADER_SAFE = /^[\x21-\x7e]+$/;
+const RETRY_MS = 1000;
 const UNKNOWN_KEY = "That key is not known here, or has been revoked.";
 
 /**
- * Resolves once a saved or typed key has been accepted.
+ * Resolves once a saved or typed key has been accepted. While the routers cannot check it, it shows why and keeps trying.
  * @param {() => Promise<void>} prepare loads what the first page needs
  * @returns {Promise<import("./net/types.js").Me>}
  */
@@ -22,26 +26,41 @@ export function signIn(prepare) {
     input.select();
   }
 
+  const replicas = byId("sign-in-replicas");
+
+  function showReplicas() {
+    replicas.hidden = routers.reach === "serving";
+    if (replicas.hidden) return;
+    page.hidden = false;
+    redraw(replicas, ...ownReports());
+  }
+
+  routers.addEventListener("change", showReplicas);
   return new Promise((resolve) => {
-    let trying = false;
+    /** Only the newest key is tried again, or signs in. */
+    let round = 0;
 
     /** @param {string} key */
     async function tryKey(key) {
-      if (trying) return;
+      const mine = ++round;
       if (!HEADER_SAFE.test(key)) return askForKey(UNKNOWN_KEY);
-      trying = true;
       try {
         const { body: me } = await attempt("GET", "/v1/me", { key });
+        if (mine !== round) return;
         saveKey(key);
         await prepare();
+        if (mine !== round) return;
+        routers.removeEventListener("change", showReplicas);
         page.remove();
         history.replaceState(null, "", `/${location.hash}`);
         resolve(me);
       } catch (caught) {
+        if (mine !== round) return;
         const { status, message } = /** @type {import("./net/api.js").ApiError} */ (caught);
-        trying = false;
-        input.value = key;
-        askForKey(status === 401 ? UNKNOWN_KEY : `Could not sign in: ${message}. Try again.`);
+        if (status === 401) return askForKey(UNKNOWN_KEY);
+        page.hidden = false;
+        say(byId("sign-in-problem"), `Not signed in yet: ${message}. Still trying.`);
+        setTimeout(() => mine === round && tryKey(key), RETRY_MS);
       }
     }
 

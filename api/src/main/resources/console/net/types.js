@@ -17,6 +17,7 @@
  *
  * @typedef {object} Progress
  * @property {string} orderId
+ * @property {string} trader
  * @property {"working" | "paused" | "cancelling" | "filled" | "cancelled" | "expired"} status
  * @property {string} [reason]
  * @property {{size: number, limit: string}} [amending]

@@ -1,6 +1,6 @@
 import { deliver } from "../net/api.js";
 import { ask } from "../ui/dialog.js";
-import { button, byId, formById, inputById, tag } from "../ui/dom.js";
+import { button, byId, formById, inputById, say, tag } from "../ui/dom.js";
 import { capitalised } from "../ui/format.js";
 import { describeKill } from "../ui/kills.js";
 import { redraw } from "../ui/redraw.js";
@@ -33,6 +33,7 @@ export function startKillSwitch(onChange) {
 
 /** @param {Kill[]} kills */
 export function showKills(kills) {
+  say(byId("kills-count"), kills.length ? `${kills.length} on` : "");
   redraw(byId("kills-body"), table(COLUMNS, kills, "No switch is on.", describeKill));
 }
 

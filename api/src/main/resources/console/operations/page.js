@@ -7,6 +7,7 @@ import { table } from "../ui/table.js";
 import { showKills, startKillSwitch } from "./kill-switch.js";
 import { startLatencyChart } from "./latency-chart.js";
 import { showLostHistory } from "./lost-history.js";
+import { startOrderLookup, withOrderLinks } from "./order-links.js";
 import { showReplicas, startReplicas } from "./replicas.js";
 import { showUnknownChildren } from "./unknown-children.js";
 import { showVenues } from "./venue-health.js";
@@ -49,6 +50,7 @@ export function startOperations(onKillChange) {
     history.restart();
     onKillChange();
   });
+  startOrderLookup();
   startReplicas();
   startLatencyChart();
   health.restart();
@@ -66,7 +68,7 @@ function record(entries, title, whenEmpty) {
   const columns = [
     { title: "Time", style: "faint.tight", cell: ({ at }) => time(at) },
     { title: "By", style: "name.tight", cell: ({ by }) => by },
-    { title, style: "prose", cell: ({ text }) => text },
+    { title, style: "prose", cell: ({ text }) => withOrderLinks(text) },
   ];
   return table(columns, entries, whenEmpty, ({ at, text }) => `${at} ${text}`);
 }

@@ -3,6 +3,7 @@ import { count, duration } from "../ui/format.js";
 import { redraw } from "../ui/redraw.js";
 import { state, table } from "../ui/table.js";
 import { venueLabel } from "../ui/venues.js";
+import { withOrderLinks } from "./order-links.js";
 import { askToSettle } from "./settle.js";
 
 /** Younger children are nearly always settled by their venue's next answer. */
@@ -11,7 +12,7 @@ const STUCK_MS = 5000;
 /** @type {import("../ui/table.js").Column<import("../net/types.js").UnknownChild>[]} */
 const COLUMNS = [
   { title: "Age", cell: ({ ageMs }) => state(ageMs < STUCK_MS ? "idle" : "warn", duration(ageMs)) },
-  { title: "Child", cell: ({ childId }) => childId },
+  { title: "Child", cell: ({ childId }) => withOrderLinks(childId) },
   { title: "Venue", style: "name", cell: ({ venue }) => venueLabel(venue) },
   { title: "Trader", style: "name", cell: ({ trader }) => trader },
   { title: "Contract", style: "name", cell: ({ contract }) => contract },

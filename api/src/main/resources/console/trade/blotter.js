@@ -67,6 +67,7 @@ export function startBlotter(orders, onSelect) {
     const held = orders.rows.length;
     list.show(shown.reverse());
     viewport.classList.toggle("dated", held > 0 && !isToday(orders.rows[0].at));
+    fitFigures(viewport, shown);
     viewport.ariaRowCount = String(shown.length + 1);
     const of = shown.length === held ? "" : `${count(shown.length)} of `;
     say(byId("blotter-count"), `${of}${counted(held, "order")}, ${count(orders.openCount)} open`);
@@ -91,6 +92,18 @@ export function startBlotter(orders, onSelect) {
   draw();
 
   return { select, selected: () => selected };
+}
+
+/** @param {HTMLElement} viewport @param {Row[]} rows */
+function fitFigures(viewport, rows) {
+  let [size, fees] = [0, 0];
+  for (const row of rows) {
+    size = Math.max(size, row.size, row.traded.size);
+    fees = Math.max(fees, Math.abs(Number(row.traded.fees)));
+  }
+  viewport.style.setProperty("--size", String(Math.max("Traded".length, count(size).length)));
+  // With room for a rebate's minus sign.
+  viewport.style.setProperty("--fees", String(money(String(fees)).length + 1));
 }
 
 /**

@@ -16,6 +16,9 @@ const KINDS = {
 /** By how much a correction changes the size traded. @param {Correction} correction */
 export const sizeChange = ({ kind, size }) => KINDS[kind].sign * size;
 
+/** @param {Correction} correction */
+export const correctionText = ({ kind, size, venue }) => `${KINDS[kind].label}: ${count(size)} on ${venue}`;
+
 /** @type {import("../ui/table.js").Column<Correction>[]} */
 const COLUMNS = [
   { title: "Time", style: "faint", cell: ({ at }) => time(at) },

@@ -1,14 +1,37 @@
-// Reads the sizes and limits that people type. Anything doubtful is refused, never guessed at.
+// Reads the sizes, limits and times that people type. Anything doubtful is refused, never guessed at.
 
-import { micros } from "../ui/format.js";
+import { micros, UNIT_MS } from "../ui/format.js";
 
 const SIZE = /^(\d{1,15}|[1-9]\d{0,2}(,\d{3}){1,4})$/;
 const LIMIT = /^0?\.\d{1,4}$/;
+const DURATION = /^(\d{1,6}(?:\.\d{1,3})?) ?(ms|s|min|m|h|d)$/;
+const WORK_FOR_MS_MAX = 600_000;
 /** @type {Record<string, RegExp>} by side */
 const ANY_PRICE = { buy: /^1(\.0{1,4})?$/, sell: /^0(\.0{1,4})?$/ };
 
 export const SIZE_RULE = "Size is a whole number of contracts, from 1.";
 export const LIMIT_RULE = "Limit is in dollars, with up to four decimals: 0.53. For any price, buy at 1 or sell at 0.";
+export const LIFE_RULE = "Expires after is a time with its unit: 90 s, 2.5 min, 8 h or 3 d.";
+export const WORK_RULE = "Work for is a time with its unit, up to 10 min: 250 ms or 2 s. For one round, type 0.";
+
+/** Whole milliseconds; else NaN. Only 0 needs no unit. @param {string} text */
+export function parseDuration(text) {
+  if (text.trim() === "0") return 0;
+  const [, amount, unit] = DURATION.exec(text.trim().toLowerCase()) ?? [];
+  const millis = (Math.round(Number(amount) * 1000) * UNIT_MS[unit === "m" ? "min" : unit]) / 1000;
+  return Number.isInteger(millis) ? millis : NaN;
+}
+
+/**
+ * What is wrong with the time that applies to this time in force; else "".
+ * @param {string} timeInForce
+ * @param {string} life
+ * @param {string} workFor
+ */
+export function timeMistake(timeInForce, life, workFor) {
+  if (timeInForce === "gtd") return parseDuration(life) > 0 ? "" : LIFE_RULE;
+  return timeInForce !== "ioc" || !workFor.trim() || parseDuration(workFor) <= WORK_FOR_MS_MAX ? "" : WORK_RULE;
+}
 
 /** Whole contracts, with or without thousands separators; else 0. @param {string} text */
 export const parseSize = (text) => (SIZE.test(text.trim()) ? Number(text.replaceAll(",", "")) : 0);

@@ -15,7 +15,7 @@ const RETRY_MS = 1000;
  * @typedef {{at: number, words: string, split: {venue: string, size: number}[]}} Derived
  */
 
-/** The newest known state of each of the trader's orders. Sends `change`. */
+/** The newest known state of each of the trader's orders. Sends `change`, and `corrected` with a row that has a new correction. */
 export class Orders extends EventTarget {
   /** @type {Row[]} oldest first */
   rows = [];
@@ -60,6 +60,9 @@ export class Orders extends EventTarget {
     this.openCount += Number(isOpen(row)) - Number(old ? isOpen(old) : false);
     if (this.rows.length - this.openCount > HELD_MAX) this.#dropOldest();
     this.#changed();
+    if (row.corrections.length > (old?.corrections.length ?? 0)) {
+      this.dispatchEvent(new CustomEvent("corrected", { detail: row }));
+    }
   }
 
   /** Loads the first page, and keeps trying until it has. */

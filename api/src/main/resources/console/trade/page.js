@@ -3,6 +3,7 @@ import { keyboard, shortcuts } from "../ui/keyboard.js";
 import { startBlotter } from "./blotter.js";
 import { startBook } from "./book.js";
 import { startContracts } from "./contracts.js";
+import { startCorrectionNotice } from "./correction-notice.js";
 import { startOrderDetail } from "./order-detail.js";
 import { startPreview } from "./preview.js";
 import { startSubmission } from "./submission.js";
@@ -16,6 +17,7 @@ export function startTrade(me, orders) {
   const ticket = new Ticket();
   const detail = startOrderDetail(orders);
   const blotter = startBlotter(orders, detail.show);
+  startCorrectionNotice(orders);
   startBook(ticket);
   startPreview(ticket);
   startSubmission(me.name, ticket, orders, {

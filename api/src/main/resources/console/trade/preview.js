@@ -3,7 +3,7 @@
 import { attempt } from "../net/api.js";
 import { Poll } from "../net/poll.js";
 import { byId, fill, tag } from "../ui/dom.js";
-import { count, duration, money, price } from "../ui/format.js";
+import { count, exactDuration, money, price } from "../ui/format.js";
 import { redraw } from "../ui/redraw.js";
 import { figures, table } from "../ui/table.js";
 import { splitBar, venueLabel } from "../ui/venues.js";
@@ -46,7 +46,7 @@ export function startPreview(ticket) {
 
 /** @param {Quote} quote @param {Terms} terms */
 function describe(quote, terms) {
-  const unfilled = terms.workForMs ? `wait up to ${duration(terms.workForMs)} for more size` : "be cancelled";
+  const unfilled = terms.workForMs ? `wait up to ${exactDuration(terms.workForMs)} for more size` : "be cancelled";
   const fate = terms.timeInForce === "ioc" ? unfilled : "rest on a venue";
   if (terms.postOnly) return [tag("p.empty", "A post-only order takes nothing. It would rest on a venue.")];
   const left = terms.size - quote.filled;

@@ -3,7 +3,7 @@ import { routers } from "../net/routers.js";
 import { byId, element, fill, formById, say, tag } from "../ui/dom.js";
 import { capitalised } from "../ui/format.js";
 import { venueLabel, venueNames } from "../ui/venues.js";
-import { LIMIT_RULE, parseLimit, parseSize, SIZE_RULE } from "./figures.js";
+import { LIMIT_RULE, parseDuration, parseLimit, parseSize, SIZE_RULE, timeMistake } from "./figures.js";
 import { optionsText, termsText } from "./words.js";
 
 /** @type {import("../net/types.js").Contract} */
@@ -90,22 +90,26 @@ export class Ticket extends EventTarget {
     const [side, outcome, timeInForce] = ["side", "outcome", "timeInForce"].map((name) => this.value(name));
     if (this.lack()) return null;
     const size = parseSize(this.value("size"));
-    const expireAt = new Date(routers.now() + Number(this.value("lifeSec")) * 1000).toISOString();
     const terms = { contract: this.contract.name, side, outcome, size, limit: this.limit(), timeInForce };
-    return { ...terms, ...(timeInForce === "gtd" && { expireAt }), ...this.#options() };
+    const expiry = () => new Date(routers.now() + parseDuration(this.value("life"))).toISOString();
+    return { ...terms, ...(timeInForce === "gtd" && { expireAt: expiry() }), ...this.#options() };
   }
 
   /** Why the ticket is not complete; else "". */
   lack() {
     if (!this.contract.name) return "No contract is open.";
     if (!parseSize(this.value("size"))) return SIZE_RULE;
-    return this.limit() ? "" : LIMIT_RULE;
+    return this.limit() ? this.#timeMistake() : LIMIT_RULE;
   }
 
   /** What is wrong with what has been typed, leaving alone a limit that is only unfinished. */
   mistake() {
     if (this.value("size") && !parseSize(this.value("size"))) return SIZE_RULE;
-    return /^0?\.?0{0,3}$/.test(this.value("limit")) || this.limit() ? "" : LIMIT_RULE;
+    return /^0?\.?0{0,3}$/.test(this.value("limit")) || this.limit() ? this.#timeMistake() : LIMIT_RULE;
+  }
+
+  #timeMistake() {
+    return timeMistake(this.value("timeInForce"), this.value("life"), this.value("workFor"));
   }
 
   /** Only those that the time in force allows, which are the ones on show. @returns {import("../net/types.js").Options} */
@@ -113,8 +117,9 @@ export class Ticket extends EventTarget {
     const immediate = this.value("timeInForce") === "ioc";
     const venues = new FormData(this.form).getAll("venues").map(String);
     const account = this.value("account").trim();
+    const workForMs = parseDuration(this.value("workFor"));
     return {
-      ...(immediate && this.value("workForMs") && { workForMs: Number(this.value("workForMs")) }),
+      ...(immediate && workForMs >= 0 && { workForMs }),
       ...(!immediate && this.#field("postOnly").checked && { postOnly: true }),
       ...(venues.length > 0 && { venues }),
       ...(account && { account }),

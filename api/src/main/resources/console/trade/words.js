@@ -1,7 +1,7 @@
 // How orders are put into words, wherever they appear.
 
 import { tag } from "../ui/dom.js";
-import { capitalised, count, duration, epochMillis, micros, money } from "../ui/format.js";
+import { capitalised, count, epochMillis, exactDuration, micros, money } from "../ui/format.js";
 import { state } from "../ui/table.js";
 
 /** @typedef {import("../net/types.js").Summary} Summary */
@@ -70,6 +70,9 @@ const PASSED_OVER = {
 export const isOpen = ({ status }) => status === "working" || status === "paused" || status === "cancelling";
 
 /** @param {Summary} order */
+export const isChangeable = ({ status }) => status === "working" || status === "paused";
+
+/** @param {Summary} order */
 export function statusLabel({ status, amending, corrections }) {
   const label = amending && status === "working" ? "Amending" : capitalised(status);
   return corrections.length > 0
@@ -101,7 +104,7 @@ export function termsText({ side, size, outcome, contract, limit }) {
 /** "" if it has none. @param {import("../net/types.js").Options} options */
 export function optionsText({ workForMs, postOnly, venues, account }) {
   return [
-    workForMs !== undefined && (workForMs ? `works for ${duration(workForMs)}` : "one round"),
+    workForMs !== undefined && (workForMs ? `works for ${exactDuration(workForMs)}` : "one round"),
     postOnly && "post only",
     venues && `only ${venues.join(", ")}`,
     account && `account ${account}`,

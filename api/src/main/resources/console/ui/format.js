@@ -45,6 +45,15 @@ export function duration(millis) {
   return `${(millis / 3_600_000).toFixed(1)} h`;
 }
 
+/** @type {Record<string, number>} largest first */
+export const UNIT_MS = { d: 86_400_000, h: 3_600_000, min: 60_000, s: 1000, ms: 1 };
+
+/** A time that a trader chose, and so is never rounded. @param {number} millis whole */
+export function exactDuration(millis) {
+  const unit = Object.keys(UNIT_MS).find((name) => millis % UNIT_MS[name] === 0) ?? "ms";
+  return `${count(millis / UNIT_MS[unit])} ${unit}`;
+}
+
 /** Milliseconds since the epoch, with the microseconds that `Date` drops. @param {string} instant RFC 3339 */
 export function epochMillis(instant) {
   return Date.parse(instant) + Number(`0.${/\.\d{3}(\d+)/.exec(instant)?.[1] ?? 0}`);

@@ -130,6 +130,31 @@ final class Browser implements AutoCloseable {
         driver.manage().window().setSize(new Dimension(width, height));
     }
 
+    /** Gives the page itself this size, whatever the window's frame takes. */
+    void viewport(int width, int height) {
+        driver.executeCdpCommand(
+                "Emulation.setDeviceMetricsOverride",
+                Map.of("width", width, "height", height, "deviceScaleFactor", 1, "mobile", false));
+    }
+
+    /** Waits until there are matches, and all of each can be read without scrolling. */
+    void seesWhole(String selector) {
+        eventually(() -> assertThat(texts(selector)).as(selector).isNotEmpty());
+        eventually(() -> assertThat(run("""
+                const within = (box, frame) => box.left > frame.left - 1 && box.right < frame.right + 1
+                    && box.top > frame.top - 1 && box.bottom < frame.bottom + 1;
+                const whole = node => {
+                    const box = node.getBoundingClientRect();
+                    for (let up = node.parentElement; up; up = up.parentElement) {
+                        if (getComputedStyle(up).overflow !== "visible" && !within(box, up.getBoundingClientRect())) return false;
+                    }
+                    return node.scrollWidth <= node.clientWidth && within(box, new DOMRect(0, 0, innerWidth, innerHeight));
+                };
+                return [...document.querySelectorAll(arguments[0])]
+                    .filter(node => node.checkVisibility() && !whole(node)).map(node => node.innerText);
+                """, selector)).as("cut or out of view: " + selector).isEqualTo(List.of()));
+    }
+
     void back() {
         driver.navigate().back();
     }

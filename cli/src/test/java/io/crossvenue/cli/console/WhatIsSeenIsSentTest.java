@@ -112,8 +112,8 @@ class WhatIsSeenIsSentTest extends ConsoleFixture {
         browser.press("b7", TAB, "0.15", TAB, "until");
         browser.sees("#send", "Buy 7 YES of C4");
         browser.press(ESCAPE, "b7", TAB, TAB, "t", TAB, TAB, "10 s");
-        assertThat(browser.run("return document.querySelector('[name=lifeSec]').value"))
-                .isEqualTo("10");
+        assertThat(browser.run("return document.querySelector('[name=life]').value"))
+                .isEqualTo("10 s");
         browser.sees("#send", "Buy 7 YES of C4");
 
         browser.click("#ticket [name=timeInForce]");
@@ -295,7 +295,7 @@ class WhatIsSeenIsSentTest extends ConsoleFixture {
         openContract(0, key, "C16");
         browser.click("#ticket-options summary");
         browser.click("#ticket-venues [value=alder]");
-        browser.click("#ticket-work option[value='0']");
+        browser.type("#ticket-work input", "0");
         browser.press(ESCAPE, "b5", TAB, "1", ENTER);
         browser.sees("#ticket-result", "limit 1 (any price); one round; only alder", "Accepted");
 
