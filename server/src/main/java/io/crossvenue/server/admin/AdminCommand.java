@@ -1,5 +1,7 @@
 package io.crossvenue.server.admin;
 
+import io.crossvenue.server.trade.ExplainCommand;
+import io.crossvenue.server.trade.OrderCommands;
 import picocli.CommandLine.Command;
 
 /** The operator's commands. */
@@ -9,6 +11,8 @@ import picocli.CommandLine.Command;
         subcommands = {
             ClusterCommands.Health.class,
             OversightCommands.Orders.class,
+            ExplainCommand.class,
+            OrderCommands.Cancel.class,
             OversightCommands.History.class,
             RiskCommands.KillOn.class,
             RiskCommands.KillOff.class,

@@ -7,11 +7,6 @@ import java.util.stream.Stream;
 
 /** A command under {@code admin}. */
 abstract class OperatorCommand extends ApiCommand {
-    @Override
-    protected final boolean needsOperator() {
-        return true;
-    }
-
     /** Each part is escaped. */
     static String admin(String... parts) {
         return Stream.of(parts).map(ApiClient::escape).collect(Collectors.joining("/", "/v1/admin/", ""));

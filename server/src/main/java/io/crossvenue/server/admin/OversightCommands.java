@@ -22,11 +22,6 @@ final class OversightCommands {
     @Command(name = "orders", description = "List everyone's open orders, newest first.")
     static final class Orders extends OrderList {
         @Override
-        protected boolean needsOperator() {
-            return true;
-        }
-
-        @Override
         protected String path() {
             return OperatorCommand.admin("orders") + "?";
         }

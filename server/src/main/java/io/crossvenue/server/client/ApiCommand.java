@@ -36,7 +36,7 @@ public abstract class ApiCommand implements Callable<Integer> {
 
     /** Decides which of cluster.json's keys is the default. */
     protected boolean needsOperator() {
-        return false;
+        return spec.qualifiedName().contains(" admin ");
     }
 
     /** The name that the command was registered under, for a class that serves two. */

@@ -10,12 +10,12 @@ import picocli.CommandLine.Parameters;
 @Command(name = "explain", description = "Show why an order went where it did.")
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class ExplainCommand extends ApiCommand {
-    @Parameters(paramLabel = "ORDER", description = "Its orderId.")
+    @Parameters(paramLabel = "ORDER", description = "Its id, or one of its children's.")
     String orderId;
 
     @Override
     protected void run(ApiClient api) throws IOException, InterruptedException {
-        show(api.get(OrderCommands.path(orderId) + "/explanation"), (out, story) -> {
+        show(api.get(OrderCommands.pathOfOrderOrChild(orderId) + "/explanation"), (out, story) -> {
             OrderView.saving(OrderView.summary(out, story.path("order")), story);
             out.section("Best free prices on arrival", story.path("seen"), "venue price netPrice size")
                     .section("History", story.path("history"), "at event child=childId what=text");

@@ -2,6 +2,7 @@ package io.crossvenue.server.trade;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.crossvenue.api.json.Words;
+import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.core.order.Status;
 import io.crossvenue.server.client.ApiClient;
 import io.crossvenue.server.client.ApiCommand;
@@ -40,12 +41,12 @@ public final class OrderCommands {
     /** Cancels. */
     @Command(name = "cancel", description = "Cancel an order. It may still fill.")
     public static final class Cancel extends Waiting {
-        @Parameters(paramLabel = "ORDER", description = "Its orderId.")
+        @Parameters(paramLabel = "ORDER", description = "Its id, or one of its children's. The whole order is cancelled.")
         String orderId;
 
         @Override
         protected void run(ApiClient api) throws IOException, InterruptedException {
-            follow(api, api.call("DELETE", path(orderId), null), OrderCommands::isFinal);
+            follow(api, api.call("DELETE", pathOfOrderOrChild(orderId), null), OrderCommands::isFinal);
         }
     }
 
@@ -156,7 +157,11 @@ public final class OrderCommands {
         }
     }
 
-    static String path(String orderId) {
+    static String pathOfOrderOrChild(String id) {
+        return path(OrderIds.placeOf(id) == 0 ? id : OrderIds.parentOf(id));
+    }
+
+    private static String path(String orderId) {
         return "/v1/orders/" + ApiClient.escape(orderId);
     }
 

@@ -3,6 +3,8 @@ package io.crossvenue.server.trade;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.crossvenue.server.client.Printer;
 import java.math.BigDecimal;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** An order, for people. */
 public final class OrderView {
@@ -22,8 +24,24 @@ public final class OrderView {
         out.line(
                 order,
                 "Order {orderId} ({clientOrderId}): {side} {size} {contract} {outcome}, limit {limit}, {timeInForce}"
-                        + (order.has("account") ? ", account {account}" : ""));
+                        + options(order) + ", for {trader}");
         return out.line(order, "Status {status}" + (order.has("reason") ? " ({reason})" : "") + progress(order));
+    }
+
+    private static String options(JsonNode order) {
+        return (order.has("expireAt") ? " until {expireAt}" : "")
+                + (order.has("workForMs") ? ", works for {workForMs} ms" : "")
+                + (order.path("postOnly").asBoolean() ? ", post only" : "")
+                + (order.has("venues") ? ", only on {venues}" : "")
+                + (order.has("account") ? ", account {account}" : "");
+    }
+
+    /** A column for each option that any of these orders has. */
+    static String optionColumns(JsonNode orders) {
+        return Stream.of("expireAt", "workForMs", "postOnly", "venues", "account")
+                .filter(option -> orders.valueStream().anyMatch(order -> order.has(option)))
+                .map(option -> " " + option)
+                .collect(Collectors.joining());
     }
 
     static String progress(JsonNode order) {
