@@ -36,8 +36,11 @@ record CertifiedKey(PrivateKey key, List<X509Certificate> chain) {
                         default -> certified.getAlgorithm();
                     });
             signature.initSign(secret);
+            // The JDK fails to verify an EdDSA signature of nothing.
+            signature.update(certified.getEncoded());
             byte[] signed = signature.sign();
             signature.initVerify(certified);
+            signature.update(certified.getEncoded());
             if (!signature.verify(signed)) {
                 throw new IllegalArgumentException(mismatch);
             }

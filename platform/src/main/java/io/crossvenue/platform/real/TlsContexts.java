@@ -9,6 +9,7 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.security.interfaces.EdECKey;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +40,10 @@ final class TlsContexts {
                 server = null;
             } else {
                 CertifiedKey own = CertifiedKey.read(certificate, key);
+                if (tls.mutual() && provider == TlsProvider.BORINGSSL && own.key() instanceof EdECKey) {
+                    throw new IllegalArgumentException(key + " is an EdDSA key, which BoringSSL does not accept from"
+                            + " the other end of a link. Use an ECDSA or RSA key");
+                }
                 asClient.keyManager(own.key(), own.chain());
                 server = SslContextBuilder.forServer(own.key(), own.chain())
                         .sslProvider(provider.netty)

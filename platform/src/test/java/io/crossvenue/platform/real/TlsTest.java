@@ -52,6 +52,7 @@ class TlsTest {
 
     private static Tls ours;
     private static Tls rsa;
+    private static Tls edwards;
     private static Tls misnamed;
 
     private final RealHost host = new RealHost();
@@ -66,6 +67,7 @@ class TlsTest {
     static void makeCertificates() throws Exception {
         ours = selfSigned("ours", "EC", "ip:127.0.0.1");
         rsa = selfSigned("rsa", "RSA", "ip:127.0.0.1");
+        edwards = selfSigned("edwards", "Ed25519", "ip:127.0.0.1");
         misnamed = selfSigned("misnamed", "EC", "dns:other.invalid");
     }
 
@@ -133,12 +135,28 @@ class TlsTest {
 
     @Test
     void aClientOnTheJdkReachesAServerWithAnRsaKey() throws Exception {
-        Address address = host.network(rsa)
+        reachFromTheJdk(rsa);
+    }
+
+    @Test
+    void aClientOnTheJdkReachesAServerWithAnEd25519Key() throws Exception {
+        reachFromTheJdk(new Tls(edwards.authority(), edwards.certificate(), edwards.key(), false));
+    }
+
+    @Test
+    void anEd25519KeyBetweenRoutersIsRefusedAtTheStart() {
+        host.useTls(TlsProvider.BORINGSSL);
+
+        assertThatThrownBy(() -> host.network(edwards)).hasMessageContaining(edwards.key() + " is an EdDSA key");
+    }
+
+    private void reachFromTheJdk(Tls tls) throws Exception {
+        Address address = host.network(tls)
                 .listen(host.newLoop("server"), new Address("127.0.0.1", 0), () -> server)
                 .address();
         host.useTls(TlsProvider.JDK);
 
-        host.network(rsa).connect(host.newLoop("client"), address, client);
+        host.network(tls).connect(host.newLoop("client"), address, client);
 
         assertThat(server.opened.get()).isNotNull();
     }
