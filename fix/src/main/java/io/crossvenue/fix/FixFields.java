@@ -1,5 +1,6 @@
 package io.crossvenue.fix;
 
+import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.time.DateTimeException;
 import java.time.LocalDate;
@@ -103,21 +104,25 @@ public final class FixFields {
 
     /** The field's bytes, read as UTF-8. */
     public String text(int tag) {
+        return text(tag, StandardCharsets.UTF_8);
+    }
+
+    public String text(int tag, Charset charset) {
         int at = find(tag);
         if (index[at + 2] - index[at + 1] > textBytesMax) {
             throw malformed(tag, "at most " + textBytesMax + " bytes");
         }
-        return textAt(at);
+        return textAt(at, charset);
     }
 
     /** The same for free text, which is cut short where {@link #text} would refuse it. */
     public String excerpt(int tag) {
-        return textAt(find(tag));
+        return textAt(find(tag), StandardCharsets.UTF_8);
     }
 
-    private String textAt(int at) {
+    private String textAt(int at, Charset charset) {
         int length = Math.min(textBytesMax, index[at + 2] - index[at + 1]);
-        return new String(bytes, index[at + 1], length, StandardCharsets.UTF_8);
+        return new String(bytes, index[at + 1], length, charset);
     }
 
     public long number(int tag) {

@@ -37,6 +37,11 @@ public abstract class FixLink extends FixStream {
         return header(writer.begin().text(Tag.MSG_TYPE, type), nextOut++);
     }
 
+    /** From now on, text is written as ISO-8859-1 instead of UTF-8. A character that it lacks becomes "?". */
+    public final void writeLatin1() {
+        writer.useLatin1();
+    }
+
     /** Says why, and closes. It also serves to refuse a Logon. */
     public final void logout(String why) {
         begin('5').text(Tag.TEXT, why).send();

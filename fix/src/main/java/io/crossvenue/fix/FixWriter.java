@@ -22,6 +22,7 @@ public final class FixWriter {
     private byte[] frame = new byte[512];
     private ByteBuffer whole = ByteBuffer.wrap(frame);
     private int end;
+    private boolean latin1;
 
     /** The last day that was written, and its date as the number yyyymmdd. */
     private long epochDay = Long.MIN_VALUE;
@@ -34,6 +35,10 @@ public final class FixWriter {
         prefix = ("8=" + settings.beginString() + "\u00019=").getBytes(StandardCharsets.US_ASCII);
     }
 
+    void useLatin1() {
+        latin1 = true;
+    }
+
     FixWriter begin() {
         end = HEADER_BYTES_MAX;
         return this;
@@ -44,14 +49,14 @@ public final class FixWriter {
         return put(value).endField();
     }
 
-    /** Writes UTF-8, cut to the size of a field. A control character becomes a space, so text cannot add a field. */
+    /** Writes text, cut to the size of a field. A control character becomes a space, so text cannot add a field. */
     public FixWriter text(int tag, String value) {
         int length = Math.min(value.length(), settings.fieldBytesMax());
         field(tag, length);
         for (int i = 0; i < length; i++) {
             char c = value.charAt(i);
             if (c >= 0x80) {
-                return utf8(value);
+                return encoded(value);
             }
             frame[end + i] = (byte) Math.max(' ', c);
         }
@@ -126,10 +131,10 @@ public final class FixWriter {
         socket.accept(whole.limit(end).position(start));
     }
 
-    private FixWriter utf8(String value) {
-        byte[] bytes = value.getBytes(StandardCharsets.UTF_8);
+    private FixWriter encoded(String value) {
+        byte[] bytes = value.getBytes(latin1 ? StandardCharsets.ISO_8859_1 : StandardCharsets.UTF_8);
         int length = Math.min(bytes.length, settings.fieldBytesMax());
-        while (length < bytes.length && (bytes[length] & 0xC0) == 0x80) {
+        while (!latin1 && length < bytes.length && (bytes[length] & 0xC0) == 0x80) {
             length--;
         }
         makeRoom(length + 1);

@@ -91,6 +91,7 @@ public final class Tag {
     public static final int TRADE_REQUEST_STATUS = 750;
     public static final int SECURITY_SUB_TYPE = 762;
     public static final int LAST_UPDATE_TIME = 779;
+    public static final int MESSAGE_ENCODING = 347;
     public static final int NEXT_EXPECTED_MSG_SEQ_NUM = 789;
     public static final int ORD_STATUS_REQ_ID = 790;
     public static final int LAST_LIQUIDITY_IND = 851;

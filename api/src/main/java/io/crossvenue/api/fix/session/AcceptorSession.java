@@ -28,6 +28,7 @@ public final class AcceptorSession extends FixLink implements MessageSink {
     private final SessionClock clock;
     private final SessionApplication application;
     private final ResendRequests resendRequests;
+    private final SessionCharset charset = new SessionCharset(this);
     private SequenceNumbers sequenceNumbers = new SequenceNumbers();
     private InboundQueue inbound = new InboundQueue();
     private Resender resender = new Resender(this);
@@ -172,7 +173,7 @@ public final class AcceptorSession extends FixLink implements MessageSink {
 
     @Override
     protected void heard(FixFields fields) {
-        Inbound message = new Inbound(fields);
+        Inbound message = new Inbound(fields, charset);
         orEnd(() -> {
             if (stage == Stage.CONNECTED) {
                 logon(message);
@@ -204,6 +205,7 @@ public final class AcceptorSession extends FixLink implements MessageSink {
     }
 
     private void logon(Inbound message) {
+        charset.declaredBy(message);
         identify(message.text(Tag.TARGET_COMP_ID), message.text(Tag.SENDER_COMP_ID));
         logonIn = message.number(Tag.MSG_SEQ_NUM, 1, SequenceNumbers.SEQUENCE_MAX);
         // A refusal is numbered beyond a gap, so that it does not move the number that shows what the trader has read.

@@ -10,9 +10,8 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** A trader's message, valid only during the call that delivers it. Each getter may throw {@link BadField}. */
-public record Inbound(FixFields fields) {
+public record Inbound(FixFields fields, SessionCharset charset) {
     private static final Pattern DECIMAL = Pattern.compile("-?([0-9]+\\.?[0-9]*|\\.[0-9]+)");
-    private static final char NOT_UTF_8 = '\uFFFD';
 
     public String type() {
         return text(Tag.MSG_TYPE);
@@ -43,11 +42,7 @@ public record Inbound(FixFields fields) {
 
     /** Text that can be sent back byte for byte. */
     public String text(int tag) {
-        String text = read(tag, () -> fields.text(tag));
-        if (text.indexOf(NOT_UTF_8) >= 0) {
-            throw new BadField(tag, BadField.WRONG_FORMAT, "tag " + tag + " must be UTF-8");
-        }
-        return text;
+        return read(tag, () -> charset.text(fields, tag));
     }
 
     public @Nullable String optionalText(int tag) {

@@ -31,7 +31,7 @@ final class InboundQueue {
     void hold(long sequence, Inbound message) {
         highest = Math.max(highest, sequence);
         if (waitingBytes < WAITING_BYTES_MAX && !waiting.containsKey(sequence)) {
-            waiting.put(sequence, Optional.of(new Inbound(message.fields().copy())));
+            waiting.put(sequence, Optional.of(new Inbound(message.fields().copy(), message.charset())));
             waitingBytes += message.fields().length();
         }
     }

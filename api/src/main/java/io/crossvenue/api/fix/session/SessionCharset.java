@@ -1,0 +1,46 @@
+package io.crossvenue.api.fix.session;
+
+import io.crossvenue.fix.FixFields;
+import io.crossvenue.fix.FixLink;
+import io.crossvenue.fix.Tag;
+import java.nio.charset.StandardCharsets;
+
+/**
+ * Whether a connection's text is UTF-8 or ISO-8859-1, which is what stock engines send. Answers are written in the same,
+ * so that a trader's ids return byte for byte.
+ */
+final class SessionCharset {
+    private static final char NOT_UTF_8 = '\uFFFD';
+
+    private final FixLink link;
+    private String declared = "";
+
+    SessionCharset(FixLink link) {
+        this.link = link;
+    }
+
+    /** Only a Logon can settle it in time for the reports that follow a reconnection. */
+    void declaredBy(Inbound logon) {
+        declared = logon.has(Tag.MESSAGE_ENCODING) ? logon.text(Tag.MESSAGE_ENCODING) : "";
+        if (declares("ISO-8859-1")) {
+            link.writeLatin1();
+        }
+    }
+
+    String text(FixFields fields, int tag) {
+        if (!declares("ISO-8859-1")) {
+            String text = fields.text(tag);
+            if (text.indexOf(NOT_UTF_8) < 0) {
+                return text;
+            } else if (declares("UTF-8")) {
+                throw new BadField(tag, BadField.WRONG_FORMAT, "tag " + tag + " must be UTF-8, as the Logon said");
+            }
+            link.writeLatin1();
+        }
+        return fields.text(tag, StandardCharsets.ISO_8859_1);
+    }
+
+    private boolean declares(String name) {
+        return declared.equalsIgnoreCase(name);
+    }
+}
