@@ -17,6 +17,7 @@
     <module>venue-api</module>
     <module>venue-fix</module>
     <module>venue-testkit</module>
+    <module>sample-adapter</module>
     <module>router</module>
     <module>config</module>
     <module>api</module>

@@ -20,4 +20,62 @@
       <scope>compile</scope>
     </dependency>
   </dependencies>
+  <build>
+    <plugins>
+      <!-- These two make what only the release archive needs. -->
+      <plugin>
+        <artifactId>maven-javadoc-plugin</artifactId>
+        <version>3.12.0</version>
+        <executions>
+          <execution>
+            <phase>package</phase>
+            <goals>
+              <goal>javadoc-no-fork</goal>
+            </goals>
+            <configuration>
+              <skip>${assembly.skipAssembly}</skip>
+              <sourcepath>${basedir}/src/main/java:${basedir}/../venue-api/src/main/java:${basedir}/../core/src/main/java:${basedir}/../platform/src/main/java</sourcepath>
+              <sourceFileIncludes>
+                <include>io/crossvenue/adapter/*.java</include>
+                <include>io/crossvenue/testkit/*.java</include>
+                <include>io/crossvenue/core/venue/*.java</include>
+                <include>io/crossvenue/core/*.java</include>
+                <include>io/crossvenue/core/order/*.java</include>
+                <include>io/crossvenue/core/desk/*.java</include>
+                <include>io/crossvenue/core/money/*.java</include>
+                <include>io/crossvenue/platform/*.java</include>
+              </sourceFileIncludes>
+              <doctitle>Crossvenue for adapters</doctitle>
+              <windowtitle>Crossvenue for adapters</windowtitle>
+              <doclint>none</doclint>
+              <detectOfflineLinks>false</detectOfflineLinks>
+              <quiet>true</quiet>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
+        <artifactId>maven-dependency-plugin</artifactId>
+        <executions>
+          <execution>
+            <phase>package</phase>
+            <goals>
+              <goal>copy</goal>
+            </goals>
+            <configuration>
+              <skip>${assembly.skipAssembly}</skip>
+              <artifactItems>
+                <artifactItem>
+                  <groupId>org.junit.platform</groupId>
+                  <artifactId>junit-platform-console-standalone</artifactId>
+                  <version>1.14.5</version>
+                </artifactItem>
+              </artifactItems>
+              <stripVersion>true</stripVersion>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

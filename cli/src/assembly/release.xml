@@ -27,6 +27,16 @@
       <outputDirectory>lib/testkit</outputDirectory>
       <fileMode>0644</fileMode>
     </file>
+    <file>
+      <source>../venue-testkit/target/dependency/junit-platform-console-standalone.jar</source>
+      <outputDirectory>lib/testkit</outputDirectory>
+      <fileMode>0644</fileMode>
+    </file>
+    <file>
+      <source>../sample-adapter/build.sh</source>
+      <outputDirectory>sample-adapter</outputDirectory>
+      <fileMode>0755</fileMode>
+    </file>
   </files>
   <fileSets>
     <fileSet>
@@ -42,6 +52,8 @@
         <include>docs/**</include>
         <include>journal/**</include>
         <include>jvm/**</include>
+        <include>sample-adapter/src/**</include>
+        <include>sample-adapter/trial/**</include>
         <include>scenarios/**</include>
       </includes>
       <!-- What init may have made from the example. -->
@@ -49,6 +61,12 @@
         <exclude>**/credentials/**</exclude>
         <exclude>**/router-*/**</exclude>
       </excludes>
+    </fileSet>
+    <fileSet>
+      <directory>../venue-testkit/target/reports/apidocs</directory>
+      <outputDirectory>docs/javadoc</outputDirectory>
+      <fileMode>0644</fileMode>
+      <directoryMode>0755</directoryMode>
     </fileSet>
   </fileSets>
   <dependencySets>

@@ -12,7 +12,7 @@ import java.util.spi.ToolProvider;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The release archive, outside the checkout, with the commands of deployment.md as they are written. */
+/** The release archive, outside the checkout, with the commands of the docs as they are written. */
 class ReleaseIT {
     private static final String RELEASE = System.getProperty("release");
 
@@ -39,9 +39,9 @@ class ReleaseIT {
                             ".");
         }
 
-        String output = run(firstBlockOf("1. Create the cluster")
+        String output = run(firstBlockOf("deployment", "1. Create the cluster")
                 + "crossvenue --version\n"
-                + firstBlockOf("A trial on one machine")
+                + firstBlockOf("deployment", "A trial on one machine")
                 + "until ls " + lib + "/client-*.jsa; do sleep 1; done\n"
                 + "CROSSVENUE_OPTS='-Xlog:class+load' crossvenue list --help\n");
 
@@ -51,9 +51,21 @@ class ReleaseIT {
                 .contains("io.crossvenue.server.Crossvenue source: shared objects file");
     }
 
-    private static String firstBlockOf(String heading) throws Exception {
+    @Test
+    void theSampleAdapterBuildsPassesTheContractAndTradesFromTheReleaseAlone() throws Exception {
+        String archive = Path.of("target", RELEASE + ".tar.gz").toAbsolutePath().toString();
+
+        String output = run("tar xzf '" + archive + "' --strip-components=1\n" + firstBlockOf("real-venues", "Writing an adapter"));
+
+        assertThat(output).containsPattern("\\b0 tests failed").containsPattern("filled 100\\b");
+        for (String type : List.of("adapter/VenueAdapter", "core/venue/VenueOrder", "platform/Loop", "testkit/TestVenue")) {
+            assertThat(folder.resolve("docs/javadoc/io/crossvenue/" + type + ".html")).exists();
+        }
+    }
+
+    private static String firstBlockOf(String page, String heading) throws Exception {
         Matcher block = Pattern.compile("(?s)\n## " + Pattern.quote(heading) + ".*?```sh\n(.*?)```")
-                .matcher(Files.readString(Path.of("../docs/deployment.md")));
+                .matcher(Files.readString(Path.of("../docs/" + page + ".md")));
         assertThat(block.find()).as(heading).isTrue();
         return block.group(1);
     }

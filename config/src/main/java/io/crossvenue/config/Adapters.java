@@ -25,12 +25,14 @@ final class Adapters {
     /** Returns a new instance. */
     synchronized VenueAdapter load(String name, @Nullable Path jar) {
         ClassLoader loader = jar == null ? OWN : loaders.computeIfAbsent(jar, Adapters::open);
+        JarContext context = new JarContext(loader);
         List<VenueAdapter> all;
         try {
-            all = ServiceLoader.load(VenueAdapter.class, loader).stream()
+            all = context.inside(() -> ServiceLoader.load(VenueAdapter.class, loader).stream()
                     .filter(provider -> loader.equals(provider.type().getClassLoader()))
                     .map(ServiceLoader.Provider::get)
-                    .toList();
+                    .map(adapter -> jar == null ? adapter : context.around(adapter))
+                    .toList());
         } catch (ServiceConfigurationError | LinkageError e) {
             throw unloadable(jar, e);
         }

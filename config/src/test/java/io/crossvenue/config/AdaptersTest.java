@@ -6,9 +6,23 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossvenue.adapter.VenueAdapter;
 import io.crossvenue.router.RouterSettings;
+import io.crossvenue.adapter.FeedSession;
+import io.crossvenue.adapter.VenueAccess;
+import io.crossvenue.adapter.VenueAddress;
+import io.crossvenue.platform.Address;
+import io.crossvenue.platform.Connection;
+import io.crossvenue.platform.Loop;
+import io.crossvenue.platform.Network;
+import io.crossvenue.platform.real.RealHost;
+import java.lang.reflect.Proxy;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.Timeout;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.jar.JarEntry;
 import java.util.jar.JarOutputStream;
@@ -26,16 +40,37 @@ class AdaptersTest {
             import io.crossvenue.adapter.*;
             import io.crossvenue.core.desk.Finality;
             import io.crossvenue.core.venue.Guarantees;
+            import io.crossvenue.platform.Connection;
             import java.util.Set;
 
             public class Acme implements VenueAdapter {
+                static String found() {
+                    return java.util.ServiceLoader.load(VenueAdapter.class).stream()
+                            .anyMatch(provider -> provider.type() == Acme.class) ? "found" : "missing";
+                }
+                final String whenMade = found();
                 public String name() { return "acme"; }
                 public Guarantees guarantees() { return new Guarantees(Set.of(Finality.DEADLINE), Set.of(), false, false); }
                 public void check(VenueAddress venue) {
                     if (venue.settings().containsKey("colour")) throw new IllegalArgumentException("acme has no colour");
                 }
                 public OrderSession openOrders(VenueAccess venue, int shard, OrderSession.Listener to) { return null; }
-                public FeedSession openFeed(VenueAccess venue, FeedSession.Listener to) { return null; }
+                public FeedSession openFeed(VenueAccess venue, FeedSession.Listener to) {
+                    to.closed(whenMade);
+                    to.closed(found());
+                    venue.loop().execute(() -> to.closed(found()));
+                    venue.loop().schedule(1, () -> to.closed(found()));
+                    new Thread(() -> to.closed(found())).start();
+                    venue.network().connect(venue.loop(), venue.address().feed(), new Connection.Handler() {
+                        public void opened(Connection connection) { to.closed(found()); }
+                        public void received(java.nio.ByteBuffer bytes) {}
+                        public void closed(String why) {}
+                    });
+                    return new FeedSession() {
+                        public void subscribe(java.util.Map<Integer, String> symbols) {}
+                        public void close() { to.closed(found()); }
+                    };
+                }
             }
             """;
 
@@ -48,7 +83,11 @@ class AdaptersTest {
         assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, "-proc:none", source.toString()))
                 .isZero();
         byte[] compiled = Files.readAllBytes(folder.resolve("Acme.class"));
-        jar("acme.jar", Map.of("Acme.class", compiled, SERVICES, "Acme".getBytes(UTF_8)));
+        Map<String, byte[]> whole = new HashMap<>(Map.of(SERVICES, "Acme".getBytes(UTF_8)));
+        for (String name : List.of("Acme.class", "Acme$1.class", "Acme$2.class")) {
+            whole.put(name, Files.readAllBytes(folder.resolve(name)));
+        }
+        jar("acme.jar", whole);
         jar("unnamed.jar", Map.of("Acme.class", compiled));
         jar("classless.jar", Map.of(SERVICES, "Acme".getBytes(UTF_8)));
     }
@@ -60,9 +99,36 @@ class AdaptersTest {
 
         RouterSettings.VenueEndpoint venue = config.settings(0).venues().get(0);
 
-        assertThat(venue.adapter().getClass().getName()).isEqualTo("Acme");
+        assertThat(venue.adapter().toString()).startsWith("Acme@");
         assertThat(venue.address().settings()).isEqualTo(Map.of("url", "x:/y", "id", "007"));
         assertThat(config.settings(0).venues().get(0).adapter()).hasSameClassAs(venue.adapter());
+    }
+
+    @Test
+    @Timeout(60)
+    void serviceLoaderFindsTheJarsClassesWhereverItsCodeRuns() throws Exception {
+        VenueAdapter adapter = read("adapter: acme, jar: acme.jar, finality: none").settings(0).venues().get(0).adapter();
+        BlockingQueue<Object> heard = new LinkedBlockingQueue<>();
+        FeedSession.Listener listener = recorder(FeedSession.Listener.class, heard);
+        ClassLoader before = Thread.currentThread().getContextClassLoader();
+
+        try (RealHost host = new RealHost()) {
+            Loop loop = host.newLoop("router");
+            Network network = host.network(null);
+            Address feed = network.listen(loop, new Address("127.0.0.1", 0), () -> recorder(Connection.Handler.class, new LinkedBlockingQueue<>())).address();
+            VenueAccess access = new VenueAccess(new VenueAddress("real", null, feed, Map.of()), loop, network, "", loop::wallMicros);
+            loop.execute(() -> adapter.openFeed(access, listener).close());
+
+            for (int place = 0; place < 7; place++) {
+                assertThat(heard.take()).isEqualTo("found");
+            }
+        }
+        assertThat(Thread.currentThread().getContextClassLoader()).isSameAs(before);
+    }
+
+    /** It records the first argument of each call. */
+    private static <T> T recorder(Class<T> type, BlockingQueue<Object> heard) {
+        return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, (self, method, arguments) -> heard.add(arguments[0])));
     }
 
     @ParameterizedTest

@@ -2,7 +2,7 @@ package io.crossvenue.adapter;
 
 /**
  * A make-believe venue, with which a router rehearses leading so that its code and an adapter's are compiled before a
- * takeover. Routers find these with {@link java.util.ServiceLoader}. An adapter need not have one.
+ * takeover. Routers find these on their own class path with {@link java.util.ServiceLoader}, and not in an adapter's jar.
  */
 public interface StandInVenue {
     /** It lists every symbol, with prices around this one, in ten-thousandths of a dollar. */

@@ -21,6 +21,8 @@ import io.crossvenue.core.venue.VenueReport;
 import io.crossvenue.core.venue.VenueReport.Found;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.platform.real.RealHost;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -51,6 +53,11 @@ public abstract class AdapterContract {
 
     protected abstract TestVenue startVenue() throws Exception;
 
+    /** How long an unanswered order is watched for a second copy. Make it longer than any timeout in your adapter. */
+    protected Duration retryWatch() {
+        return Duration.ofSeconds(3);
+    }
+
     @BeforeEach
     public final void start() throws Exception {
         host = new RealHost();
@@ -77,7 +84,64 @@ public abstract class AdapterContract {
 
         rest(logOn(), "B-1");
 
-        assertEquals(List.of("A-1", "B-1"), venue.ordersRead(), "the orders that the venue read");
+        assertEquals(List.of("A-1", "B-1"), idsRead(), "the orders that the venue read");
+    }
+
+    @Test
+    public final void anUnacknowledgedOrderIsNotSentAgainAtTheNextLogon() throws InterruptedException {
+        Logon first = placeUnacknowledged("A-1");
+        venue.dropConnections();
+        first.events.await(SessionEvents.Closed.class, any -> true);
+        venue.loseAcknowledgements(false);
+
+        rest(logOn(), "B-1");
+        Thread.sleep(retryWatch().toMillis());
+
+        assertEquals(List.of("A-1", "B-1"), idsRead(), "the orders that the venue read");
+    }
+
+    @Test
+    public final void anUnacknowledgedOrderIsNeverRetried() throws InterruptedException {
+        placeUnacknowledged("A-1");
+
+        Thread.sleep(retryWatch().toMillis());
+
+        assertEquals(List.of("A-1"), idsRead(), "the orders that the venue read");
+    }
+
+    @Test
+    public final void theVenueReadsEachOrdersSideLimitSizeAndTimeInForce() throws InterruptedException {
+        Logon logon = logOn();
+        List<TestVenue.Order> sent = new ArrayList<>();
+        for (Side side : Side.values()) {
+            for (boolean immediate : List.of(true, false)) {
+                int place = sent.size() + 1;
+                int price = (side == Side.BUY ? 2_000 : 6_000) + 300 * place;
+                sent.add(new TestVenue.Order("A-" + place, side, price, 100 + 7L * place, immediate));
+            }
+        }
+
+        for (TestVenue.Order order : sent) {
+            VenueOrder child = child(logon, order, false, 0);
+            run(() -> logon.session.place(child));
+            awaitRead(order.id());
+        }
+
+        assertEquals(sent, venue.ordersRead(), "the orders that the venue read");
+    }
+
+    /** An adapter whose venue has no such instruction must reject the child itself. */
+    @Test
+    public final void aPostOnlyOrderNeverTakes() throws InterruptedException {
+        venue.offer(60);
+        Logon logon = logOn();
+        VenueOrder child = child(logon, new TestVenue.Order("A-1", Side.BUY, OFFER_PRICE, 100, false), true, 0);
+
+        run(() -> logon.session.place(child));
+
+        Found outcome = logon.events.await(
+                Found.class, report -> report.state().ended() || !report.executions().isEmpty());
+        assertTrue(outcome.filled() == 0 && outcome.executions().isEmpty(), "a post-only order took: " + outcome);
     }
 
     @Test
@@ -157,7 +221,7 @@ public abstract class AdapterContract {
 
         assertFalse(answer instanceof Found, "an order that was never sent was reported as " + answer);
         assertTrue(!(answer instanceof VenueReport.NotFound notFound) || notFound.queryId() == 7, "the query's id");
-        assertEquals(List.of(), venue.ordersRead());
+        assertEquals(List.of(), idsRead());
     }
 
     @Test
@@ -235,17 +299,40 @@ public abstract class AdapterContract {
     }
 
     private VenueOrder child(Logon logon, String id, int price, boolean immediate, long expireMicros) {
+        return child(logon, new TestVenue.Order(id, Side.BUY, price, 100, immediate), false, expireMicros);
+    }
+
+    private VenueOrder child(Logon logon, TestVenue.Order order, boolean postOnly, long expireMicros) {
         return new VenueOrder(
-                id,
+                order.id(),
                 venue.symbol(),
-                Side.BUY,
-                price,
-                100,
-                immediate,
+                order.side(),
+                order.price(),
+                order.size(),
+                order.immediate(),
                 logon.venueMicros + MINUTE_MICROS,
-                false,
+                postOnly,
                 call(logon.session::fence),
                 expireMicros);
+    }
+
+    private Logon placeUnacknowledged(String id) throws InterruptedException {
+        Logon logon = logOn();
+        venue.loseAcknowledgements(true);
+        place(logon, id, LOW_PRICE, false);
+        awaitRead(id);
+        return logon;
+    }
+
+    private List<String> idsRead() {
+        return venue.ordersRead().stream().map(TestVenue.Order::id).toList();
+    }
+
+    private void awaitRead(String id) throws InterruptedException {
+        for (int tries = 0; !idsRead().contains(id); tries++) {
+            assertTrue(tries < 6_000, "the venue never read " + id);
+            Thread.sleep(10);
+        }
     }
 
     private VenueOrder place(Logon logon, String id, int price, boolean immediate) {

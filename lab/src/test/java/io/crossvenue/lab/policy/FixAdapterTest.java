@@ -9,11 +9,14 @@ import io.crossvenue.adapter.VenueAddress;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.venue.VenueOrder;
 import io.crossvenue.core.venue.VenueReport;
+import io.crossvenue.platform.Loop;
 import io.crossvenue.platform.real.RealHost;
 import io.crossvenue.testkit.AdapterContract;
 import io.crossvenue.testkit.TestVenue;
 import io.crossvenue.venue.Venue;
+import io.crossvenue.venue.config.Faults;
 import io.crossvenue.venue.config.OtherOrders;
+import io.crossvenue.core.order.Side;
 import io.crossvenue.venue.config.VenueConfig;
 import io.crossvenue.venue.config.VenueEvent;
 import io.crossvenue.venuefix.FixAdapter;
@@ -24,7 +27,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.HashMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.ThrowingConsumer;
 import org.junit.jupiter.api.io.TempDir;
@@ -49,6 +54,71 @@ class FixAdapterTest extends AdapterContract {
     @Test
     void anAdapterThatReplaysAnOrderAfterAReconnectFails() throws Exception {
         assertFails(replaying(), AdapterContract::noOrderIsSentAgainAfterAReconnect, "[A-1, A-1, B-1]");
+    }
+
+    @Test
+    void anAdapterThatResendsOnlyUnacknowledgedOrdersAtLogonFails() throws Exception {
+        Map<String, VenueOrder> unacknowledged = new HashMap<>();
+        VenueAdapter dutiful = new InterposingAdapter(new FixAdapter(), (loop, router) -> new Interposer(loop, router) {
+            @Override
+            public void place(VenueOrder child) {
+                unacknowledged.put(child.childId(), child);
+                super.place(child);
+            }
+
+            @Override
+            public void report(VenueReport report) {
+                unacknowledged.remove(report.childId());
+                super.report(report);
+            }
+
+            @Override
+            public void loggedOn(long venueMicros) {
+                unacknowledged.values().forEach(super::place);
+                super.loggedOn(venueMicros);
+            }
+        });
+
+        assertFails(dutiful, AdapterContract::anUnacknowledgedOrderIsNotSentAgainAtTheNextLogon, "[A-1, A-1, B-1]");
+    }
+
+    @Test
+    void anAdapterThatRetriesAnUnansweredOrderFails() throws Exception {
+        VenueAdapter impatient = new InterposingAdapter(new FixAdapter(), (loop, router) -> new Interposer(loop, router) {
+            private final Map<String, Loop.Timer> retries = new HashMap<>();
+
+            @Override
+            public void place(VenueOrder child) {
+                retries.put(child.childId(), loop.schedule(200_000_000, () -> super.place(child)));
+                super.place(child);
+            }
+
+            @Override
+            public void report(VenueReport report) {
+                retries.get(report.childId()).cancel();
+                super.report(report);
+            }
+        });
+
+        assertFails(impatient, AdapterContract::anUnacknowledgedOrderIsNeverRetried, "[A-1, A-1]");
+    }
+
+    @Test
+    void anAdapterThatSendsEverySellAsABuyFails() throws Exception {
+        assertMisreads(child -> with(child, Side.BUY, child.price(), child.postOnly()), "A-3, side=BUY");
+    }
+
+    @Test
+    void anAdapterThatIgnoresTheLimitFails() throws Exception {
+        assertMisreads(child -> with(child, child.side(), child.side() == Side.BUY ? 9_900 : 100, child.postOnly()), "price=9900");
+    }
+
+    @Test
+    void anAdapterThatIgnoresPostOnlyFails() throws Exception {
+        assertFails(
+                rewriting(child -> with(child, child.side(), child.price(), false)),
+                AdapterContract::aPostOnlyOrderNeverTakes,
+                "a post-only order took");
     }
 
     @Test
@@ -126,6 +196,23 @@ class FixAdapterTest extends AdapterContract {
         }
     }
 
+    private void assertMisreads(UnaryOperator<VenueOrder> mistake, String complaint) throws Exception {
+        assertFails(rewriting(mistake), AdapterContract::theVenueReadsEachOrdersSideLimitSizeAndTimeInForce, complaint);
+    }
+
+    private static VenueAdapter rewriting(UnaryOperator<VenueOrder> mistake) {
+        return new InterposingAdapter(new FixAdapter(), (loop, router) -> new Interposer(loop, router) {
+            @Override
+            public void place(VenueOrder child) {
+                super.place(mistake.apply(child));
+            }
+        });
+    }
+
+    private static VenueOrder with(VenueOrder child, Side side, int price, boolean postOnly) {
+        return new VenueOrder(child.childId(), child.symbol(), side, price, child.size(), child.immediate(), child.lastEntryMicros(), postOnly, child.fence());
+    }
+
     /** As a stock FIX engine does with its store. */
     private static VenueAdapter replaying() {
         List<VenueOrder> store = new ArrayList<>();
@@ -192,12 +279,17 @@ class FixAdapterTest extends AdapterContract {
         }
 
         @Override
-        public List<String> ordersRead() {
+        public void loseAcknowledgements(boolean on) {
+            onLoop(() -> venue.setFaults(JSON.convertValue(Map.of("lostAck", on ? 1 : 0), Faults.class)));
+        }
+
+        @Override
+        public List<Order> ordersRead() {
             onLoop(venue::flushRecord);
             try {
                 return JSON.readerFor(JsonNode.class).<JsonNode>readValues(record.toFile()).readAll().stream()
                         .filter(line -> line.path("event").asText().equals("order"))
-                        .map(line -> line.path("id").asText())
+                        .map(line -> new Order(line.path("id").asText(), line.path("side").asText().equals("buy") ? Side.BUY : Side.SELL, new BigDecimal(line.path("price").asText()).movePointRight(4).intValueExact(), line.path("size").asLong(), line.path("timeInForce").asText().equals("ioc")))
                         .toList();
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
