@@ -39,28 +39,33 @@ export function signIn(prepare) {
   return new Promise((resolve) => {
     /** Only the newest key is tried again, or signs in. */
     let round = 0;
+    /** Keys that are typed ahead of the first page land in the field, and must not start over. */
+    let signingIn = false;
 
     /** @param {string} key */
-    async function tryKey(key) {
+    async function tryKey(key, first = true) {
+      if (signingIn) return;
       const mine = ++round;
       if (!HEADER_SAFE.test(key)) return askForKey(UNKNOWN_KEY);
+      signingIn = first;
       try {
         const { body: me } = await attempt("GET", "/v1/me", { key });
         if (mine !== round) return;
+        signingIn = true;
         saveKey(key);
         await prepare();
-        if (mine !== round) return;
         routers.removeEventListener("change", showReplicas);
         page.remove();
         history.replaceState(null, "", `/${location.hash}`);
         resolve(me);
       } catch (caught) {
         if (mine !== round) return;
+        signingIn = false;
         const { status, message } = /** @type {import("./net/api.js").ApiError} */ (caught);
         if (status === 401) return askForKey(UNKNOWN_KEY);
         page.hidden = false;
         say(byId("sign-in-problem"), `Not signed in yet: ${message}. Still trying.`);
-        setTimeout(() => mine === round && tryKey(key), RETRY_MS);
+        setTimeout(() => mine === round && tryKey(key, false), RETRY_MS);
       }
     }
 

@@ -28,7 +28,8 @@ final class AcmeOrders extends LineConnection implements OrderSession {
     @Override
     public void place(VenueOrder child) {
         String kind = child.postOnly() ? "POST" : child.immediate() ? "IOC" : "GTC";
-        send("NEW " + child.childId() + " " + AcmeFeed.escaped(child.symbol()) + " " + child.side() + " " + child.price() + " " + child.size() + " " + kind);
+        send("NEW " + child.childId() + " " + AcmeFeed.escaped(child.symbol()) + " " + child.side() + " "
+                + child.price() + " " + child.size() + " " + kind);
     }
 
     @Override
@@ -87,6 +88,15 @@ final class AcmeOrders extends LineConnection implements OrderSession {
             default -> throw new IllegalArgumentException("no such state");
         };
         String reason = words[4].equals("PULLED") ? VenueReport.Found.REQUESTED : "";
-        return new VenueReport.Found(words[2], at, Long.parseLong(words[3]), at, state, Long.parseLong(words[5]), fills, VenueReport.Trouble.NONE, reason);
+        return new VenueReport.Found(
+                words[2],
+                at,
+                Long.parseLong(words[3]),
+                at,
+                state,
+                Long.parseLong(words[5]),
+                fills,
+                VenueReport.Trouble.NONE,
+                reason);
     }
 }

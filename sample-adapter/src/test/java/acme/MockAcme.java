@@ -31,7 +31,9 @@ public final class MockAcme implements TestVenue {
     private record Status(String state, long filled) {}
 
     MockAcme(int port) {
-        address = host.network(null).listen(loop, new Address("127.0.0.1", port), Client::new).address();
+        address = host.network(null)
+                .listen(loop, new Address("127.0.0.1", port), Client::new)
+                .address();
         loop.execute(this::tick);
     }
 
@@ -113,7 +115,12 @@ public final class MockAcme implements TestVenue {
             switch (words[0]) {
                 case "LOGON" -> say("WELCOME", "");
                 case "NEW" -> {
-                    Order order = new Order(id, Side.valueOf(words[3]), Integer.parseInt(words[4]), Long.parseLong(words[5]), words[6].equals("IOC"));
+                    Order order = new Order(
+                            id,
+                            Side.valueOf(words[3]),
+                            Integer.parseInt(words[4]),
+                            Long.parseLong(words[5]),
+                            words[6].equals("IOC"));
                     orders.put(id, match(order, words[6].equals("POST")));
                     if (!losing) {
                         sayStatus(id, "0");
@@ -121,7 +128,8 @@ public final class MockAcme implements TestVenue {
                     read.add(order);
                 }
                 case "CANCEL" -> {
-                    orders.computeIfPresent(id, (same, old) -> old.state.equals("OPEN") ? new Status("PULLED", old.filled) : old);
+                    orders.computeIfPresent(
+                            id, (same, old) -> old.state.equals("OPEN") ? new Status("PULLED", old.filled) : old);
                     sayStatus(id, "0");
                 }
                 case "STATUS" -> sayStatus(id, words[2]);

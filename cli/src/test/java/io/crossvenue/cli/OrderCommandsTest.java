@@ -18,7 +18,8 @@ class OrderCommandsTest {
 
         assertThat(terminal.ok(resting)).contains("gtc, post only, only on alder, birch");
         assertThat(terminal.ok("buy C0 10 0.40 --as T1 --work-for-ms 0")).contains("ioc, works for 0 ms");
-        assertThat(terminal.ok("explain --as T1 " + terminal.json(resting).path("orderId").asText()))
+        assertThat(terminal.ok("explain --as T1 "
+                        + terminal.json(resting).path("orderId").asText()))
                 .contains("gtc, post only, only on alder, birch");
         assertThat(terminal.ok("list --as T1").replaceAll(" +", " "))
                 .contains("WORK FOR MS POST ONLY VENUES", " 0 - -", " - true alder, birch");
@@ -26,7 +27,9 @@ class OrderCommandsTest {
 
     @Test
     void anOperatorExplainsAndCancelsAnyTradersOrderByAChildsId() throws Exception {
-        String child = terminal.json("buy C1 10 0.40 --as T2 --tif gtc").path("orderId").asText() + "-1";
+        String child = terminal.json("buy C1 10 0.40 --as T2 --tif gtc")
+                        .path("orderId")
+                        .asText() + "-1";
 
         assertThat(terminal.refused("cancel --as T3 " + child)).contains("order");
         assertThat(terminal.ok("admin explain " + child)).contains("for T2", "Status working", "History");

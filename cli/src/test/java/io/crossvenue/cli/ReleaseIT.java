@@ -55,11 +55,14 @@ class ReleaseIT {
     void theSampleAdapterBuildsPassesTheContractAndTradesFromTheReleaseAlone() throws Exception {
         String archive = Path.of("target", RELEASE + ".tar.gz").toAbsolutePath().toString();
 
-        String output = run("tar xzf '" + archive + "' --strip-components=1\n" + firstBlockOf("real-venues", "Writing an adapter"));
+        String output = run(
+                "tar xzf '" + archive + "' --strip-components=1\n" + firstBlockOf("real-venues", "Writing an adapter"));
 
         assertThat(output).containsPattern("\\b0 tests failed").containsPattern("filled 100\\b");
-        for (String type : List.of("adapter/VenueAdapter", "core/venue/VenueOrder", "platform/Loop", "testkit/TestVenue")) {
-            assertThat(folder.resolve("docs/javadoc/io/crossvenue/" + type + ".html")).exists();
+        for (String type :
+                List.of("adapter/VenueAdapter", "core/venue/VenueOrder", "platform/Loop", "testkit/TestVenue")) {
+            assertThat(folder.resolve("docs/javadoc/io/crossvenue/" + type + ".html"))
+                    .exists();
         }
     }
 

@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
  */
 record JarContext(ClassLoader loader) {
     /** What an adapter implements. */
-    private static final Set<Class<?>> ADAPTERS =
-            Set.of(OrderSession.class, FeedSession.class, Connection.Handler.class, Runnable.class, BooleanSupplier.class);
+    private static final Set<Class<?>> ADAPTERS = Set.of(
+            OrderSession.class, FeedSession.class, Connection.Handler.class, Runnable.class, BooleanSupplier.class);
 
     /** What it is lent, and can hand one of those to. */
     private static final Set<Class<?>> ROUTERS = Set.of(Loop.class, Network.class, Connection.class);
@@ -61,7 +61,9 @@ record JarContext(ClassLoader loader) {
             return value;
         }
         // A network needs its own kind of loop back.
-        return ROUTERS.contains(type) && Proxy.isProxyClass(value.getClass()) && Proxy.getInvocationHandler(value) instanceof Forwarder lent
+        return ROUTERS.contains(type)
+                        && Proxy.isProxyClass(value.getClass())
+                        && Proxy.getInvocationHandler(value) instanceof Forwarder lent
                 ? lent.target
                 : proxy(type, value);
     }
@@ -72,7 +74,8 @@ record JarContext(ClassLoader loader) {
 
     private record Forwarder(JarContext context, Object target) implements InvocationHandler {
         @Override
-        public @Nullable Object invoke(Object proxy, Method method, @Nullable Object @Nullable [] arguments) throws Throwable {
+        public @Nullable Object invoke(Object proxy, Method method, @Nullable Object @Nullable [] arguments)
+                throws Throwable {
             if (method.getName().equals("equals") && arguments != null) {
                 return proxy == arguments[0];
             }

@@ -4,31 +4,31 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.crossvenue.adapter.VenueAdapter;
-import io.crossvenue.router.RouterSettings;
 import io.crossvenue.adapter.FeedSession;
 import io.crossvenue.adapter.VenueAccess;
+import io.crossvenue.adapter.VenueAdapter;
 import io.crossvenue.adapter.VenueAddress;
 import io.crossvenue.platform.Address;
 import io.crossvenue.platform.Connection;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.platform.Network;
 import io.crossvenue.platform.real.RealHost;
-import java.lang.reflect.Proxy;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
-import org.junit.jupiter.api.Timeout;
+import io.crossvenue.router.RouterSettings;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.jar.JarEntry;
 import java.util.jar.JarOutputStream;
 import javax.tools.ToolProvider;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -107,7 +107,11 @@ class AdaptersTest {
     @Test
     @Timeout(60)
     void serviceLoaderFindsTheJarsClassesWhereverItsCodeRuns() throws Exception {
-        VenueAdapter adapter = read("adapter: acme, jar: acme.jar, finality: none").settings(0).venues().get(0).adapter();
+        VenueAdapter adapter = read("adapter: acme, jar: acme.jar, finality: none")
+                .settings(0)
+                .venues()
+                .get(0)
+                .adapter();
         BlockingQueue<Object> heard = new LinkedBlockingQueue<>();
         FeedSession.Listener listener = recorder(FeedSession.Listener.class, heard);
         ClassLoader before = Thread.currentThread().getContextClassLoader();
@@ -115,8 +119,13 @@ class AdaptersTest {
         try (RealHost host = new RealHost()) {
             Loop loop = host.newLoop("router");
             Network network = host.network(null);
-            Address feed = network.listen(loop, new Address("127.0.0.1", 0), () -> recorder(Connection.Handler.class, new LinkedBlockingQueue<>())).address();
-            VenueAccess access = new VenueAccess(new VenueAddress("real", null, feed, Map.of()), loop, network, "", loop::wallMicros);
+            Address feed = network.listen(
+                            loop,
+                            new Address("127.0.0.1", 0),
+                            () -> recorder(Connection.Handler.class, new LinkedBlockingQueue<>()))
+                    .address();
+            VenueAccess access = new VenueAccess(
+                    new VenueAddress("real", null, feed, Map.of()), loop, network, "", loop::wallMicros);
             loop.execute(() -> adapter.openFeed(access, listener).close());
 
             for (int place = 0; place < 7; place++) {
@@ -128,7 +137,8 @@ class AdaptersTest {
 
     /** It records the first argument of each call. */
     private static <T> T recorder(Class<T> type, BlockingQueue<Object> heard) {
-        return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, (self, method, arguments) -> heard.add(arguments[0])));
+        return type.cast(Proxy.newProxyInstance(
+                type.getClassLoader(), new Class<?>[] {type}, (self, method, arguments) -> heard.add(arguments[0])));
     }
 
     @ParameterizedTest

@@ -140,7 +140,8 @@ public abstract class AdapterContract {
         run(() -> logon.session.place(child));
 
         Found outcome = logon.events.await(
-                Found.class, report -> report.state().ended() || !report.executions().isEmpty());
+                Found.class,
+                report -> report.state().ended() || !report.executions().isEmpty());
         assertTrue(outcome.filled() == 0 && outcome.executions().isEmpty(), "a post-only order took: " + outcome);
     }
 

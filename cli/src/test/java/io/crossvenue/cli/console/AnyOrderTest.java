@@ -6,11 +6,7 @@ import static org.openqa.selenium.Keys.ESCAPE;
 import static org.openqa.selenium.Keys.TAB;
 
 import io.crossvenue.cli.TestCluster;
-import java.time.Duration;
-import java.time.Instant;
-import com.fasterxml.jackson.databind.JsonNode;
 import java.util.Map;
-import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;

@@ -152,7 +152,9 @@ final class Browser implements AutoCloseable {
                 };
                 return [...document.querySelectorAll(arguments[0])]
                     .filter(node => node.checkVisibility() && !whole(node)).map(node => node.innerText);
-                """, selector)).as("cut or out of view: " + selector).isEqualTo(List.of()));
+                """, selector))
+                .as("cut or out of view: " + selector)
+                .isEqualTo(List.of()));
     }
 
     void back() {

@@ -164,7 +164,7 @@ class ConsoleTest extends ConsoleFixture {
         browser.sees("#asks tr", "cedar");
         browser.press("b20", TAB, "0.55", ENTER);
         browser.click("#to-operations");
-        browser.click("#unknown button");
+        browser.click("#unknown [aria-label^=Settle]");
         CLUSTER.control("cedar", "PUT", "/faults", Map.of("lostOrder", 0));
 
         browser.sees("dialog", "Buy 20 of C16 on cedar, YES at 0.5", "already known: none");
@@ -184,7 +184,7 @@ class ConsoleTest extends ConsoleFixture {
             browser.click("#ticket option[value=gtc]");
             browser.press(ESCAPE, route ? "b31" : "b30", TAB, "0.55", ENTER);
             browser.click("#to-operations");
-            browser.click("#unknown button");
+            browser.click("#unknown [aria-label^=Settle]");
             CLUSTER.control("cedar", "PUT", "/faults", Map.of("lostOrder", 0));
             browser.sees("dialog", "of C10 on cedar");
             if (route) {

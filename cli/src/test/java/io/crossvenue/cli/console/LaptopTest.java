@@ -5,12 +5,12 @@ import static org.openqa.selenium.Keys.ENTER;
 import static org.openqa.selenium.Keys.ESCAPE;
 import static org.openqa.selenium.Keys.TAB;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.crossvenue.cli.TestCluster;
 import java.time.Duration;
 import java.time.Instant;
-import com.fasterxml.jackson.databind.JsonNode;
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -50,7 +50,9 @@ class LaptopTest extends ConsoleFixture {
         browser.press(ESCAPE, "b6", TAB, "0.10", ENTER);
         browser.sees(ORDER, "GTD");
         JsonNode order = savedOrders(1).get(0);
-        assertThat(Duration.between(Instant.parse(order.path("createdAt").asText()), Instant.parse(order.path("expireAt").asText())))
+        assertThat(Duration.between(
+                        Instant.parse(order.path("createdAt").asText()),
+                        Instant.parse(order.path("expireAt").asText())))
                 .isBetween(Duration.ofMinutes(149), Duration.ofMinutes(151));
     }
 

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import io.crossvenue.adapter.VenueAdapter;
 import io.crossvenue.adapter.VenueAddress;
 import io.crossvenue.core.order.ChildState;
+import io.crossvenue.core.order.Side;
 import io.crossvenue.core.venue.VenueOrder;
 import io.crossvenue.core.venue.VenueReport;
 import io.crossvenue.platform.Loop;
@@ -16,7 +17,6 @@ import io.crossvenue.testkit.TestVenue;
 import io.crossvenue.venue.Venue;
 import io.crossvenue.venue.config.Faults;
 import io.crossvenue.venue.config.OtherOrders;
-import io.crossvenue.core.order.Side;
 import io.crossvenue.venue.config.VenueConfig;
 import io.crossvenue.venue.config.VenueEvent;
 import io.crossvenue.venuefix.FixAdapter;
@@ -25,9 +25,9 @@ import java.io.UncheckedIOException;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.HashMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
@@ -84,21 +84,22 @@ class FixAdapterTest extends AdapterContract {
 
     @Test
     void anAdapterThatRetriesAnUnansweredOrderFails() throws Exception {
-        VenueAdapter impatient = new InterposingAdapter(new FixAdapter(), (loop, router) -> new Interposer(loop, router) {
-            private final Map<String, Loop.Timer> retries = new HashMap<>();
+        VenueAdapter impatient =
+                new InterposingAdapter(new FixAdapter(), (loop, router) -> new Interposer(loop, router) {
+                    private final Map<String, Loop.Timer> retries = new HashMap<>();
 
-            @Override
-            public void place(VenueOrder child) {
-                retries.put(child.childId(), loop.schedule(200_000_000, () -> super.place(child)));
-                super.place(child);
-            }
+                    @Override
+                    public void place(VenueOrder child) {
+                        retries.put(child.childId(), loop.schedule(200_000_000, () -> super.place(child)));
+                        super.place(child);
+                    }
 
-            @Override
-            public void report(VenueReport report) {
-                retries.get(report.childId()).cancel();
-                super.report(report);
-            }
-        });
+                    @Override
+                    public void report(VenueReport report) {
+                        retries.get(report.childId()).cancel();
+                        super.report(report);
+                    }
+                });
 
         assertFails(impatient, AdapterContract::anUnacknowledgedOrderIsNeverRetried, "[A-1, A-1]");
     }
@@ -110,7 +111,9 @@ class FixAdapterTest extends AdapterContract {
 
     @Test
     void anAdapterThatIgnoresTheLimitFails() throws Exception {
-        assertMisreads(child -> with(child, child.side(), child.side() == Side.BUY ? 9_900 : 100, child.postOnly()), "price=9900");
+        assertMisreads(
+                child -> with(child, child.side(), child.side() == Side.BUY ? 9_900 : 100, child.postOnly()),
+                "price=9900");
     }
 
     @Test
@@ -210,7 +213,16 @@ class FixAdapterTest extends AdapterContract {
     }
 
     private static VenueOrder with(VenueOrder child, Side side, int price, boolean postOnly) {
-        return new VenueOrder(child.childId(), child.symbol(), side, price, child.size(), child.immediate(), child.lastEntryMicros(), postOnly, child.fence());
+        return new VenueOrder(
+                child.childId(),
+                child.symbol(),
+                side,
+                price,
+                child.size(),
+                child.immediate(),
+                child.lastEntryMicros(),
+                postOnly,
+                child.fence());
     }
 
     /** As a stock FIX engine does with its store. */
@@ -289,7 +301,14 @@ class FixAdapterTest extends AdapterContract {
             try {
                 return JSON.readerFor(JsonNode.class).<JsonNode>readValues(record.toFile()).readAll().stream()
                         .filter(line -> line.path("event").asText().equals("order"))
-                        .map(line -> new Order(line.path("id").asText(), line.path("side").asText().equals("buy") ? Side.BUY : Side.SELL, new BigDecimal(line.path("price").asText()).movePointRight(4).intValueExact(), line.path("size").asLong(), line.path("timeInForce").asText().equals("ioc")))
+                        .map(line -> new Order(
+                                line.path("id").asText(),
+                                line.path("side").asText().equals("buy") ? Side.BUY : Side.SELL,
+                                new BigDecimal(line.path("price").asText())
+                                        .movePointRight(4)
+                                        .intValueExact(),
+                                line.path("size").asLong(),
+                                line.path("timeInForce").asText().equals("ioc")))
                         .toList();
             } catch (IOException e) {
                 throw new UncheckedIOException(e);

@@ -41,7 +41,9 @@ public final class OrderCommands {
     /** Cancels. */
     @Command(name = "cancel", description = "Cancel an order. It may still fill.")
     public static final class Cancel extends Waiting {
-        @Parameters(paramLabel = "ORDER", description = "Its id, or one of its children's. The whole order is cancelled.")
+        @Parameters(
+                paramLabel = "ORDER",
+                description = "Its id, or one of its children's. The whole order is cancelled.")
         String orderId;
 
         @Override

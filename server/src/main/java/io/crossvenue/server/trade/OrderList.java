@@ -32,7 +32,8 @@ public abstract class OrderList extends ApiCommand {
         show(all.put("nextCursor", cursor), (out, list) -> {
             out.table(
                     orders,
-                    "order=orderId trader contract side outcome size limit tif=timeInForce status filled traded=traded/size netPrice=traded/averageNetPrice fees=traded/fees created=createdAt" + OrderView.optionColumns(orders));
+                    "order=orderId trader contract side outcome size limit tif=timeInForce status filled traded=traded/size netPrice=traded/averageNetPrice fees=traded/fees created=createdAt"
+                            + OrderView.optionColumns(orders));
             if (list.hasNonNull("nextCursor")) {
                 out.line(list, "There may be more; raise --limit.");
             }
