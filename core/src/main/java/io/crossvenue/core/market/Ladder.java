@@ -82,9 +82,9 @@ public final class Ladder {
         cells[WATCHED_BITS] = watchedBits;
     }
 
-    /** Reads the start of the cells, and a cache line further on, where the levels just behind the best are. */
+    /** Reads the cache lines that hold the best 15 levels, of a ladder that has been {@link #set}. */
     static long fetch(long[] cells) {
-        return cells[HEADER] + cells[Math.min(CELLS_IN_A_LINE, cells.length - 1)];
+        return cells[HEADER] + cells[CELLS_IN_A_LINE] + cells[2 * CELLS_IN_A_LINE];
     }
 
     /** Makes an update that the book need not see, and returns true. Otherwise it changes nothing. */

@@ -105,10 +105,13 @@ public final class VenueBooks {
         }
     }
 
-    /** Brings what {@link #level} will need into the processor's cache. The result means nothing. */
-    public long fetch(int key, boolean bid) {
-        int slot = 2 * key + (bid ? 0 : 1);
-        long[] known = key >= 0 && key < books.size() ? cells[slot] : null;
+    /**
+     * Brings what {@link #level} will need into the processor's cache. The result means nothing.
+     *
+     * @param side 0 for bids and 1 for asks, since a branch that cannot be predicted would stop the reading ahead
+     */
+    public long fetch(int key, int side) {
+        long[] known = key >= 0 && key < books.size() ? cells[2 * key + side] : null;
         return known == null ? 0 : Ladder.fetch(known);
     }
 

@@ -17,8 +17,8 @@ final class FeedEvents {
 
     private static final int VENUE_SHIFT = 18;
     private static final int KIND_SHIFT = 16;
-    private static final int ASK = 0;
-    private static final int BID = 1;
+    private static final int BID = 0;
+    private static final int ASK = 1;
     private static final int CAUGHT_UP = 2;
     private static final int OTHER = 3;
 
@@ -62,7 +62,7 @@ final class FeedEvents {
             long sum = 0;
             for (int event = first; event < end; event++) {
                 long head = words[2 * event];
-                sum += subscriptions[venue(head)].books.fetch(key(head), kind(head) == BID);
+                sum += subscriptions[venue(head)].books.fetch(key(head), kind(head) & ASK);
             }
             fetched = sum;
             for (int event = first; event < end; event++) {
@@ -80,7 +80,7 @@ final class FeedEvents {
     private void apply(long head, long value, Subscription[] subscriptions) {
         Subscription subscription = subscriptions[venue(head)];
         int kind = kind(head);
-        if (kind <= BID) {
+        if (kind <= ASK) {
             subscription.books.level(key(head), kind == BID, (int) head & 0xFFFF, value);
         } else if (kind == CAUGHT_UP) {
             subscription.books.caughtUp(value);
