@@ -35,15 +35,18 @@ Only a command that got an answer leaves one, so that it holds the classes of HT
 
 TLS's set-up, Jackson's and picocli's took 70 to 110 ms each, one after another, and now start together. In a later and slower pair, that took 540 and 550 ms to 450.
 
-`crossvenue calls scenarios/order-path.yaml --set market.updatesPerSec=2000 --no-frugal --rounds 300` then gave this, in one run on the same four cores. Times are p50 / p99 in ms, and each command ran three times.
+`crossvenue calls scenarios/order-path.yaml --out runs/calls` gave this at `41c00c25`, in one run on a machine of 8 cores that ran nothing else. Times are p50 / p99 in ms, and each command ran five times.
 
 | Desk | Door | Submit | Amend | Cancel | List | Book | Quote |
 |---|---|--:|--:|--:|--:|--:|--:|
-| Empty | HTTP | 2.9 / 9.1 | 2.5 / 6.7 | 2.1 / 6.9 | 3.1 / 7.0 | 1.4 / 5.9 | 2.1 / 7.1 |
-| | FIX | 1.6 / 6.9 | 1.5 / 4.7 | 1.5 / 3.8 | | | |
-| | Command | 310 / 314 | 327 / 349 | 338 / 352 | 347 / 369 | 348 / 352 | 336 / 337 |
-| 100,000 resting | HTTP | 1.6 / 7.4 | 1.4 / 4.4 | 1.2 / 4.8 | 2.3 / 2.8 | 0.9 / 1.6 | 1.3 / 2.4 |
-| | FIX | 0.9 / 1.6 | 0.8 / 2.7 | 0.9 / 1.6 | | | |
-| | Command | 321 / 330 | 315 / 399 | 323 / 370 | 350 / 381 | 359 / 376 | 351 / 383 |
+| Empty | HTTP | 2.3 / 4.1 | 1.9 / 3.4 | 1.5 / 2.9 | 2.5 / 4.3 | 1.2 / 2.9 | 1.6 / 2.6 |
+| | FIX | 1.1 / 1.6 | 1.0 / 1.5 | 1.1 / 1.6 | | | |
+| | Command | 288 / 296 | 299 / 356 | 303 / 335 | 319 / 330 | 314 / 328 | 286 / 315 |
+| 100,000 resting | HTTP | 3.2 / 4.6 | 2.7 / 4.1 | 2.3 / 3.8 | 4.1 / 6.5 | 1.8 / 2.9 | 2.2 / 3.9 |
+| | FIX | 1.9 / 2.9 | 1.7 / 2.6 | 1.8 / 2.7 | | | |
+| | Command | 483 / 510 | 512 / 559 | 495 / 535 | 511 / 539 | 521 / 537 | 491 / 499 |
+
+The second half is slower by 1.4 to 1.8 times, a JVM's start included, so the host had probably slowed. The next run there, of `c728f146` with nothing resting, had the second half's times over FIX,
+and its commands took 700 to 1,200 ms. On another machine a full desk cost nothing: commands took 310 to 348 ms on the empty one and 315 to 359 on the full, and sockets were faster on the full.
 
 The command line is still the slowest door by far, and what remains is a JVM's start.

@@ -17,15 +17,15 @@ while it is as durable as Crossvenue. A commit waits for the primary's disk and 
 ## How many connections
 
 The first design had four, so that a write need not wait for another's commit. Times are p50 / p99 to done in ms, one pair for each run, and every run was clean.
-The runs alternated, with everything on four cores of a crowded machine, a ramp of 15 s, and 30 timed seconds.
+The runs alternated, with a ramp of 15 or 20 s and 30 timed seconds. The four cores were of a crowded machine. The eight were a slower machine's, which ran nothing else.
 
-| Connections | 8,000 a second | 13,000 a second |
-|---|---|---|
-| Four (`c728f146`) | 17 / 64, 16 / 42, 21 / 52 | 28 / 77, 20 / 54 |
-| Two | 6.9 / 30, 13 / 41, 13 / 40 | 14 / 47 |
-| **One** | 11 / 40, 8.5 / 31, 8.2 / 32 | 12 / 46, 9.6 / 37 |
+| Connections | 8,000 a second, 4 cores | 13,000, 4 cores | 15,000, 8 cores |
+|---|---|---|---|
+| Four (`c728f146`) | 17 / 64, 16 / 42, 21 / 52 | 28 / 77, 20 / 54 | 19 / 288, 20 / 297 |
+| **Two** | 6.9 / 30, 13 / 41, 13 / 40 | 14 / 47 | 17 / 288, 15 / 249 |
+| One (`41c00c25`) | 11 / 40, 8.5 / 31, 8.2 / 32 | 12 / 46, 9.6 / 37 | 1,770 / 4,321, 294 / 1,615 |
 
-One connection was faster than four in every round, with about half the median, so it is the default. The likely reason is that four make four times the statements, syncs and messages to standbys for the same rows.
+Fewer connections make fewer statements, syncs and messages to standbys for the same rows. One won on four cores, and was made the default. That was wrong: on the slower machine it
+fell behind, probably because one server process does all of its work. Two had a lower median than four in every round, and never fell behind, so two it is.
 
-That was measured only where cores were short. On twelve, or at rates that fill one server process, more may win, so `OUTBOX_CONNECTIONS=4 rival/compare` runs the old design.
-The outbox's figures in [throughput.md](throughput.md) that came before this are for four.
+Twelve cores and higher rates were not measured, and there four may win again. `OUTBOX_CONNECTIONS=4 rival/compare` runs it.
