@@ -22,11 +22,10 @@ import java.util.List;
  * within it is cheap, and time past it is dear.
  */
 final class ChildPlanner {
-    /** What a child that is answered at the horizon may pay, in all, over the next best venue if its level is short. */
+    /** What a child that is answered at the horizon or later may pay, in all, over the next best venue if its level is short. */
     private static final long SLACK_MICROS = 5_000_000;
 
     private static final long FIRST_ROUND_SLACK_EACH_MICROS = 10_000;
-    private static final double SLACK_SHARE_MAX = 1.5;
 
     /** What a millisecond is worth, for each order and at most for each contract. */
     private static final long MILLISECOND_MICROS = 300_000;
@@ -57,10 +56,10 @@ final class ChildPlanner {
     List<Shot> round(Order order, long free, List<Offer> offers, long wallMicros) {
         Terms terms = order.terms();
         boolean roomy = terms.immediate() && liquidity.shifting();
-        boolean hurried = roomy && OrderWork.hurried(order);
+        boolean hurried = roomy && OrderWork.hurried(order.terms(), order.free());
         boolean again = hurried && !order.children().isEmpty();
         long ageNs = ageNs(order, wallMicros);
-        long horizonNs = hurried ? horizonNs(order) : 0;
+        long horizonNs = hurried ? horizonNs(order.key().contract(), order.terms()) : 0;
         List<Offer> legs = tactics.split(offers, terms, free, offer -> {
             long trouble = terms.immediate() ? troubleMicros(offer.book(), free) : 0;
             return trouble + (again ? pastHorizonMicros(offer.book(), free, horizonNs - ageNs) : 0);
@@ -85,8 +84,7 @@ final class ChildPlanner {
                 long size = leg.size() + Math.min(leg.size(), spare / (legs.size() - shots.size()));
                 long slack = Math.min(SLACK_MICROS / size, again ? Long.MAX_VALUE : FIRST_ROUND_SLACK_EACH_MICROS);
                 // The sooner a shortfall would be known, the less it is worth paying to prevent it.
-                double share =
-                        hurried ? Math.min(SLACK_SHARE_MAX, (double) (ageNs + roundTripNs(leg.book())) / horizonNs) : 0;
+                double share = hurried ? Math.min(1, (double) (ageNs + roundTripNs(leg.book())) / horizonNs) : 0;
                 shot = widen(order, shot, size, nextBestCost(terms, leg, offers, legs) + (long) (share * slack));
                 spare -= shot.size - leg.size();
             }
@@ -101,13 +99,24 @@ final class ChildPlanner {
         return ageNs < Time.MILLIS * Math.min(WAIT_MILLIS_MAX, order.free() / CONTRACTS_PER_MILLISECOND)
                 && liquidity.shifting()
                 // An order in a hurry stops while a quick venue could still fill it by the horizon.
-                && (!OrderWork.hurried(order) || ageNs < horizonNs(order) * 2 / 3)
+                && (!OrderWork.hurried(order.terms(), order.free())
+                        || ageNs < horizonNs(order.key().contract(), order.terms()) * 2 / 3)
                 && liquidity.awaitsFeeds(order);
     }
 
-    /** What another round trip to the book's venue costs an immediate order. In a quiet market it costs nothing. */
-    long roundTripMicros(Book book, long size) {
-        return liquidity.shifting() ? waitMicros(roundTripNs(book), size) * size : 0;
+    /**
+     * What it costs an order to wait for a cancel on the book's venue before its child leaves. In a quiet market it costs
+     * nothing.
+     *
+     * @param fillsMore whether the order would otherwise fill less, in which case no millisecond counts extra
+     */
+    long cancelFirstMicros(Book book, Terms terms, long size, boolean fillsMore) {
+        if (!OrderWork.hurried(terms, size) || !liquidity.shifting()) {
+            return 0;
+        }
+        long cancelNs = roundTripNs(book);
+        long each = pastHorizonMicros(book, size, horizonNs(book.contract(), terms) - cancelNs);
+        return size * (fillsMore ? Math.min(each, waitMicros(cancelNs, size)) : each);
     }
 
     /** What the present slowness and rejects of the book's venue cost each contract of an immediate order. */
@@ -127,9 +136,9 @@ final class ChildPlanner {
     }
 
     /** A venue that is away or sick does not count. It is never 0. */
-    private long horizonNs(Order order) {
+    private long horizonNs(String contract, Terms terms) {
         long slowestNs = 1;
-        for (Book book : liquidity.books(order)) {
+        for (Book book : liquidity.books(contract, terms)) {
             if (roundTripNs(book) > slowestNs
                     && liquidity.ready(book)
                     && !liquidity.gateway(book).sick()) {

@@ -82,8 +82,8 @@ final class OrderWork {
     }
 
     /** Whether time matters enough to the order that it may give up a little price for it. */
-    static boolean hurried(Order order) {
-        return !patient(order.terms()) && order.free() < BLOCK_SIZE;
+    static boolean hurried(Terms terms, long sizeToPlace) {
+        return !patient(terms) && sizeToPlace < BLOCK_SIZE;
     }
 
     boolean waitsAt(String venue) {

@@ -119,7 +119,7 @@ final class SteppingAside {
         long leftNs = work.timeLeftNs(order.terms(), time.nowNs());
         // Later rounds are the slowest orders', so such an order waits once at most, and only as its last resort.
         boolean mayWait = !work.hadARound
-                || !OrderWork.hurried(order)
+                || !OrderWork.hurried(order.terms(), order.free())
                 || (!work.hasWaited
                         && liquidity
                                 .offers(order.key().contract(), order.terms(), wanted, usable)
@@ -272,20 +272,20 @@ final class SteppingAside {
     private @Nullable List<Offer> worthIt(
             List<Offer> offers, List<Offer> plain, Offer all, long gainMicros, Terms terms, long wanted) {
         Book book = all.book();
-        long delayMicros = passesOwn(book) || !terms.immediate() ? 0 : childPlanner.roundTripMicros(book, wanted);
         List<Offer> best = null;
         long bestWorth = worthMicros(plain, terms);
-        long mostGainMicros = gainMicros - delayMicros;
+        long mostGainMicros = gainMicros - delayMicros(book, terms, wanted, true);
         for (int depth = 1; depth <= all.levels().size(); depth++) {
             Offer part = new Offer(book, all.rules(), all.levels().subList(0, depth));
             List<Offer> with = with(offers, part);
             List<Offer> legs = split(with, terms, wanted);
             // An order does not go unfilled only to save two messages.
-            long costMicros = costMicros(part, terms, Offer.size(legs) > Offer.size(plain), mostGainMicros);
+            boolean fillsMore = Offer.size(legs) > Offer.size(plain);
+            long costMicros = costMicros(part, terms, fillsMore, mostGainMicros);
             if (costMicros < 0) {
                 break;
             }
-            long worth = worthMicros(legs, terms) - costMicros - delayMicros;
+            long worth = worthMicros(legs, terms) - costMicros - delayMicros(book, terms, wanted, fillsMore);
             if (worth > bestWorth) {
                 best = with;
                 bestWorth = worth;
@@ -338,6 +338,10 @@ final class SteppingAside {
             }
         }
         return micros;
+    }
+
+    private long delayMicros(Book book, Terms terms, long wanted, boolean fillsMore) {
+        return passesOwn(book) ? 0 : childPlanner.cancelFirstMicros(book, terms, wanted, fillsMore);
     }
 
     private long slowRoundTripNs(Book book) {

@@ -10,6 +10,7 @@ import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Status;
 import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.order.TimeInForce;
 import io.crossvenue.core.venue.VenueOrder;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -142,6 +143,30 @@ class ChildPlannerTest {
         shard.waitMillis(10);
 
         assertThat(shard.order(order).status()).isEqualTo(Status.CANCELLED);
+    }
+
+    @Test
+    void aColleagueStepsAsideOnAQuickVenueForAGainThatIsNotWorthItOnASlowOne() {
+        for (ScriptedVenue venue : List.of(shard.a, shard.b)) {
+            ScriptedVenue other = venue == shard.a ? shard.b : shard.a;
+            Terms sell = new Terms(Side.SELL, Outcome.YES, 1, 4_900, TimeInForce.GTC, 0);
+            shard.submit(sell.with(sell.options().withVenues(List.of(venue.name))));
+            venue.reports(ChildState.WORKING, 0);
+            venue.asks(5_000, 100);
+            other.asks(5_300, 100);
+
+            buy(100, 6_000);
+
+            venue.asks(5_000, 0);
+            other.asks(5_300, 0);
+            if (venue == shard.a) {
+                other.reports(ChildState.FILLED, 100, ScriptedVenue.fill("x", 100));
+                other.feedCatchesUp();
+            }
+        }
+
+        assertThat(shard.a.cancels).isEmpty();
+        assertThat(shard.b.cancels).hasSize(1);
     }
 
     @Test
