@@ -14,7 +14,9 @@ final class FeedQueue {
     /** 32 MiB, and some seconds of the busiest feeds. */
     static final int WAITING_MAX = 1 << 21;
 
-    private static final int APPLIED_IN_A_TURN = 16_384;
+    /** Enough for a cold leader, whose turns take a tenth of a second, to keep up with the busiest feeds. */
+    static final int APPLIED_IN_A_TURN = 1 << 17;
+
     private static final long RETRY_NS = Time.MILLIS / 2;
 
     private final Feeds feeds;

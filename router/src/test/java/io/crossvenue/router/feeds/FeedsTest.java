@@ -60,7 +60,7 @@ class FeedsTest {
         List<Map<Integer, Long>> asks = List.of(new TreeMap<>(), new TreeMap<>());
         first.feeds.leading(true);
 
-        for (int update = 1; update <= 100_000; update++) {
+        for (int update = 1; update <= 3 * FeedQueue.APPLIED_IN_A_TURN; update++) {
             int shard = random.nextInt(2);
             int price = 100 * (1 + random.nextInt(99));
             long size = random.nextInt(3) == 0 ? 0 : update;
