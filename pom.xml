@@ -21,10 +21,11 @@
     <module>router</module>
     <module>config</module>
     <module>api</module>
+    <module>client</module>
     <module>server</module>
     <module>venue</module>
     <module>lab</module>
-    <module>cli</module>
+    <module>lab-cli</module>
     <module>outside</module>
     <module>rival</module>
   </modules>
@@ -103,6 +104,11 @@
       <dependency>
         <groupId>io.crossvenue</groupId>
         <artifactId>crossvenue-config</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.crossvenue</groupId>
+        <artifactId>crossvenue-client</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

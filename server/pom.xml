@@ -8,11 +8,15 @@
     <version>0.3.0</version>
   </parent>
   <artifactId>crossvenue-server</artifactId>
-  <description>The router process, and the commands of traders and operators.</description>
+  <description>The router process, and the main class that runs it or any other command.</description>
   <dependencies>
     <dependency>
       <groupId>io.crossvenue</groupId>
       <artifactId>crossvenue-api</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.crossvenue</groupId>
+      <artifactId>crossvenue-client</artifactId>
     </dependency>
     <dependency>
       <groupId>io.crossvenue</groupId>

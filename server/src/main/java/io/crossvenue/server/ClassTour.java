@@ -7,7 +7,7 @@ import io.crossvenue.platform.Address;
 import io.crossvenue.platform.real.RealHost;
 import io.crossvenue.router.rehearsal.Rehearsal;
 import io.crossvenue.router.rehearsal.StandIns;
-import io.crossvenue.server.client.ApiClient;
+import io.crossvenue.client.ApiClient;
 import io.crossvenue.server.process.RouterProcess;
 import java.io.IOException;
 import java.net.InetAddress;

@@ -1,15 +1,15 @@
 package io.crossvenue.server;
 
 import io.crossvenue.core.Refusal;
-import io.crossvenue.server.admin.AdminCommand;
-import io.crossvenue.server.client.ApiClient;
-import io.crossvenue.server.client.Preload;
-import io.crossvenue.server.trade.ExplainCommand;
-import io.crossvenue.server.trade.ExportCommand;
-import io.crossvenue.server.trade.ListCommand;
-import io.crossvenue.server.trade.MarketCommands;
-import io.crossvenue.server.trade.OrderCommands;
-import io.crossvenue.server.trade.WatchCommand;
+import io.crossvenue.client.admin.AdminCommand;
+import io.crossvenue.client.ApiClient;
+import io.crossvenue.client.Preload;
+import io.crossvenue.client.trade.ExplainCommand;
+import io.crossvenue.client.trade.ExportCommand;
+import io.crossvenue.client.trade.ListCommand;
+import io.crossvenue.client.trade.MarketCommands;
+import io.crossvenue.client.trade.OrderCommands;
+import io.crossvenue.client.trade.WatchCommand;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;

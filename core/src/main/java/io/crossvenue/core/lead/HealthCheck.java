@@ -9,7 +9,7 @@ import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Note;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderIds;
-import io.crossvenue.core.settle.Gateway;
+import io.crossvenue.core.gateway.Gateway;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;

@@ -17,7 +17,7 @@ import io.crossvenue.core.plan.ListingState;
 import io.crossvenue.core.plan.Offer;
 import io.crossvenue.core.plan.Planner;
 import io.crossvenue.core.plan.Quote;
-import io.crossvenue.core.settle.Availability;
+import io.crossvenue.core.gateway.Availability;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

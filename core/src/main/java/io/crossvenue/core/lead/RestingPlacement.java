@@ -14,7 +14,7 @@ import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.plan.Offer;
-import io.crossvenue.core.settle.Availability;
+import io.crossvenue.core.gateway.Availability;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;

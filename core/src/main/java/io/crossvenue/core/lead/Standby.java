@@ -7,7 +7,7 @@ import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.core.order.Side;
-import io.crossvenue.core.settle.QuietChildren;
+import io.crossvenue.core.gateway.QuietChildren;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;

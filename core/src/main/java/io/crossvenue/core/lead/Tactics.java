@@ -4,7 +4,7 @@ import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.plan.Offer;
 import io.crossvenue.core.plan.Planner;
-import io.crossvenue.core.settle.QueryTiming;
+import io.crossvenue.core.gateway.QueryTiming;
 import java.util.List;
 import java.util.function.ToLongFunction;
 

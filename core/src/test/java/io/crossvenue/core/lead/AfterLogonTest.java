@@ -14,7 +14,7 @@ import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Status;
 import io.crossvenue.core.order.TimeInForce;
-import io.crossvenue.core.settle.MassStatus;
+import io.crossvenue.core.gateway.MassStatus;
 import io.crossvenue.core.venue.Guarantees;
 import io.crossvenue.core.venue.ListedChild;
 import java.util.ArrayList;

@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 
 /** The class path of a process that the lab starts: this process's own, less the lab itself for a router. */
 public final class ClassPaths {
-    private static final List<String> LAB_PACKAGES = List.of("virtual", "venue", "lab", "cli", "testkit");
+    private static final List<String> LAB_PACKAGES = List.of("virtual", "venue", "lab", "labcli", "testkit");
 
     private ClassPaths() {}
 

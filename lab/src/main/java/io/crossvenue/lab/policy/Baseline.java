@@ -8,7 +8,7 @@ import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.plan.Offer;
 import io.crossvenue.core.plan.Planner;
-import io.crossvenue.core.settle.VenueTiming;
+import io.crossvenue.core.gateway.VenueTiming;
 import io.crossvenue.platform.Loop;
 import java.util.List;
 import java.util.Locale;

@@ -3,7 +3,7 @@ package io.crossvenue.router.venues;
 import io.crossvenue.adapter.OrderSession;
 import io.crossvenue.adapter.ReportCheck;
 import io.crossvenue.core.Time;
-import io.crossvenue.core.settle.Gateway;
+import io.crossvenue.core.gateway.Gateway;
 import io.crossvenue.core.venue.CorrectionPage;
 import io.crossvenue.core.venue.StatusPage;
 import io.crossvenue.core.venue.VenueReport;

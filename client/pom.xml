@@ -1,0 +1,22 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+         xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.crossvenue</groupId>
+    <artifactId>crossvenue</artifactId>
+    <version>0.3.0</version>
+  </parent>
+  <artifactId>crossvenue-client</artifactId>
+  <description>The commands of traders and operators, which reach a cluster over HTTP.</description>
+  <dependencies>
+    <dependency>
+      <groupId>io.crossvenue</groupId>
+      <artifactId>crossvenue-api</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>info.picocli</groupId>
+      <artifactId>picocli</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,41 @@
+package io.crossvenue.client.admin;
+
+import io.crossvenue.client.trade.ExplainCommand;
+import io.crossvenue.client.trade.OrderCommands;
+import picocli.CommandLine.Command;
+
+/** The operator's commands. */
+@Command(
+        name = "admin",
+        description = "Watch and change the desk. Needs an operator's key.",
+        subcommands = {
+            ClusterCommands.Health.class,
+            OversightCommands.Orders.class,
+            ExplainCommand.class,
+            OrderCommands.Cancel.class,
+            OversightCommands.History.class,
+            RiskCommands.KillOn.class,
+            RiskCommands.KillOff.class,
+            RiskCommands.SetLimits.class,
+            OversightCommands.Settle.class,
+            OversightCommands.Resume.class,
+            ReconcileCommand.class,
+            ListingCommands.Venues.class,
+            ListingCommands.SetVenue.class,
+            ListingCommands.SetFee.class,
+            ListingCommands.WithdrawFee.class,
+            ListingCommands.PutContract.class,
+            ListingCommands.SetListing.class,
+            ListingCommands.Upload.class,
+            TraderCommands.Traders.class,
+            TraderCommands.PutTrader.class,
+            TraderCommands.IssueKey.class,
+            TraderCommands.RevokeKey.class,
+            ClusterCommands.HandOver.class,
+            ClusterCommands.Vouch.class,
+            ClusterCommands.Waive.class,
+            PullCommand.class,
+        })
+public final class AdminCommand {
+    private AdminCommand() {}
+}

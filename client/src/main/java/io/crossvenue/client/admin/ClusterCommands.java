@@ -1,0 +1,138 @@
+package io.crossvenue.client.admin;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.crossvenue.client.ApiClient;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Watching the routers, and acting on one. */
+final class ClusterCommands {
+    private ClusterCommands() {}
+
+    @Command(name = "health", description = "Show replicas, venues, unknown children, alerts and kill switches.")
+    static final class Health extends OperatorCommand {
+        @Override
+        protected void run(ApiClient api) throws IOException, InterruptedException {
+            show(
+                    api.get(admin("health")),
+                    (out, health) -> out.table(
+                                    health.path("shards"), "shard leader openOrders pausedOrders unknownChildren")
+                            .section("Trading has stopped", shardsWith(health, "lostHistory"), "shard why=lostHistory")
+                            .section(
+                                    "Orders wait for these venues to list their children, or for 'admin waive'",
+                                    shardsWith(health, "uncheckedVenues"),
+                                    "shard venues=uncheckedVenues")
+                            .section("Shards with no leader in reach", health.path("unreachable"), "shard detail")
+                            .section(
+                                    "Replicas",
+                                    health.path("replicas"),
+                                    "shard router role term appliedIndex ready waitingFor")
+                            .section(
+                                    "Venues",
+                                    ofEachShard(health, "venues"),
+                                    "shard venue=name loggedOn feedLive roundTripMs? openChildren halt")
+                            .section(
+                                    "Unknown children",
+                                    ofEachShard(health, "oldestUnknown"),
+                                    "child=childId trader contract venue size ageMs queries")
+                            .section(
+                                    "Symbols that their venues do not know",
+                                    ofEachShard(health, "unknownSymbols"),
+                                    "contract venue symbol")
+                            .section("Alerts", ofEachShard(health, "alerts"), "shard at by what=text")
+                            .section("Kill switches that are on", health.path("kills"), "scope name"));
+        }
+
+        private static List<JsonNode> shardsWith(JsonNode health, String field) {
+            return health.path("shards")
+                    .valueStream()
+                    .filter(shard ->
+                            shard.path(field).isTextual() || !shard.path(field).isEmpty())
+                    .toList();
+        }
+
+        private static List<JsonNode> ofEachShard(JsonNode health, String list) {
+            List<JsonNode> rows = new ArrayList<>();
+            health.path("shards")
+                    .forEach(shard -> shard.path(list)
+                            .forEach(row -> rows.add(((ObjectNode) row).set("shard", shard.get("shard")))));
+            return rows;
+        }
+    }
+
+    @Command(name = "handover", description = "Pass a router's leaderships to the others.")
+    static final class HandOver extends OperatorCommand {
+        @Parameters(paramLabel = "ROUTER", description = "Its id.")
+        int router;
+
+        @Override
+        protected void run(ApiClient api) throws IOException, InterruptedException {
+            api.only(router).call("POST", admin("handover"), null);
+            show(
+                    body().put("router", router),
+                    (out, asked) -> out.line(asked, "Router {router} is handing over; see 'admin health'."));
+        }
+    }
+
+    @Command(
+            name = "waive",
+            description =
+                    "After a reboot or a restore, stop waiting for a venue that is away. It may hold a forgotten child, which can then trade twice.")
+    static final class Waive extends OperatorCommand {
+        @Parameters(paramLabel = "VENUE", description = "Its name.")
+        String venue = "";
+
+        @Override
+        protected void run(ApiClient api) throws IOException, InterruptedException {
+            api.call("POST", admin("venues", venue, "waiver"), null);
+            show(
+                    body().put("venue", venue),
+                    (out, asked) -> out.line(
+                            asked,
+                            "No order waits for {venue} now. It may hold a forgotten child, and is checked when it returns."));
+        }
+    }
+
+    @Command(
+            name = "vouch",
+            description =
+                    "Let a recovering router go on without data that is gone for good. Orders that only it held are lost with it.")
+    static final class Vouch extends OperatorCommand {
+        @Parameters(paramLabel = "ROUTER", description = "The id of the router that waits.")
+        int router;
+
+        @ArgGroup(multiplicity = "1")
+        Word word = new Word();
+
+        /** What the operator accepts. */
+        static final class Word {
+            @Option(
+                    names = "--without",
+                    paramLabel = "ROUTER",
+                    description = "The id of one that is gone. It is let back only with an empty folder.")
+            int gone;
+
+            @Option(names = "--accept-loss", description = "Go on with what the disks that answer still hold.")
+            boolean loss;
+        }
+
+        @Override
+        protected void run(ApiClient api) throws IOException, InterruptedException {
+            int gone = word.loss ? router : word.gone;
+            api.only(router).call("POST", admin("vouch"), body().put("router", gone));
+            String done = gone == router ? "accepts the loss" : "no longer waits for router {without}";
+            show(
+                    body().put("router", router).put("without", gone),
+                    (out, asked) -> out.line(
+                            asked,
+                            "Router {router} " + done
+                                    + ". If that was needed, trading starts stopped: see 'admin health'."));
+        }
+    }
+}

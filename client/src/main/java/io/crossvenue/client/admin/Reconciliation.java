@@ -1,0 +1,98 @@
+package io.crossvenue.client.admin;
+
+import com.fasterxml.jackson.databind.MappingIterator;
+import com.fasterxml.jackson.databind.SequenceWriter;
+import com.fasterxml.jackson.databind.SerializationFeature;
+import io.crossvenue.client.ApiClient;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.LongPredicate;
+
+/**
+ * Pairs the desk's fills with the venues'. A day has tens of millions, so both sides are dealt into files by child,
+ * and one file at a time is paired in memory.
+ */
+final class Reconciliation implements AutoCloseable {
+    private static final int PILES = 128;
+    private static final int LISTED_MAX = 1_000;
+
+    private final List<Path> files = new ArrayList<>();
+    private final List<SequenceWriter> piles = new ArrayList<>();
+
+    /** A fill or correction that the two sides do not agree on. A side that lacks it has no terms. */
+    record Difference(String venue, String childId, String execId, String atDesk, String atVenue) {}
+
+    /**
+     * What was found.
+     *
+     * @param withoutSide how many of those agreed have no side and symbol in their venue's record
+     * @param differences the first thousand
+     */
+    record Result(long agreed, long withoutSide, long differing, List<Difference> differences) {}
+
+    Reconciliation() throws IOException {
+        for (int i = 0; i < PILES; i++) {
+            Path file = Files.createTempFile("crossvenue-reconcile", ".json");
+            file.toFile().deleteOnExit();
+            files.add(file);
+            piles.add(ApiClient.JSON
+                    .writer()
+                    .without(SerializationFeature.FLUSH_AFTER_WRITE_VALUE)
+                    .writeValues(file.toFile()));
+        }
+    }
+
+    void add(RecordedFill fill) {
+        try {
+            piles.get(Math.floorMod(fill.child().hashCode(), PILES)).write(fill);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** A fill counts in the span in which the export has it. A difference is shown if either side has it there. */
+    Result judge(LongPredicate inSpan) throws IOException {
+        long agreed = 0;
+        long withoutSide = 0;
+        long differing = 0;
+        List<Difference> listed = new ArrayList<>();
+        for (int pile = 0; pile < PILES; pile++) {
+            for (FillPair pair : FillPair.all(read(pile))) {
+                if (!pair.agrees()) {
+                    if (pair.timesMicros().anyMatch(inSpan) && ++differing <= LISTED_MAX) {
+                        listed.add(pair.difference());
+                    }
+                } else if (inSpan.test(pair.atDesk().get(0).atMicros())) {
+                    agreed++;
+                    withoutSide += pair.venuesTrade().isEmpty() ? 1 : 0;
+                }
+            }
+        }
+        listed.sort(Comparator.comparing(Difference::venue)
+                .thenComparing(Difference::childId)
+                .thenComparing(Difference::execId));
+        return new Result(agreed, withoutSide, differing, listed);
+    }
+
+    private List<RecordedFill> read(int pile) throws IOException {
+        piles.get(pile).close();
+        try (MappingIterator<RecordedFill> fills = ApiClient.JSON
+                .readerFor(RecordedFill.class)
+                .readValues(files.get(pile).toFile())) {
+            return fills.readAll();
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        for (int pile = 0; pile < PILES; pile++) {
+            piles.get(pile).close();
+            Files.deleteIfExists(files.get(pile));
+        }
+    }
+}

@@ -1,0 +1,103 @@
+package io.crossvenue.client.admin;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.crossvenue.api.json.DeskJson;
+import io.crossvenue.core.Refusal;
+import io.crossvenue.client.ApiClient;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Kill switches and limits. */
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+final class RiskCommands {
+    private RiskCommands() {}
+
+    @Command(name = "kill", description = "Turn a kill switch on: block new children, and cancel working ones.")
+    static final class KillOn extends Switch {}
+
+    @Command(name = "unkill", description = "Turn a kill switch off, or lift a venue's halt.")
+    static final class KillOff extends Switch {}
+
+    abstract static class Switch extends OperatorCommand {
+        @Parameters(index = "0", paramLabel = "desk|trader|contract|venue", description = "What it covers.")
+        String scope;
+
+        @Parameters(index = "1", arity = "0..1", paramLabel = "NAME", description = "Which one; none for the desk.")
+        @Nullable
+        String covered;
+
+        @Override
+        protected void run(ApiClient api) throws IOException, InterruptedException {
+            show(
+                    api.call(
+                            "PUT",
+                            admin("kills"),
+                            body().put("scope", scope).put("name", covered).put("on", this instanceof KillOn)),
+                    (out, now) -> out.line(
+                            now,
+                            now.path("kills").isEmpty()
+                                    ? "No kill switch is on."
+                                    : "Kill switches that are on: {kills}"));
+        }
+    }
+
+    @Command(
+            name = "limits",
+            description =
+                    "Show or change the desk's risk limits, or change a trader's. 0 means none for the desk, and the desk's for a trader.")
+    static final class SetLimits extends OperatorCommand {
+        @Option(names = "--trader", description = "Change this trader's own limits.")
+        @Nullable
+        String trader;
+
+        @Option(names = "--order-size", description = "Contracts in one order.")
+        @Nullable
+        Long orderSize;
+
+        @Option(names = "--order-value", paramLabel = "DOLLARS", description = "What one order can lose.")
+        @Nullable
+        String orderValue;
+
+        @Option(
+                names = "--distance",
+                paramLabel = "DOLLARS",
+                description = "How far a limit may reach past the best price.")
+        @Nullable
+        String distance;
+
+        @Option(names = "--position", description = "Net contracts in one contract, were every open order to fill.")
+        @Nullable
+        Long position;
+
+        @Option(names = "--messages-per-sec", description = "Submits and amendments on one shard.")
+        @Nullable
+        Long messagesPerSec;
+
+        @Option(names = "--children", description = "Children for each order.")
+        @Nullable
+        Long children;
+
+        @Override
+        protected void run(ApiClient api) throws IOException, InterruptedException {
+            JsonNode change = body().put("orderSize", orderSize)
+                    .put("orderValue", orderValue)
+                    .put("distance", distance)
+                    .put("position", position)
+                    .put("messagesPerSec", messagesPerSec)
+                    .put("children", children);
+            boolean changing = change.valueStream().anyMatch(value -> !value.isNull());
+            if (trader == null) {
+                show(
+                        changing ? api.call("PATCH", admin("limits"), change) : api.get(admin("limits")),
+                        (out, limits) -> out.table(List.of(limits), String.join(" ", DeskJson.LIMIT_FIELDS)));
+            } else {
+                Refusal.require(changing, "give a limit to change; 'admin traders' shows each trader's");
+                show(api.call("PATCH", admin("traders", trader, "limits"), change), TraderCommands::print);
+            }
+        }
+    }
+}

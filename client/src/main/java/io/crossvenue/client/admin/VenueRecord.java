@@ -1,0 +1,115 @@
+package io.crossvenue.client.admin;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectReader;
+import io.crossvenue.core.Refusal;
+import io.crossvenue.core.money.Dollars;
+import io.crossvenue.client.admin.RecordedFill.Figures;
+import io.crossvenue.client.admin.RecordedFill.Kind;
+import io.crossvenue.client.ApiClient;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** Reads a venue's JSON Lines. A line that could hide a fill is refused, since a check that skipped it would pass. */
+final class VenueRecord {
+    private static final ObjectReader JSON = ApiClient.JSON
+            .reader(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS, DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+            .with(StreamReadFeature.STRICT_DUPLICATE_DETECTION);
+    private static final Map<String, Kind> KINDS =
+            Map.of("fill", Kind.FILL, "bust", Kind.BUST, "correct", Kind.PRICE, "order", Kind.ORDER);
+
+    private VenueRecord() {}
+
+    static void read(String venue, Path record, Consumer<RecordedFill> each) throws IOException {
+        long number = 1;
+        boolean empty = true;
+        try (BufferedReader lines = Files.newBufferedReader(record)) {
+            for (String line = lines.readLine(), next; line != null; line = next, number++) {
+                next = lines.readLine();
+                String text = line.replace("\uFEFF", "").strip();
+                // The venue may still be writing its last line.
+                boolean unfinished = next == null && text.startsWith("{") && !text.endsWith("}");
+                if (!text.isEmpty() && !unfinished) {
+                    empty = false;
+                    event(venue, JSON.readTree(text), each);
+                }
+            }
+        } catch (JsonProcessingException e) {
+            throw new IllegalArgumentException(record + " line " + number + " is not one JSON object", e);
+        } catch (CharacterCodingException e) {
+            throw new IllegalArgumentException(record + " is not UTF-8 text", e);
+        } catch (Refusal e) {
+            throw new IllegalArgumentException(record + " line " + number + ": " + e.detail(), e);
+        }
+        Refusal.require(
+                !empty, record + " is empty, and so proves nothing; if " + venue + " had no fills, leave it out");
+    }
+
+    private static void event(String venue, JsonNode line, Consumer<RecordedFill> each) {
+        Kind kind = KINDS.get(text(line, "event").toLowerCase(Locale.ROOT));
+        if (kind == Kind.ORDER) {
+            each.accept(new RecordedFill(true, kind, venue, text(line, "id"), "", trade(line), null, 0, true, false));
+        } else if (kind != null) {
+            Figures figures = (kind == Kind.BUST && !line.has("size")) ? null : figures(line);
+            each.accept(new RecordedFill(
+                    true,
+                    kind,
+                    venue,
+                    text(line, "id"),
+                    text(line, "execId"),
+                    trade(line),
+                    figures,
+                    time(line),
+                    true,
+                    false));
+        }
+    }
+
+    private static String trade(JsonNode line) {
+        String symbol = line.has("symbol") ? "symbol" : "contract";
+        return line.has("side") || line.has(symbol)
+                ? text(line, "side").toLowerCase(Locale.ROOT) + " " + text(line, symbol)
+                : "";
+    }
+
+    private static Figures figures(JsonNode line) {
+        String size = text(line, "size");
+        Refusal.require(size.matches("[0-9]{1,18}"), "size must be a whole number, not '" + size + "'");
+        return Figures.of(
+                Long.parseLong(size),
+                Dollars.price("price", decimal(line, "price")),
+                Dollars.micros("fee", decimal(line, "fee")));
+    }
+
+    /** Microseconds have 16 digits from 2001 to 2286. A time in any other unit would fall outside every span. */
+    private static long time(JsonNode line) {
+        String t = text(line, "t");
+        Refusal.require(
+                t.matches("[1-9][0-9]{15}"),
+                "t must be microseconds since 1970, which have 16 digits, not '" + t + "'");
+        return Long.parseLong(t);
+    }
+
+    private static BigDecimal decimal(JsonNode line, String key) {
+        String text = text(line, key);
+        Refusal.require(
+                text.matches("-?[0-9]*\\.?[0-9]+([eE][-+]?[0-9]{1,2})?"),
+                key + " must be in dollars, such as 0.53, not '" + text + "'");
+        return new BigDecimal(text);
+    }
+
+    private static String text(JsonNode line, String key) {
+        Refusal.require(line.hasNonNull(key), key + " is missing");
+        return line.get(key).asText();
+    }
+}

@@ -1,0 +1,59 @@
+package io.crossvenue.client.trade;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.crossvenue.client.ApiClient;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The terms of an order, as typed. The router checks them, and reads the limit exactly. */
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+final class OrderArguments {
+    @Parameters(paramLabel = "CONTRACT", description = "Its name; see 'contracts'.")
+    String contract;
+
+    @Parameters(paramLabel = "SIZE", description = "Whole contracts.")
+    long size;
+
+    @Parameters(paramLabel = "LIMIT", description = "The worst price in dollars, net of fees, such as 0.53.")
+    String limit;
+
+    @Option(names = "--no", description = "Trade the contract's NO side. The limit is then a price of NO.")
+    boolean no;
+
+    @Option(
+            names = "--work-for-ms",
+            paramLabel = "MS",
+            description =
+                    "For ioc: send children, and wait for size to come back, for this long. 0 is one round. By default it does not wait, and stops sending after 5 s.")
+    @Nullable
+    Long workForMillis;
+
+    @Option(names = "--venues", paramLabel = "NAME", split = ",", description = "Use only these venues.")
+    List<String> venues = List.of();
+
+    @Option(names = "--post-only", description = "For gtc and gtd: only rest, and never take.")
+    boolean postOnly;
+
+    @Option(names = "--account", paramLabel = "LABEL", description = "A label that returns on every report and export.")
+    @Nullable
+    String account;
+
+    ObjectNode body(String side) {
+        ObjectNode body = ApiClient.JSON
+                .createObjectNode()
+                .put("contract", contract)
+                .put("side", side)
+                .put("outcome", no ? "no" : "yes")
+                .put("size", size)
+                .put("limit", limit)
+                .put("workForMs", workForMillis)
+                .put("postOnly", postOnly)
+                .put("account", account);
+        if (!venues.isEmpty()) {
+            venues.forEach(body.putArray("venues")::add);
+        }
+        return body;
+    }
+}

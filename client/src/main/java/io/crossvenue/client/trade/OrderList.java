@@ -1,0 +1,42 @@
+package io.crossvenue.client.trade;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.crossvenue.client.ApiClient;
+import io.crossvenue.client.ApiCommand;
+import java.io.IOException;
+import picocli.CommandLine.Option;
+
+/** Reads pages of orders, and prints them as one list. */
+public abstract class OrderList extends ApiCommand {
+    private static final int PAGE_MAX = 1_000;
+
+    @Option(names = "--limit", description = "How many to show. Default: ${DEFAULT-VALUE}.")
+    int limit = 50;
+
+    /** Ready for more parameters. */
+    protected abstract String path();
+
+    @Override
+    protected final void run(ApiClient api) throws IOException, InterruptedException {
+        ObjectNode all = body();
+        ArrayNode orders = all.putArray("orders");
+        String cursor = "";
+        do {
+            JsonNode page = api.get(path() + "limit=" + Math.min(PAGE_MAX, limit - orders.size()) + "&cursor="
+                    + ApiClient.escape(cursor));
+            page.path("orders").forEach(orders::add);
+            cursor = page.path("nextCursor").textValue();
+        } while (cursor != null && orders.size() < limit);
+        show(all.put("nextCursor", cursor), (out, list) -> {
+            out.table(
+                    orders,
+                    "order=orderId trader contract side outcome size limit tif=timeInForce status filled traded=traded/size netPrice=traded/averageNetPrice fees=traded/fees created=createdAt"
+                            + OrderView.optionColumns(orders));
+            if (list.hasNonNull("nextCursor")) {
+                out.line(list, "There may be more; raise --limit.");
+            }
+        });
+    }
+}

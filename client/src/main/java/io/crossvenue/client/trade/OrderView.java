@@ -1,0 +1,70 @@
+package io.crossvenue.client.trade;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.crossvenue.client.Printer;
+import java.math.BigDecimal;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** An order, for people. */
+public final class OrderView {
+    private OrderView() {}
+
+    public static void print(Printer out, JsonNode order) {
+        summary(out, order)
+                .section("Children", order.path("children"), "id venue price size filled state reason")
+                .section("Fills", order.path("fills"), "child=childId venue price size fee")
+                .section(
+                        "Corrections",
+                        order.path("corrections"),
+                        "kind child=childId exec=execId venue price size fee");
+    }
+
+    static Printer summary(Printer out, JsonNode order) {
+        out.line(
+                order,
+                "Order {orderId} ({clientOrderId}): {side} {size} {contract} {outcome}, limit {limit}, {timeInForce}"
+                        + options(order) + ", for {trader}");
+        return out.line(order, "Status {status}" + (order.has("reason") ? " ({reason})" : "") + progress(order));
+    }
+
+    private static String options(JsonNode order) {
+        return (order.has("expireAt") ? " until {expireAt}" : "")
+                + (order.has("workForMs") ? ", works for {workForMs} ms" : "")
+                + (order.path("postOnly").asBoolean() ? ", post only" : "")
+                + (order.has("venues") ? ", only on {venues}" : "")
+                + (order.has("account") ? ", account {account}" : "");
+    }
+
+    /** A column for each option that any of these orders has. */
+    static String optionColumns(JsonNode orders) {
+        return Stream.of("expireAt", "workForMs", "postOnly", "venues", "account")
+                .filter(option -> orders.valueStream().anyMatch(order -> order.has(option)))
+                .map(option -> " " + option)
+                .collect(Collectors.joining());
+    }
+
+    static String progress(JsonNode order) {
+        return ", filled {filled} of {size}"
+                + (order.path("filled").asLong() > 0 ? " at {averageNetPrice} net, fees {fees}" : "")
+                + (order.path("corrections").isEmpty() ? "" : afterCorrections(order))
+                + (order.has("amending") ? ", amending to {amending/size} at {amending/limit}" : "");
+    }
+
+    private static String afterCorrections(JsonNode order) {
+        return "; after corrections, traded {traded/size}"
+                + (order.at("/traded/size").asLong() > 0 ? " at {traded/averageNetPrice} net, fees {traded/fees}" : "");
+    }
+
+    static void saving(Printer out, JsonNode compared) {
+        if (compared.hasNonNull("bestSingleVenue")) {
+            out.line(
+                    compared,
+                    "Saving against the best single venue ({bestSingleVenue/venue}, which would fill {bestSingleVenue/size}): {saving}");
+        }
+        if (new BigDecimal(compared.path("steppingAsideSaving").asText()).signum() != 0) {
+            out.line(compared, "Saving from the desk's own orders stepping aside: {steppingAsideSaving}");
+        }
+        out.section("Passed over", compared.path("passedOver"), "venue price size why");
+    }
+}

@@ -1,0 +1,101 @@
+package io.crossvenue.core.gateway;
+
+import io.crossvenue.core.Time;
+import io.crossvenue.core.order.Child;
+import io.crossvenue.core.order.ChildState;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.venue.VenueConnection;
+import io.crossvenue.core.venue.VenueOrder;
+import io.crossvenue.core.venue.VenueReport;
+import org.jspecify.annotations.Nullable;
+
+/** What one leader knows of one unsettled child, beyond what the ledger holds. */
+final class ChildWatch extends WatchList.Link {
+    static final long NEVER = Long.MIN_VALUE;
+
+    final long order;
+    final long orderExpiresMicros;
+    final VenueOrder venueOrder;
+    final FillCursor fills = new FillCursor();
+
+    /** How old its parent was when it was made, if that is an immediate order; else negative. */
+    final long parentAgeNs;
+
+    /** The only connection on which it may be written. Null once that chance is used or gone, and if inherited. */
+    @Nullable
+    VenueConnection boundTo;
+
+    long filled;
+    boolean acknowledged;
+    boolean ended;
+    boolean cancelWanted;
+    boolean cancelCommitted;
+
+    /** Its venue should be ending it, so its cancel is logged and sent only if an answer shows it still working. */
+    boolean leftToExpire;
+
+    /** The venue's word that it has expired, which the ledger has yet to be given. */
+    VenueReport.@Nullable Found expired;
+
+    /** Its resting size may have changed without our hearing, so it needs an answer although it was acknowledged. */
+    boolean doubted;
+
+    /** Its query waits for a connection or for its turn, so the time until the next one starts only when it has left. */
+    boolean asleep;
+
+    /** The {@link MessageScheduler} counts it among the children that have yet to be written. */
+    boolean unwritten;
+
+    long proposedNs;
+    long writtenNs = NEVER;
+    long firstHeardNs = NEVER;
+    long cancelSentNs = NEVER;
+    long waitingSinceNs = NEVER;
+    long heardNs;
+
+    /** When a list last showed nothing new of it. */
+    long listedNs = NEVER;
+
+    /** Queries from this id on were sent after the child, or on a later connection. */
+    long firstQueryId = Long.MAX_VALUE;
+
+    long lastQueryId;
+    long lastQueryNs;
+    int asked;
+
+    /** For its next query. A quiet child has none, even if it is waiting. */
+    Time.@Nullable Alarm alarm;
+
+    ChildWatch(Order order, Child child, long nowNs) {
+        this.order = order.number();
+        orderExpiresMicros = order.terms().expireAtMicros();
+        venueOrder = VenueOrder.of(order.terms(), child);
+        parentAgeNs =
+                order.terms().immediate() ? Math.abs(child.createdAtMicros() - order.createdAtMicros()) * 1_000 : -1;
+        proposedNs = nowNs;
+        heardNs = nowNs;
+        follow(child);
+    }
+
+    void follow(Child child) {
+        filled = child.filled();
+        acknowledged = child.state() != ChildState.PENDING;
+        ended = child.state().ended();
+    }
+
+    /** Resting, as far as we know, with nothing outstanding. */
+    boolean quiet() {
+        return acknowledged && !ended && !venueOrder.immediate() && !cancelWanted && !doubted;
+    }
+
+    void cancelAlarm() {
+        if (alarm != null) {
+            alarm.cancel();
+            alarm = null;
+        }
+    }
+
+    long waitedNs(long nowNs) {
+        return waitingSinceNs == NEVER ? -1 : nowNs - waitingSinceNs;
+    }
+}

@@ -1,0 +1,83 @@
+package io.crossvenue.core.gateway;
+
+import io.crossvenue.core.Time;
+import io.crossvenue.core.venue.CorrectionPage;
+import io.crossvenue.core.venue.VenueConnection;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a venue's list of corrections, slowly and all day. A finished child is never asked about again, so nothing else
+ * would find a bust whose report was lost.
+ */
+public final class CorrectionPoller {
+    private static final long EVERY_NS = 2_000 * Time.MILLIS;
+    private static final long UNANSWERED_NS = 500 * Time.MILLIS;
+
+    /** After a page that may not be the last, or when no query could be spared. */
+    private static final long SOON_NS = 50 * Time.MILLIS;
+
+    private final Time time;
+    private final StatusPoller poller;
+    private @Nullable Reader reader;
+    private Time.Alarm alarm = Time.Alarm.NONE;
+    private String requestId = "";
+    private long askedAfter;
+
+    /** Takes the pages, and remembers where it is. */
+    public interface Reader {
+        long cursor();
+
+        /** Runs the task once it has taken in the whole page and moved its cursor, and never if it could not. */
+        void read(CorrectionPage page, Runnable done);
+    }
+
+    CorrectionPoller(Time time, StatusPoller poller) {
+        this.time = time;
+        this.poller = poller;
+    }
+
+    public void start(Reader pages) {
+        reader = pages;
+        pollAfter(EVERY_NS);
+    }
+
+    void received(CorrectionPage page) {
+        if (reader != null && page.requestId().equals(requestId) && reader.cursor() == askedAfter) {
+            reader.read(page, () -> pollAfter(page.reports().isEmpty() ? EVERY_NS : SOON_NS));
+        }
+    }
+
+    private void poll(long sinceNs) {
+        VenueConnection session = poller.session();
+        if (session == null) {
+            pollAfter(UNANSWERED_NS);
+        } else if (poller.scheduler.takeSpareQuery()) {
+            send(session);
+        } else if (time.nowNs() - sinceNs < EVERY_NS) {
+            alarm = time.after(SOON_NS, () -> poll(sinceNs));
+        } else {
+            // Queries may stay scarce all day, so this one now takes its turn with the urgent ones.
+            pollAfter(EVERY_NS);
+            poller.scheduler.askAside(this, () -> send(session));
+        }
+    }
+
+    private void send(VenueConnection session) {
+        long cursor = Objects.requireNonNull(reader).cursor();
+        // The same question keeps its id, so that an answer which comes late is still of use.
+        if (requestId.isEmpty() || askedAfter != cursor) {
+            requestId = "C" + poller.newQueryId();
+            askedAfter = cursor;
+        }
+        if (session.guarantees().reportsBusts()) {
+            session.corrections(requestId, cursor);
+        }
+        pollAfter(UNANSWERED_NS);
+    }
+
+    private void pollAfter(long delayNs) {
+        alarm.cancel();
+        alarm = time.after(delayNs, () -> poll(time.nowNs()));
+    }
+}

@@ -1,0 +1,46 @@
+package io.crossvenue.core.gateway;
+
+import io.crossvenue.core.order.Execution;
+import io.crossvenue.core.venue.VenueReport;
+
+/**
+ * Where the next query about a child takes up its fills. A venue gives only so many in one answer, so a child with more
+ * is read in passes, each from its first fill to its last. What one pass misses, the next one brings.
+ */
+final class FillCursor {
+    /** An answer with fewer fills than this was not cut short by its length. */
+    private static final int LONG_ANSWER = 256;
+
+    private long queryId;
+    private long afterSize;
+    private long heardSize;
+    private int heardFills;
+    private boolean more;
+
+    /** A new query is about to leave. Returns the cumulative size after which it wants fills. */
+    long ask(long newQueryId) {
+        if (heardFills > 0) {
+            afterSize = more ? afterSize + heardSize : 0;
+        }
+        queryId = newQueryId;
+        heardSize = 0;
+        heardFills = 0;
+        more = false;
+        return afterSize;
+    }
+
+    /** Returns whether this is part of a long answer that has not reached the child's last fill. */
+    boolean heard(VenueReport.Found answer) {
+        if (answer.queryId() != queryId || queryId == 0) {
+            return false;
+        }
+        for (Execution fill : answer.executions()) {
+            if (fill.restatement() == null) {
+                heardSize += fill.size();
+                heardFills++;
+            }
+        }
+        more = heardFills >= LONG_ANSWER && afterSize + heardSize < answer.filled();
+        return more;
+    }
+}

@@ -1,0 +1,488 @@
+package io.crossvenue.core.gateway;
+
+import io.crossvenue.core.Invariant;
+import io.crossvenue.core.RoutingEvent;
+import io.crossvenue.core.Time;
+import io.crossvenue.core.desk.Finality;
+import io.crossvenue.core.desk.SelfTrade;
+import io.crossvenue.core.desk.VenueTerms;
+import io.crossvenue.core.order.Child;
+import io.crossvenue.core.order.ChildState;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.venue.CorrectionPage;
+import io.crossvenue.core.venue.ListedChild;
+import io.crossvenue.core.venue.StatusPage;
+import io.crossvenue.core.venue.VenueConnection;
+import io.crossvenue.core.venue.VenueReport;
+import io.crossvenue.core.venue.VenueReport.About;
+import io.crossvenue.core.venue.VenueReport.Trouble;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One leader's dealings with one venue. It sends each child at most once (safety rule 2), and judges what
+ * the replies prove (rules 3 and 4). A {@link StatusPoller} does the asking. It lives for one term.
+ */
+public final class Gateway {
+    /** An order shows as paused once a child has waited this long for an answer. */
+    public static final long STUCK_NS = 1_000 * Time.MILLIS;
+
+    /** A sick venue's answers are still to come, so its measured round trips understate the wait. */
+    private static final long SICK_DELAY_NS = 250 * Time.MILLIS;
+
+    private final Time time;
+    private final QueryTiming queryTiming;
+    private final Listener listener;
+    private final int shards;
+    private final StatusPoller poller;
+    private final VenueTiming timing;
+    private final VenueExpiry expiry;
+    private final MassStatus massStatus;
+    private final StrayPoller strays;
+    private final LiveCheck liveCheck;
+    private final CorrectionPoller corrections;
+    private VenueTerms venue;
+
+    /** Hears what a gateway learns. */
+    public interface Listener {
+        /** Returns the child as the ledger then holds it, or null if it holds no such child at this venue. */
+        @Nullable
+        Child report(String venue, VenueReport.Found report, int queries);
+
+        /** Runs {@code send} once the log shows, on a majority's disks, that the child is to be cancelled. */
+        void logCancel(long order, String venue, String childId, Runnable send);
+
+        /** One of the order's children has now waited long for an answer, or has had one. */
+        void waitChanged(long order);
+
+        void committed(long tookNs);
+
+        void count(RoutingEvent event);
+    }
+
+    public Gateway(
+            VenueTerms venue,
+            int shards,
+            long term,
+            Time time,
+            QueryTiming queryTiming,
+            QueryPace pace,
+            Listener listener) {
+        this.venue = venue;
+        this.shards = shards;
+        this.time = time;
+        this.queryTiming = queryTiming;
+        this.listener = listener;
+        poller = new StatusPoller(venue, shards, term, time, queryTiming, pace, listener);
+        timing = poller.timing;
+        expiry = new VenueExpiry(time, timing);
+        strays = new StrayPoller(time, poller);
+        liveCheck = new LiveCheck(time, poller);
+        corrections = new CorrectionPoller(time, poller);
+        massStatus = new MassStatus(time, poller);
+    }
+
+    public VenueTerms terms() {
+        return venue;
+    }
+
+    public VenueTiming timing() {
+        return timing;
+    }
+
+    public MassStatus massStatus() {
+        return massStatus;
+    }
+
+    public StrayPoller strays() {
+        return strays;
+    }
+
+    public LiveCheck liveCheck() {
+        return liveCheck;
+    }
+
+    public CorrectionPoller corrections() {
+        return corrections;
+    }
+
+    public Availability availability() {
+        Availability reach = poller.health.availability();
+        return reach == Availability.READY && !poller.scheduler.roomForChild() ? Availability.SOON : reach;
+    }
+
+    /** Whether only the venue's message limit keeps a child from going. */
+    public boolean outOfMessages() {
+        return poller.health.availability() == Availability.READY && !poller.scheduler.roomForChild();
+    }
+
+    /** Whether the venue is ready, and most of its allowance of messages is unspent. */
+    public boolean hasRoomToSpare() {
+        return availability() == Availability.READY && poller.scheduler.roomToSpare();
+    }
+
+    /** Whether the venue is much slower than it normally is, or allows too few messages to be relied on. */
+    public boolean sick() {
+        return poller.outcomes.slow() || poller.scheduler.throttled();
+    }
+
+    /** What the venue's present trouble is taken to add to a child's time. For a venue that is well it is 0. */
+    public long troubleNs() {
+        return (sick() ? Math.max(SICK_DELAY_NS, timing.usualRoundTripNs()) : 0) + poller.outcomes.rejectDelayNs();
+    }
+
+    public boolean loggedOn() {
+        return poller.session() != null;
+    }
+
+    /** Whether the venue has lately refused a child or a cancel for a halt, and carried out none since. */
+    public boolean refusesAsHalted() {
+        return poller.health.refusesAsHalted();
+    }
+
+    /** The children for which {@link #waitedNs} is not negative. */
+    public Stream<String> waitingChildIds() {
+        return poller.waitingChildIds();
+    }
+
+    public int watched() {
+        return poller.watched();
+    }
+
+    /** In this term. */
+    public long childrenSent() {
+        return poller.childrenWritten();
+    }
+
+    /** How long a child has waited for an answer; negative if it is not waiting. */
+    public long waitedNs(String childId) {
+        ChildWatch watch = poller.watch(childId);
+        return watch == null ? -1 : watch.waitedNs(time.nowNs());
+    }
+
+    public int asked(String childId) {
+        ChildWatch watch = poller.watch(childId);
+        return watch == null ? 0 : watch.asked;
+    }
+
+    public boolean cancelling(String childId) {
+        ChildWatch watch = poller.watch(childId);
+        return watch != null && watch.cancelWanted;
+    }
+
+    /** For a child proposed now, whose commit may take this long. It comes from the venue's clock, never from ours. */
+    public long lastEntryMicros(long commitNs) {
+        return venue.finality() == Finality.DEADLINE
+                ? timing.venueMicros(time.nowNs()) + (commitNs + queryTiming.entryWindowNs(timing)) / 1_000
+                : 0;
+    }
+
+    /** For a resting child of the order that is proposed now. */
+    public VenueExpiry.Expiry expiryFor(Order order) {
+        long stepMicros =
+                order.terms().expireAtMicros() == 0 ? 0 : poller.guarantees().expiryStepMicros();
+        return stepMicros == 0 ? VenueExpiry.Expiry.NONE : expiry.onVenueClock(order, stepMicros);
+    }
+
+    /** This shard's share of the venue's limit, as lowered by its refusals. */
+    public double messagesPerSec() {
+        return poller.scheduler.messagesPerSec();
+    }
+
+    /** For a child proposed now. */
+    public String fence() {
+        return Objects.requireNonNull(poller.session()).fence();
+    }
+
+    /** Whether the venue cancels the desk's resting order when a new one reaches it. */
+    public boolean cancelsResting() {
+        return venue.selfTrade() == SelfTrade.CANCEL_RESTING
+                && poller.guarantees().selfTrades().contains(SelfTrade.CANCEL_RESTING);
+    }
+
+    /** Whether the venue's list of corrections is being read. */
+    public boolean listsCorrections() {
+        return poller.guarantees().reportsBusts();
+    }
+
+    public void revise(VenueTerms terms) {
+        if (terms.messagesPerSec() != venue.messagesPerSec() || terms.queriesPerSec() != venue.queriesPerSec()) {
+            poller.scheduler.limit(terms, shards);
+        }
+        venue = terms;
+    }
+
+    /** This leader has proposed the child, and binds it to the connection that is logged on now. */
+    public void proposed(Order order, Child child) {
+        Invariant.check(poller.session() != null, "a child was planned for a venue that is not logged on");
+        ChildWatch watch = new ChildWatch(order, child, time.nowNs());
+        watch.boundTo = poller.session();
+        poller.proposed(watch);
+    }
+
+    /** The child is on a majority's disks. This is the only place where one is written. */
+    public void committed(String childId) {
+        ChildWatch watch = poller.watch(childId);
+        VenueConnection bound = watch == null ? null : watch.boundTo;
+        if (watch == null || bound == null) {
+            return;
+        }
+        watch.boundTo = null;
+        long now = time.nowNs();
+        listener.committed(now - watch.proposedNs);
+        long lastEntry = watch.venueOrder.lastEntryMicros();
+        if (!bound.equals(poller.session())
+                || watch.cancelWanted
+                || (lastEntry != 0 && timing.venueMicros(now) >= lastEntry)) {
+            listener.count(RoutingEvent.INTENT_ABANDONED);
+            conclude(watch, ChildState.ABANDONED, 0, "never sent");
+            return;
+        }
+        bound.place(watch.venueOrder);
+        poller.written(watch);
+    }
+
+    /** Sends one cancel for a child that the ledger does not have. A later list shows whether it worked. */
+    public void cancelListed(ListedChild child) {
+        VenueConnection session = poller.session();
+        if (session != null) {
+            poller.scheduler.cancelStray(
+                    child.childId(), () -> session.cancel(child.childId(), child.symbol(), child.side()));
+        }
+    }
+
+    /** How many such cancels wait for the message limit. */
+    public int cancelsWaiting() {
+        return poller.scheduler.strayCancelsWaiting();
+    }
+
+    /** Someone else proposed the child. It may have been sent or may yet be, so we only ask. */
+    public void inherit(Order order, Child child) {
+        if (child.state() == ChildState.PENDING) {
+            listener.count(RoutingEvent.INTENT_INHERITED);
+        }
+        poller.inherited(new ChildWatch(order, child, time.nowNs()));
+    }
+
+    /** Takes what a standby has gathered. Call it before any other child is known. */
+    public void inherit(QuietChildren quiet) {
+        poller.inherited(quiet);
+    }
+
+    /** Logs the cancel, asks the venue for it once that has committed, and goes on asking until the child has ended. */
+    public void cancel(String childId) {
+        end(childId, false);
+    }
+
+    /** The child's order has expired. It is cancelled, unless its venue is ending it anyway. */
+    public void expire(String childId) {
+        end(childId, true);
+    }
+
+    /**
+     * Passes on the venue's report that the child has expired, if it has come. Such reports wait for this call, so that
+     * thousands of them do not hold up the replies behind them. Never call it during a decision.
+     */
+    public void collectExpiry(String childId) {
+        ChildWatch watch = poller.watch(childId);
+        VenueReport.Found report = watch == null ? null : watch.expired;
+        if (watch != null && report != null) {
+            watch.expired = null;
+            pass(watch, report);
+        }
+    }
+
+    private void end(String childId, boolean orderExpired) {
+        ChildWatch watch = poller.watch(childId);
+        if (watch == null || watch.cancelWanted || watch.ended) {
+            return;
+        }
+        poller.cancelWanted(watch);
+        if (watch.expired != null) {
+            time.after(0, () -> collectExpiry(childId));
+        } else if (orderExpired && expiry.due(watch)) {
+            poller.leaveToExpire(watch);
+        } else if (watch.boundTo == null) { // A child that has not been written never will be.
+            logCancel(watch);
+        }
+    }
+
+    private void logCancel(ChildWatch watch) {
+        listener.logCancel(watch.order, venue.name(), watch.venueOrder.childId(), () -> poller.cancel(watch));
+    }
+
+    /** The feed shows less at the child's price than we think it has there. Its fill may have been lost. */
+    public void doubt(String childId) {
+        ChildWatch watch = poller.watch(childId);
+        // The feed shows an expiry before its report has been read.
+        if (watch != null && !expiry.due(watch)) {
+            poller.doubt(watch);
+        }
+    }
+
+    /** The ledger has settled the child without the venue's help. */
+    public void forget(String childId) {
+        poller.forget(childId);
+    }
+
+    /** The venue has answered a logon. */
+    public void connected(VenueConnection connection, long venueMicros) {
+        clock(venueMicros);
+        boolean listWanted = poller.connected(connection, venueMicros);
+        strays.connected();
+        massStatus.connected(venueMicros, listWanted);
+    }
+
+    public void disconnected() {
+        poller.disconnected();
+    }
+
+    public void clock(long venueMicros) {
+        timing.stamped(venueMicros, time.nowNs());
+        liveCheck.contact();
+    }
+
+    public void received(StatusPage page) {
+        clock(page.atMicros());
+        massStatus.received(page);
+    }
+
+    /** The page is asked for again in any case. */
+    public void pageRefused(Trouble trouble) {
+        trouble(trouble, true);
+    }
+
+    public void received(CorrectionPage page) {
+        clock(page.atMicros());
+        corrections.received(page);
+    }
+
+    /** The same as each in turn. */
+    public void received(List<VenueReport> reports) {
+        for (int from = 0, end; from < reports.size(); from = end) {
+            ChildWatch watch = poller.watch(reports.get(from).childId());
+            end = watch == null ? from + 1 : ReportRun.end(reports, from, watch);
+            received(ReportRun.join(reports.subList(from, end)));
+        }
+    }
+
+    public void received(VenueReport report) {
+        clock(report.atMicros());
+        ChildWatch watch = poller.watch(report.childId());
+        if (isReply(report, watch)) {
+            poller.health.heard();
+        }
+        if (watch != null) {
+            poller.scheduler.heardOf(watch);
+        }
+        if (watch != null && watch.boundTo != null) {
+            // Ours is not yet written. We have been deposed, and our successor gave the same id to a child of its own.
+            listener.count(RoutingEvent.SUCCESSORS_CHILD_HEARD_OF);
+        } else if (report instanceof VenueReport.Found found) {
+            found(watch, found);
+        } else if (report instanceof VenueReport.Unclear unclear) {
+            unclear(watch, unclear);
+        } else if (watch != null) {
+            notFound(watch, (VenueReport.NotFound) report);
+        }
+        strays.heard(report, venue.finality());
+        liveCheck.heard(report);
+    }
+
+    /** A venue that has stopped reading goes on reporting resting children's fills, which shows nothing. */
+    private static boolean isReply(VenueReport report, @Nullable ChildWatch watch) {
+        return !(report instanceof VenueReport.Found found)
+                || found.queryId() != 0
+                || (watch != null && (!watch.acknowledged || found.state() == ChildState.CANCELLED));
+    }
+
+    private void found(@Nullable ChildWatch watch, VenueReport.Found report) {
+        boolean answer = report.queryId() != 0;
+        if (answer) {
+            answered(watch, report.queryId(), report.atMicros(), report.asOfMicros());
+        } else {
+            if (report.state() != ChildState.REJECTED) {
+                poller.health.traded();
+            }
+            trouble(report.trouble(), false);
+            if (watch != null && !watch.acknowledged && watch.writtenNs != ChildWatch.NEVER) {
+                timing.roundTrip(time.nowNs() - watch.writtenNs);
+            }
+        }
+        if (watch != null && expiry.canWait(watch, report)) {
+            poller.expired(watch, report);
+        } else {
+            pass(watch, report);
+        }
+    }
+
+    private void pass(@Nullable ChildWatch watch, VenueReport.Found report) {
+        boolean answer = report.queryId() != 0;
+        Child child = listener.report(venue.name(), report, watch == null ? 0 : watch.asked);
+        if (watch == null || child == null) {
+            return;
+        }
+        if (answer && !watch.acknowledged) {
+            listener.count(RoutingEvent.CHILD_FOUND_BY_QUERY);
+        }
+        poller.heard(watch, child, answer, venue.finality());
+        if (watch.fills.heard(report)) {
+            poller.readOn(watch);
+        }
+        if (answer && watch.leftToExpire && !watch.ended) {
+            watch.leftToExpire = false;
+            logCancel(watch);
+        }
+    }
+
+    private void notFound(ChildWatch watch, VenueReport.NotFound answer) {
+        answered(watch, answer.queryId(), answer.atMicros(), answer.asOfMicros());
+        boolean ours = answer.queryId() >= watch.firstQueryId && answer.queryId() <= watch.lastQueryId;
+        boolean cannotArrive =
+                watch.venueOrder.cannotArrive(answer.asOfMicros(), venue.finality(), poller.guarantees());
+        if (ours && cannotArrive && !watch.acknowledged) {
+            listener.count(RoutingEvent.NOT_FOUND_FINAL);
+            conclude(watch, ChildState.LOST, answer.asOfMicros(), "not found");
+        } else {
+            listener.count(RoutingEvent.NOT_FOUND_INCONCLUSIVE);
+        }
+    }
+
+    private void unclear(@Nullable ChildWatch watch, VenueReport.Unclear reply) {
+        trouble(reply.trouble(), reply.about() == About.QUERY);
+        if (reply.about() != About.QUERY) {
+            listener.count(reply.about() == About.CANCEL ? RoutingEvent.CANCEL_REFUSED : RoutingEvent.OUTCOME_VAGUE);
+            if (watch != null && watch.asked == 0 && reply.trouble() == Trouble.NONE) {
+                poller.askAboutNow(watch);
+            }
+        }
+    }
+
+    private void answered(@Nullable ChildWatch watch, long queryId, long atMicros, long asOfMicros) {
+        timing.answered(atMicros, asOfMicros);
+        poller.health.answered(queryId);
+        if (watch != null && queryId == watch.lastQueryId) {
+            timing.roundTrip(time.nowNs() - watch.lastQueryNs);
+        }
+    }
+
+    private void trouble(Trouble trouble, boolean query) {
+        if (trouble == Trouble.RATE_LIMIT) {
+            listener.count(RoutingEvent.RATE_LIMITED);
+            poller.scheduler.overLimit(query, timing.usualRoundTripNs());
+        } else if (trouble == Trouble.HALTED) {
+            poller.health.halted();
+        }
+    }
+
+    private void conclude(ChildWatch watch, ChildState state, long asOfMicros, String reason) {
+        String childId = watch.venueOrder.childId();
+        forget(childId);
+        listener.report(
+                venue.name(),
+                new VenueReport.Found(childId, asOfMicros, 0, asOfMicros, state, 0, List.of(), Trouble.NONE, reason),
+                watch.asked);
+    }
+}

@@ -1,0 +1,82 @@
+package io.crossvenue.core.gateway;
+
+import io.crossvenue.core.Time;
+
+/**
+ * One of a venue's message limits, as a shard keeps to it. It starts at the configured rate, at least halves when the
+ * venue refuses a message, and grows back while it refuses none.
+ */
+final class LearnedLimit {
+    private static final double BURST_SEC = 0.85;
+
+    /** The last leader may just have spent the rest. */
+    private static final double START_SHARE = 0.5;
+
+    private static final double LEAST_PER_SEC = 2;
+    /** A cut goes straight to what has been sent of late, unless that is so little that it says nothing of the limit. */
+    private static final double TELLING_PER_SEC = 100;
+
+    private static final long SECOND_NS = 1_000 * Time.MILLIS;
+    private static final long STEP_NS = 250 * Time.MILLIS;
+    /** The rate doubles in a second. */
+    private static final double STEP_GROWTH = 1.19;
+
+    private final double configuredPerSec;
+    private final TokenBucket bucket;
+    private double perSec;
+    private long changedNs;
+    private long cutNs;
+    private long secondStartNs;
+    private int sentThisSecond;
+    private int sentLastSecond;
+
+    LearnedLimit(double configuredPerSec, long nowNs) {
+        this.configuredPerSec = configuredPerSec;
+        perSec = configuredPerSec;
+        secondStartNs = nowNs;
+        bucket = new TokenBucket(perSec, BURST_SEC, START_SHARE, nowNs);
+    }
+
+    /** Whether a message can be sent while leaving that share of the burst for others. */
+    boolean has(double keptShare, long nowNs) {
+        if (nowNs - secondStartNs >= SECOND_NS) {
+            secondStartNs = nowNs;
+            sentLastSecond = sentThisSecond;
+            sentThisSecond = 0;
+        }
+        long steps = (nowNs - changedNs) / STEP_NS;
+        if (lowered() && steps > 0) {
+            change(perSec * StrictMath.pow(STEP_GROWTH, (double) steps), nowNs);
+        }
+        return bucket.has(keptShare, nowNs);
+    }
+
+    void take() {
+        sentThisSecond++;
+        bucket.take();
+    }
+
+    double perSec() {
+        return perSec;
+    }
+
+    boolean lowered() {
+        return perSec < configuredPerSec;
+    }
+
+    /** Refusals within a round trip of a cut are of messages that left before it, so they do not cut again. */
+    void refused(long roundTripNs, long nowNs) {
+        if (!lowered() || nowNs - cutNs > roundTripNs) {
+            cutNs = nowNs;
+            double sentPerSec = Math.max(TELLING_PER_SEC, Math.max(sentLastSecond, sentThisSecond));
+            change(Math.max(LEAST_PER_SEC, Math.min(perSec / 2, sentPerSec)), nowNs);
+        }
+        bucket.drain(nowNs);
+    }
+
+    private void change(double wantedPerSec, long nowNs) {
+        perSec = Math.min(configuredPerSec, wantedPerSec);
+        changedNs = nowNs;
+        bucket.setRate(perSec, BURST_SEC, nowNs);
+    }
+}

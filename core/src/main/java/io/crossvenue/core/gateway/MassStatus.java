@@ -1,0 +1,187 @@
+package io.crossvenue.core.gateway;
+
+import io.crossvenue.core.Time;
+import io.crossvenue.core.venue.ListedChild;
+import io.crossvenue.core.venue.StatusPage;
+import io.crossvenue.core.venue.VenueConnection;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a venue's list of this session's children, a page at a time and within the message limits. It asks for a page
+ * until it comes, and begins the list again on a new connection. It concludes nothing. The {@link StatusPoller} sees every
+ * page, and after a logon may have a list of its own read first.
+ */
+public final class MassStatus {
+    private static final long ASK_AGAIN_NS = 50 * Time.MILLIS;
+    private static final int DOUBLINGS_MAX = 4;
+
+    /** Reading a page takes the thread that trading needs. */
+    private static final long BETWEEN_LOGON_PAGES_NS = 5 * Time.MILLIS;
+
+    private final Time time;
+    private final StatusPoller poller;
+    private @Nullable Reader reader;
+
+    /** Goes ahead of the reader's list, unless that is urgent, and so will serve as well. */
+    private @Nullable Reader afterLogon;
+
+    /** Of the page that is awaited; empty if none is. */
+    private String requestId = "";
+
+    private Time.Alarm alarm = Time.Alarm.NONE;
+    private long requests;
+
+    /** How many lists have been begun. */
+    private long turns;
+
+    private long firstLogonMicros = Long.MAX_VALUE;
+    private long sinceMicros;
+    private long asOfMicros;
+
+    /** Reads one list. */
+    public interface Reader {
+        /** Children that ended at this time or later are listed besides the open ones. Both times are the venue's. */
+        long sinceMicros(long venueMicros);
+
+        /** Whether pages go ahead of status queries. Otherwise they use only messages that can be spared. */
+        boolean urgent();
+
+        /** The list goes on once {@code next} has been run. A child may come more than once. */
+        void page(List<ListedChild> children, Runnable next);
+
+        /** The venue gives no lists on this connection. The list is read if it does on a later one. */
+        void unavailable(long venueMicros);
+
+        /** Whether to leave the rest of the list unread. A venue lists its open children first. */
+        default boolean enough() {
+            return false;
+        }
+
+        /**
+         * Every child that had reached the venue by this time has been listed.
+         *
+         * @param current whether that is after our first logon, and so covers all that was done before it
+         */
+        void ended(long asOfMicros, boolean current);
+    }
+
+    MassStatus(Time time, StatusPoller poller) {
+        this.time = time;
+        this.poller = poller;
+    }
+
+    /** Starts now, or at the next logon. It replaces the last reader. */
+    public void read(Reader next) {
+        reader = next;
+        if (afterLogon == null || next.urgent()) {
+            afterLogon = null;
+            begin();
+        }
+    }
+
+    void connected(long venueMicros, boolean listWanted) {
+        afterLogon = listWanted && (reader == null || !reader.urgent()) ? new OpenChildren() : null;
+        firstLogonMicros = Math.min(firstLogonMicros, venueMicros);
+        begin();
+    }
+
+    void received(StatusPage page) {
+        Reader reading = current();
+        if (reading == null || !page.requestId().equals(requestId)) {
+            return;
+        }
+        stopAsking();
+        asOfMicros = Math.min(asOfMicros, page.asOfMicros());
+        poller.listed(page);
+        long turn = turns;
+        reading.page(page.children(), () -> {
+            if (turn != turns || poller.session() == null) {
+                return;
+            }
+            if (page.nextCursor() != 0 && !reading.enough()) {
+                request(reading, page.nextCursor());
+            } else {
+                poller.resting.listEnded();
+                if (afterLogon == null) {
+                    reader = null;
+                }
+                reading.ended(asOfMicros, asOfMicros >= firstLogonMicros);
+            }
+        });
+    }
+
+    private @Nullable Reader current() {
+        return afterLogon == null ? reader : afterLogon;
+    }
+
+    private void begin() {
+        stopAsking();
+        turns++;
+        Reader reading = current();
+        VenueConnection session = poller.session();
+        if (reading != null && session != null && !session.guarantees().listsOrders()) {
+            reading.unavailable(poller.timing.venueMicros(time.nowNs()));
+        } else if (reading != null && session != null) {
+            sinceMicros = reading.sinceMicros(poller.timing.venueMicros(time.nowNs()));
+            asOfMicros = Long.MAX_VALUE;
+            request(reading, 0);
+        }
+    }
+
+    private void request(Reader reading, long cursor) {
+        requestId = "list" + ++requests;
+        ask(reading, cursor, 0);
+    }
+
+    private void ask(Reader reading, long cursor, int asked) {
+        VenueConnection session = poller.session();
+        if (session != null) {
+            poller.scheduler.page(reading.urgent(), () -> {
+                long delayNs = ASK_AGAIN_NS + 2 * poller.timing.roundTripNs(0.9);
+                alarm = time.after(delayNs << Math.min(asked, DOUBLINGS_MAX), () -> ask(reading, cursor, asked + 1));
+                session.list(requestId, sinceMicros, cursor);
+            });
+        }
+    }
+
+    private void stopAsking() {
+        requestId = "";
+        alarm.cancel();
+        poller.scheduler.forgetPage();
+    }
+
+    /** Asks for the children that are open now. */
+    private final class OpenChildren implements Reader {
+        @Override
+        public long sinceMicros(long venueMicros) {
+            return venueMicros;
+        }
+
+        @Override
+        public boolean urgent() {
+            return false;
+        }
+
+        @Override
+        public void page(List<ListedChild> children, Runnable next) {
+            time.after(BETWEEN_LOGON_PAGES_NS, next);
+        }
+
+        @Override
+        public boolean enough() {
+            return poller.resting.allConfirmed();
+        }
+
+        @Override
+        public void unavailable(long venueMicros) {
+            ended(venueMicros, true);
+        }
+
+        @Override
+        public void ended(long asOfMicros, boolean current) {
+            afterLogon = null;
+            begin();
+        }
+    }
+}

@@ -1,0 +1,298 @@
+package io.crossvenue.core.gateway;
+
+import io.crossvenue.core.Time;
+import io.crossvenue.core.desk.VenueTerms;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps one shard's messages to a venue within its share of the venue's limits. Cancels go first, then urgent queries,
+ * then new children, then sweeps. A page of a mass status is a query of either kind. A child waits in each queue at most
+ * once, which bounds them. Whatever the limits, a long queue leaves in turns, and only as fast as the venue answers.
+ */
+final class MessageScheduler {
+    /** The venue's bucket and ours see a message at different times, so we stay a little inside it. */
+    private static final double RATE_SHARE = 0.97;
+
+    /** A venue that has stopped reading counts all that has piled up against its limit when it starts again. */
+    private static final double TRICKLE_PER_SEC = 20;
+
+    /** So it may have no more queries unread than its limit allows in this time. */
+    private static final double UNREAD_SEC = 0.4;
+
+    private static final double KEPT_FROM_CHILDREN = 0.2;
+    private static final double KEPT_FROM_SWEEPS = 0.3;
+    private static final long RETRY_NS = 5 * Time.MILLIS;
+
+    /** Cancels and queries in each {@link #RETRY_NS}, so that the thread reads the replies in between. */
+    private static final int PER_TURN = 1_000;
+
+    /** Of cancels, and of queries. More could overrun our send buffer, or with their answers the venue's. */
+    private static final int UNANSWERED_MAX = 2_000;
+
+    /** Of a turn, and of the unanswered queries. The rest is kept for cancels and urgent queries. */
+    private static final int SWEEPS_MAX = 250;
+
+    /** Children that wait for a slow commit are all written at once when it comes. */
+    private static final int UNWRITTEN_MAX = 4_000;
+
+    private final Time time;
+    private final VenueHealth health;
+    private final TokenBucket trickle;
+    private final Consumer<ChildWatch> sendCancel;
+    private final Consumer<ChildWatch> sendQuery;
+    private final Set<ChildWatch> cancels = new LinkedHashSet<>();
+    private final Set<ChildWatch> urgent = new LinkedHashSet<>();
+    private final Set<ChildWatch> sweeps = new LinkedHashSet<>();
+
+    /** By id, for children that have no watch. */
+    private final Map<String, Runnable> strayCancels = new LinkedHashMap<>();
+
+    /** Queries that no watch waits for, by their subject. They take turns with the urgent ones, so that neither starves. */
+    private final Map<Object, Runnable> asides = new LinkedHashMap<>();
+
+    private int unwritten;
+
+    /** If a cancel's answer is lost, the query that follows frees its place. */
+    private final Set<ChildWatch> cancelsUnanswered = new HashSet<>();
+
+    private boolean asidesTurn = true;
+    private @Nullable Runnable page;
+    private double keptFromPage;
+    private LearnedLimit messages;
+    private LearnedLimit queries;
+    private boolean retrying;
+    private long turnStartNs;
+    private int sentInTurn;
+
+    MessageScheduler(
+            Time time,
+            VenueTerms venue,
+            int shards,
+            VenueHealth health,
+            Consumer<ChildWatch> sendCancel,
+            Consumer<ChildWatch> sendQuery) {
+        this.time = time;
+        this.health = health;
+        turnStartNs = time.nowNs();
+        trickle = new TokenBucket(TRICKLE_PER_SEC, 1, 1, time.nowNs());
+        this.sendCancel = sendCancel;
+        this.sendQuery = sendQuery;
+        messages = bucket(venue.messagesPerSec(), shards);
+        queries = bucket(queriesPerSec(venue), shards);
+    }
+
+    void limit(VenueTerms venue, int shards) {
+        messages = bucket(venue.messagesPerSec(), shards);
+        queries = bucket(queriesPerSec(venue), shards);
+    }
+
+    /** Any child may need queries, so none is sent while those already waiting would take over a second to ask. */
+    boolean roomForChild() {
+        return cancels.isEmpty()
+                && unwritten < UNWRITTEN_MAX
+                && urgent.size() <= queries.perSec()
+                && messages.has(KEPT_FROM_CHILDREN, time.nowNs());
+    }
+
+    double messagesPerSec() {
+        return messages.perSec();
+    }
+
+    /** Whether queries are so plentiful that some may be spent on a hunch. */
+    boolean roomToSpare() {
+        return messages.has(0.6, time.nowNs()) && queries.has(0.6, time.nowNs());
+    }
+
+    /** Whether the venue takes fewer messages than it was configured to, and we are short of them. */
+    boolean throttled() {
+        return (messages.lowered() || queries.lowered()) && !roomToSpare();
+    }
+
+    void childProposed(ChildWatch watch) {
+        messages.take();
+        watch.unwritten = true;
+        unwritten++;
+    }
+
+    void childWritten(ChildWatch watch) {
+        unwritten -= watch.unwritten ? 1 : 0;
+        watch.unwritten = false;
+    }
+
+    void cancel(ChildWatch watch) {
+        cancels.add(watch);
+        pump();
+    }
+
+    void heardOf(ChildWatch watch) {
+        cancelsUnanswered.remove(watch);
+    }
+
+    void cancelStray(String childId, Runnable send) {
+        strayCancels.put(childId, send);
+        pump();
+    }
+
+    int strayCancelsWaiting() {
+        return strayCancels.size();
+    }
+
+    void page(boolean urgently, Runnable send) {
+        page = send;
+        keptFromPage = urgently ? 0 : KEPT_FROM_SWEEPS;
+        pump();
+    }
+
+    void askAside(Object subject, Runnable send) {
+        asides.put(subject, send);
+        pump();
+    }
+
+    boolean waitsToAskAside(Object subject) {
+        return asides.containsKey(subject);
+    }
+
+    void forgetPage() {
+        page = null;
+    }
+
+    void ask(ChildWatch watch) {
+        sweeps.remove(watch);
+        urgent.add(watch);
+        pump();
+    }
+
+    boolean waitsToAsk(ChildWatch watch) {
+        return urgent.contains(watch);
+    }
+
+    void sweep(ChildWatch watch) {
+        sweeps.add(watch);
+        pump();
+    }
+
+    void forget(ChildWatch watch) {
+        childWritten(watch);
+        cancels.remove(watch);
+        cancelsUnanswered.remove(watch);
+        urgent.remove(watch);
+        sweeps.remove(watch);
+    }
+
+    void clear() {
+        cancels.clear();
+        cancelsUnanswered.clear();
+        urgent.clear();
+        sweeps.clear();
+        strayCancels.clear();
+        asides.clear();
+        forgetPage();
+    }
+
+    void overLimit(boolean query, long roundTripNs) {
+        (query ? queries : messages).refused(roundTripNs, time.nowNs());
+    }
+
+    private void pump() {
+        long now = time.nowNs();
+        while (!cancels.isEmpty() && cancelsUnanswered.size() < UNANSWERED_MAX && roomForMessage(0, now)) {
+            takeMessage();
+            ChildWatch watch = first(cancels);
+            cancelsUnanswered.add(watch);
+            sendCancel.accept(watch);
+        }
+        while (!strayCancels.isEmpty() && roomForMessage(0, now)) {
+            takeMessage();
+            first(strayCancels.values()).run();
+        }
+        Runnable sendPage = page;
+        if (sendPage != null && takeQuery(keptFromPage, now)) {
+            forgetPage();
+            sendPage.run();
+        }
+        while (!asides.isEmpty() && (asidesTurn || urgent.isEmpty()) && takeQuery(0, now)) {
+            asidesTurn = false;
+            first(asides.values()).run();
+        }
+        while (!urgent.isEmpty() && takeQuery(0, now)) {
+            askFirst(urgent);
+        }
+        while (!sweeps.isEmpty() && takeQuery(KEPT_FROM_SWEEPS, now)) {
+            askFirst(sweeps);
+        }
+        boolean idle = cancels.isEmpty()
+                && strayCancels.isEmpty()
+                && page == null
+                && asides.isEmpty()
+                && urgent.isEmpty()
+                && sweeps.isEmpty();
+        if (!retrying && !idle) {
+            retrying = true;
+            time.after(RETRY_NS, () -> {
+                retrying = false;
+                pump();
+            });
+        }
+    }
+
+    private void askFirst(Set<ChildWatch> waiting) {
+        asidesTurn = true;
+        sendQuery.accept(first(waiting));
+    }
+
+    /** Spends a query, if one is left that nothing more urgent could need. */
+    boolean takeSpareQuery() {
+        return takeQuery(KEPT_FROM_SWEEPS, time.nowNs());
+    }
+
+    private boolean takeQuery(double kept, long now) {
+        boolean sweep = kept > 0;
+        double unreadMax = Math.min(UNREAD_SEC * queries.perSec(), sweep ? SWEEPS_MAX : UNANSWERED_MAX);
+        boolean behind = health.silent() || health.queriesUnread() > unreadMax;
+        boolean room = roomForMessage(kept, now) && queries.has(kept, now) && (!behind || trickle.has(0, now));
+        if (room) {
+            if (behind) {
+                trickle.take();
+            }
+            takeMessage();
+            queries.take();
+        }
+        return room;
+    }
+
+    private boolean roomForMessage(double kept, long now) {
+        if (now - turnStartNs >= RETRY_NS) {
+            turnStartNs = now;
+            sentInTurn = 0;
+        }
+        return sentInTurn < (kept > 0 ? SWEEPS_MAX : PER_TURN) && messages.has(kept, now);
+    }
+
+    private void takeMessage() {
+        sentInTurn++;
+        messages.take();
+    }
+
+    private LearnedLimit bucket(int perSec, int shards) {
+        return new LearnedLimit(RATE_SHARE * perSec / shards, time.nowNs());
+    }
+
+    private static int queriesPerSec(VenueTerms venue) {
+        return venue.queriesPerSec() == 0 ? venue.messagesPerSec() : venue.queriesPerSec();
+    }
+
+    private static <T> T first(Collection<T> waiting) {
+        Iterator<T> all = waiting.iterator();
+        T first = all.next();
+        all.remove();
+        return first;
+    }
+}

@@ -1,0 +1,429 @@
+package io.crossvenue.core.gateway;
+
+import io.crossvenue.core.Invariant;
+import io.crossvenue.core.RoutingEvent;
+import io.crossvenue.core.Time;
+import io.crossvenue.core.desk.Finality;
+import io.crossvenue.core.desk.VenueTerms;
+import io.crossvenue.core.order.Child;
+import io.crossvenue.core.order.ChildState;
+import io.crossvenue.core.venue.Guarantees;
+import io.crossvenue.core.venue.ListedChild;
+import io.crossvenue.core.venue.StatusPage;
+import io.crossvenue.core.venue.VenueConnection;
+import io.crossvenue.core.venue.VenueOrder;
+import io.crossvenue.core.venue.VenueReport;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Goes after one venue's unsettled children with cancels and queries, until each has been settled. Both may repeat, and
+ * nothing here concludes anything from an answer or from the lack of one.
+ */
+final class StatusPoller {
+    private static final long DOUBT_AGE_NS = 500 * Time.MILLIS;
+
+    /** How seldom the order of a stuck child is looked at while its query cannot leave. */
+    private static final long SLEEP_NS = 5_000 * Time.MILLIS;
+
+    final VenueTiming timing = new VenueTiming();
+    final VenueHealth health;
+    final ChildOutcomes outcomes;
+    final MessageScheduler scheduler;
+    final RestingChildren resting;
+
+    private final Time time;
+    private final QueryTiming queryTiming;
+    private final QueryPace pace;
+    private final Gateway.Listener listener;
+
+    private Map<String, ChildWatch> watches = new HashMap<>();
+
+    /** Those of the watches that are not quiet. The others are {@link #resting}. */
+    private final WatchList active = new WatchList();
+
+    /** Those of the watches that need an answer. */
+    private final Set<ChildWatch> waiting = new LinkedHashSet<>();
+
+    private @Nullable VenueConnection session;
+    private long nextQueryId;
+    private long childrenWritten;
+    private long logonNs;
+    private long logonMicros;
+
+    StatusPoller(
+            VenueTerms venue,
+            int shards,
+            long term,
+            Time time,
+            QueryTiming queryTiming,
+            QueryPace pace,
+            Gateway.Listener listener) {
+        this.time = time;
+        this.queryTiming = queryTiming;
+        this.pace = pace;
+        this.listener = listener;
+        health = new VenueHealth(time, timing);
+        outcomes = new ChildOutcomes(time, timing);
+        scheduler = new MessageScheduler(time, venue, shards, health, this::sendCancel, this::sendQuery);
+        resting = new RestingChildren(time, this::askInTurn, this::stuckSince);
+        // An answer to an earlier leader's query can then never pass for an answer to ours.
+        nextQueryId = (term << 36) + 1;
+    }
+
+    /** The connection that is logged on, if any. */
+    @Nullable
+    VenueConnection session() {
+        return session;
+    }
+
+    /** Without a connection, nothing is guaranteed. */
+    Guarantees guarantees() {
+        return session == null ? Guarantees.NONE : session.guarantees();
+    }
+
+    @Nullable
+    ChildWatch watch(String childId) {
+        return watches.get(childId);
+    }
+
+    Stream<String> waitingChildIds() {
+        return waiting.stream().map(watch -> watch.venueOrder.childId());
+    }
+
+    int watched() {
+        return watches.size();
+    }
+
+    long childrenWritten() {
+        return childrenWritten;
+    }
+
+    /** Nothing is said of the child until it has been {@link #written}. */
+    void proposed(ChildWatch watch) {
+        watches.put(watch.venueOrder.childId(), watch);
+        active.add(watch);
+        scheduler.childProposed(watch);
+    }
+
+    void written(ChildWatch watch) {
+        watch.writtenNs = time.nowNs();
+        childrenWritten++;
+        scheduler.childWritten(watch);
+        health.sent();
+        outcomes.written(watch);
+        pace.childSent(watch.parentAgeNs >= 0);
+        boolean hurried = watch.parentAgeNs >= 0 && scheduler.roomToSpare();
+        await(watch, queryTiming.firstAskNs(timing, hurried ? pace.spareNs(watch.parentAgeNs) : QueryTiming.NO_HURRY));
+    }
+
+    void inherited(ChildWatch watch) {
+        if (watches.putIfAbsent(watch.venueOrder.childId(), watch) != null) {
+            return;
+        }
+        if (session == null && watch.quiet()) {
+            startWaiting(watch, time.nowNs());
+            WatchList one = new WatchList();
+            one.add(watch);
+            resting.inherited(one);
+        } else {
+            watch.doubted = watch.quiet();
+            active.add(watch);
+            await(watch, Gateway.STUCK_NS);
+        }
+    }
+
+    void inherited(QuietChildren quiet) {
+        Invariant.check(watches.isEmpty() && session == null, "a standby's children come too late");
+        watches = quiet.watches;
+        resting.inherited(quiet.inOrder);
+    }
+
+    private void stuckSince(ChildWatch watch, long sinceNs) {
+        startWaiting(watch, sinceNs);
+        listener.waitChanged(watch.order);
+    }
+
+    /** The venue has told of the child, which the ledger now holds like this. */
+    void heard(ChildWatch watch, Child child, boolean answer, Finality finality) {
+        boolean justArrived = !watch.acknowledged;
+        if (justArrived) {
+            outcomes.answered(watch, child.state() == ChildState.REJECTED);
+        }
+        watch.follow(child);
+        watch.heardNs = time.nowNs();
+        watch.doubted = child.itemised() < child.filled();
+        if (child.settled()) {
+            forget(child.id());
+        } else if (watch.quiet()) {
+            confirm(watch);
+        } else if (watch.cancelCommitted && !watch.ended && (answer || justArrived)) {
+            cancelAgain(watch, justArrived && finality != Finality.ORDERED);
+        } else if (watch.alarm == null) {
+            active.add(watch);
+            await(watch, overdueNs());
+        } else if (watch.ended) {
+            listener.count(RoutingEvent.END_BEFORE_FILLS);
+        }
+    }
+
+    /**
+     * Any list brings a query for each quiet child that has moved on. After a logon it spares one for each that it shows
+     * as the ledger has it. A page from before the logon could hide a fill that was reported on the old connection.
+     */
+    void listed(StatusPage page) {
+        resting.listGoesOn();
+        for (ListedChild listed : page.children()) {
+            ChildWatch watch = watches.get(listed.childId());
+            if (watch == null || !watch.quiet() || watch.expired != null) {
+                continue;
+            }
+            if (!listed.open() || listed.filled() > watch.filled) {
+                listener.count(RoutingEvent.CHANGE_FOUND_BY_LIST);
+                askInTurn(watch);
+            } else if (watch.heardNs <= logonNs
+                    && listed.filled() == watch.filled
+                    && page.asOfMicros() >= logonMicros) {
+                confirm(watch);
+            } else if (guarantees().reportsBusts()) {
+                watch.listedNs = time.nowNs(); // Without a list of corrections, only a query shows a bust.
+            }
+        }
+    }
+
+    /** Its cancel is about to be logged. */
+    void cancelWanted(ChildWatch watch) {
+        watch.cancelWanted = true;
+        active.add(watch);
+    }
+
+    /** The venue's report of the child's expiry is awaited, and then asked for. */
+    void leaveToExpire(ChildWatch watch) {
+        watch.leftToExpire = true;
+        await(watch, VenueExpiry.SLACK_MICROS * 1_000 + overdueNs());
+    }
+
+    /** Nothing more need be asked about the child while the report waits for its order's turn. */
+    void expired(ChildWatch watch, VenueReport.Found report) {
+        watch.expired = report;
+        watch.doubted = false;
+        confirm(watch);
+    }
+
+    /** The child's cancel has committed. */
+    void cancel(ChildWatch watch) {
+        watch.cancelCommitted = true;
+        if (!watch.equals(watches.get(watch.venueOrder.childId())) || watch.ended) {
+            return;
+        }
+        if (session != null) {
+            scheduler.cancel(watch);
+        } else if (watch.alarm == null) {
+            await(watch, Gateway.STUCK_NS); // The logon sends the cancel.
+        }
+    }
+
+    /** The answer so far has left some of the child's fills out. The next query follows once it has all come. */
+    void readOn(ChildWatch watch) {
+        if (watch.doubted) {
+            await(watch, overdueNs());
+        }
+    }
+
+    void doubt(ChildWatch watch) {
+        if (watch.quiet() && time.nowNs() - watch.heardNs > DOUBT_AGE_NS) {
+            listener.count(RoutingEvent.FILL_SUSPECTED_FROM_FEED);
+            watch.doubted = true;
+            active.add(watch);
+            await(watch, overdueNs());
+        }
+    }
+
+    void forget(String childId) {
+        ChildWatch watch = watches.remove(childId);
+        if (watch != null) {
+            waiting.remove(watch);
+            watch.unlink();
+            watch.cancelAlarm();
+            scheduler.forget(watch);
+        }
+        if (watches.isEmpty()) {
+            health.idle();
+        }
+    }
+
+    /** Reports may have been missed, so every child is in question. Returns whether the quiet ones wait for a list. */
+    boolean connected(VenueConnection connection, long venueMicros) {
+        session = connection;
+        logonNs = time.nowNs();
+        logonMicros = venueMicros;
+        health.connected();
+        List<ChildWatch> written = written();
+        written.stream().filter(watch -> watch.cancelCommitted && !watch.ended).forEach(scheduler::cancel);
+        written.forEach(this::askNow);
+        return resting.connected(connection.guarantees().listsOrders());
+    }
+
+    void disconnected() {
+        session = null;
+        health.disconnected();
+        scheduler.clear();
+        resting.disconnected();
+        for (ChildWatch watch : written()) {
+            if (watch.alarm == null) {
+                await(watch, Gateway.STUCK_NS);
+            }
+        }
+    }
+
+    /** The active children that the venue may have. */
+    private List<ChildWatch> written() {
+        List<ChildWatch> all = active.copy(Integer.MAX_VALUE);
+        all.removeIf(watch -> watch.boundTo != null);
+        return all;
+    }
+
+    /** A vague reply about a quiet child puts it in doubt. */
+    void askAboutNow(ChildWatch watch) {
+        watch.doubted |= watch.quiet();
+        active.add(watch);
+        askNow(watch);
+    }
+
+    private void askNow(ChildWatch watch) {
+        watch.asleep = false;
+        if (session != null) {
+            scheduler.ask(watch);
+        }
+        long untilStuckNs = Gateway.STUCK_NS - Math.max(0, watch.waitedNs(time.nowNs()));
+        if (untilStuckNs <= 0) {
+            listener.waitChanged(watch.order);
+        }
+        watch.asleep = session == null || scheduler.waitsToAsk(watch);
+        if (watch.asleep) {
+            await(watch, untilStuckNs > 0 ? untilStuckNs : SLEEP_NS);
+        } else {
+            await(watch, askAgainNs(watch));
+        }
+    }
+
+    long newQueryId() {
+        health.asked(nextQueryId);
+        return nextQueryId++;
+    }
+
+    /** Sends one query that no watch waits for, once there is room, and learns from its id where its fills start. With no connection it does nothing. */
+    void askAside(VenueOrder child, LongUnaryOperator afterSize) {
+        VenueConnection current = session;
+        if (current != null) {
+            scheduler.askAside(child, () -> {
+                long queryId = newQueryId();
+                current.query(child, queryId, afterSize.applyAsLong(queryId));
+            });
+        }
+    }
+
+    /** The child still works. Our cancel overtook it, or was refused or lost, unless this news is simply older. */
+    private void cancelAgain(ChildWatch watch, boolean mayHaveOvertaken) {
+        boolean overdue = watch.cancelSentNs != ChildWatch.NEVER
+                && time.nowNs() - watch.cancelSentNs > timing.roundTripNs(0.9) + timing.statusLagNs();
+        if (overdue || mayHaveOvertaken) {
+            listener.count(RoutingEvent.CANCEL_REPEATED);
+            scheduler.cancel(watch);
+        }
+    }
+
+    private void sendCancel(ChildWatch watch) {
+        Invariant.check(watch.cancelCommitted, "a cancel would leave before its entry has committed");
+        watch.cancelSentNs = time.nowNs();
+        health.sent();
+        Objects.requireNonNull(session).cancel(watch.venueOrder);
+        if (watch.alarm == null) {
+            await(watch, overdueNs());
+        }
+    }
+
+    private void sendQuery(ChildWatch watch) {
+        Invariant.check(watch.boundTo == null, "a query would overtake its child");
+        watch.lastQueryId = newQueryId();
+        watch.lastQueryNs = time.nowNs();
+        watch.firstQueryId = Math.min(watch.firstQueryId, watch.lastQueryId);
+        watch.asked++;
+        if (watch.parentAgeNs >= 0) {
+            pace.asked();
+        }
+        health.sent();
+        Objects.requireNonNull(session).query(watch.venueOrder, watch.lastQueryId, watch.fills.ask(watch.lastQueryId));
+        if (watch.alarm == null) {
+            watch.doubted = true;
+            active.add(watch);
+            await(watch, queryTiming.firstAskNs(timing, QueryTiming.NO_HURRY));
+        } else if (watch.asleep) {
+            await(watch, askAgainNs(watch));
+        }
+        watch.asleep = false;
+    }
+
+    private long askAgainNs(ChildWatch watch) {
+        QueryTiming.Haste haste = QueryTiming.Haste.NONE;
+        if (watch.parentAgeNs >= 0) {
+            // Only a child for a deadline venue has a last time of entry. On an ordered one nothing overtakes.
+            boolean early = watch.venueOrder.lastEntryMicros() != 0
+                    && watch.writtenNs != ChildWatch.NEVER
+                    && time.nowNs() - watch.writtenNs < timing.statusLagNs() + timing.usualRoundTripNs() / 2;
+            haste = early ? QueryTiming.Haste.TOO_EARLY : QueryTiming.Haste.AWAITED;
+        }
+        return queryTiming.askAgainNs(timing, watch.asked, haste);
+    }
+
+    /** How long to wait for a report that should come within a round trip. */
+    private long overdueNs() {
+        return queryTiming.firstAskNs(timing, 2 * timing.roundTripNs(0.9) + timing.statusLagNs());
+    }
+
+    /** Notes that the child needs an answer, and asks for one after the delay. */
+    private void await(ChildWatch watch, long delayNs) {
+        if (watch.waitingSinceNs == ChildWatch.NEVER) {
+            startWaiting(watch, time.nowNs());
+        }
+        watch.cancelAlarm();
+        watch.alarm = time.after(delayNs, () -> askNow(watch));
+    }
+
+    private void startWaiting(ChildWatch watch, long sinceNs) {
+        if (waiting.add(watch)) {
+            watch.waitingSinceNs = sinceNs;
+        }
+    }
+
+    private void stopWaiting(ChildWatch watch) {
+        if (watch.waitingSinceNs != ChildWatch.NEVER) {
+            watch.waitingSinceNs = ChildWatch.NEVER;
+            waiting.remove(watch);
+            listener.waitChanged(watch.order);
+        }
+    }
+
+    /** The child rests just as the ledger says. */
+    private void confirm(ChildWatch watch) {
+        stopWaiting(watch);
+        watch.heardNs = time.nowNs();
+        watch.asked = 0;
+        watch.cancelAlarm();
+        scheduler.forget(watch);
+        resting.confirmed(watch);
+    }
+
+    /** With a message that nothing more urgent needs. */
+    private void askInTurn(ChildWatch watch) {
+        stopWaiting(watch);
+        scheduler.sweep(watch);
+    }
+}

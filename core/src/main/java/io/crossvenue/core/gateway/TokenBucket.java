@@ -1,0 +1,43 @@
+package io.crossvenue.core.gateway;
+
+/** A rate with a burst. */
+public final class TokenBucket {
+    private double perNs;
+    private double capacity;
+    private double tokens;
+    private long filledNs;
+
+    /** Holds {@code burstSec} of its rate, and at least one token. It starts with that share of its capacity. */
+    public TokenBucket(double perSec, double burstSec, double startShare, long nowNs) {
+        perNs = perSec / 1e9;
+        capacity = Math.max(1, perSec * burstSec);
+        tokens = capacity * startShare;
+        filledNs = nowNs;
+    }
+
+    /** Whether a token can be taken while leaving that share of the rest for others. */
+    public boolean has(double keptShare, long nowNs) {
+        fill(nowNs);
+        return tokens >= 1 + keptShare * (capacity - 1);
+    }
+
+    void setRate(double perSec, double burstSec, long nowNs) {
+        fill(nowNs);
+        perNs = perSec / 1e9;
+        capacity = Math.max(1, perSec * burstSec);
+    }
+
+    public void take() {
+        tokens--;
+    }
+
+    void drain(long nowNs) {
+        fill(nowNs);
+        tokens = Math.min(tokens, 0);
+    }
+
+    private void fill(long nowNs) {
+        tokens = Math.min(capacity, tokens + (nowNs - filledNs) * perNs);
+        filledNs = nowNs;
+    }
+}

@@ -1,0 +1,108 @@
+package io.crossvenue.core.gateway;
+
+import io.crossvenue.core.Time;
+
+/** Judges from a venue's recent replies whether new children should go there. */
+final class VenueHealth {
+    /** A venue that lets the old connection win keeps a new leader out for two seconds. */
+    private static final long FIRST_LOGON_NS = 2_500 * Time.MILLIS;
+
+    private static final long RECONNECT_NS = 100 * Time.MILLIS;
+    private static final long HALT_NS = 250 * Time.MILLIS;
+
+    /** Longer than an order that venues reject waits between its tries, so that a halt does not flicker in health. */
+    private static final long HALT_SHOWN_NS = 10_000 * Time.MILLIS;
+
+    private static final long SILENCE_NS = 100 * Time.MILLIS;
+    private static final int SILENCE_MESSAGES = 20;
+
+    private final Time time;
+    private final VenueTiming timing;
+    private boolean connected;
+    private long expectedUntilNs;
+    private long haltedUntilNs;
+    private long haltShownUntilNs;
+    private long unansweredSinceNs;
+    private int unanswered;
+    private long askedId;
+    private long answeredId;
+
+    VenueHealth(Time time, VenueTiming timing) {
+        this.time = time;
+        this.timing = timing;
+        haltedUntilNs = time.nowNs();
+        haltShownUntilNs = time.nowNs();
+        expectedUntilNs = time.nowNs() + FIRST_LOGON_NS;
+    }
+
+    Availability availability() {
+        long now = time.nowNs();
+        if (!connected) {
+            return now - expectedUntilNs < 0 ? Availability.SOON : Availability.AWAY;
+        }
+        return silent() || now - haltedUntilNs < 0 ? Availability.AWAY : Availability.READY;
+    }
+
+    boolean silent() {
+        return unanswered >= SILENCE_MESSAGES
+                && time.nowNs() - unansweredSinceNs > SILENCE_NS + 2 * timing.roundTripNs(0.5);
+    }
+
+    void connected() {
+        connected = true;
+        answeredId = askedId;
+        heard();
+    }
+
+    void disconnected() {
+        connected = false;
+        expectedUntilNs = time.nowNs() + RECONNECT_NS;
+    }
+
+    void sent() {
+        if (unanswered++ == 0) {
+            unansweredSinceNs = time.nowNs();
+        }
+    }
+
+    void asked(long queryId) {
+        if (askedId == 0) {
+            answeredId = queryId - 1;
+        }
+        askedId = queryId;
+    }
+
+    void answered(long queryId) {
+        if (queryId <= askedId) {
+            answeredId = Math.max(answeredId, queryId);
+        }
+    }
+
+    /** How many queries have left since the newest one that was answered. The venue may not have read any of them. */
+    long queriesUnread() {
+        return askedId - answeredId;
+    }
+
+    void heard() {
+        unanswered = 0;
+    }
+
+    /** Nothing to wait for any more, so only a new child can show whether the venue is back. */
+    void idle() {
+        unanswered = 0;
+    }
+
+    void halted() {
+        haltedUntilNs = time.nowNs() + HALT_NS;
+        haltShownUntilNs = time.nowNs() + HALT_SHOWN_NS;
+    }
+
+    /** The venue has taken, filled or cancelled a child. */
+    void traded() {
+        haltShownUntilNs = time.nowNs();
+    }
+
+    boolean refusesAsHalted() {
+        return time.nowNs() - haltShownUntilNs < 0;
+    }
+}

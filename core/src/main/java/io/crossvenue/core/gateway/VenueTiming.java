@@ -1,0 +1,64 @@
+package io.crossvenue.core.gateway;
+
+import io.crossvenue.core.Time;
+
+/** What a gateway has learned of its venue's clock and delays. It steers when we ask, and never what an answer proves. */
+public final class VenueTiming {
+    private static final long ROUND_TRIP_GUESS_NS = 50 * Time.MILLIS;
+    private static final long JITTER_NS = 10 * Time.MILLIS;
+    private static final long CLOCK_WINDOW_NS = 5_000 * Time.MILLIS;
+
+    /** Only an answer corrects the lag, so no lag may put the next query off for long. */
+    private static final long STATUS_LAG_MAX_MICROS = 5_000_000;
+
+    private final Quantiles roundTrips = new Quantiles(ROUND_TRIP_GUESS_NS);
+    private long statusLagNs;
+    private long offsetMicros = Long.MIN_VALUE;
+    private long earlierOffsetMicros = Long.MIN_VALUE;
+    private long windowStartNs;
+
+    public long roundTripNs(double quantile) {
+        return roundTrips.at(quantile);
+    }
+
+    /** The 90th percentile, unless that is so far above the median that it measures held-up replies, not the trip. */
+    public long usualRoundTripNs() {
+        return Math.min(roundTrips.at(0.9), 3 * roundTrips.at(0.5) + JITTER_NS);
+    }
+
+    /** The median, for people to read: 0 until there are enough samples, and never the guess. */
+    public long measuredRoundTripNs() {
+        return roundTrips.measured() ? roundTrips.at(0.5) : 0;
+    }
+
+    /** How far behind its engine the venue's status answers are. */
+    public long statusLagNs() {
+        return statusLagNs;
+    }
+
+    boolean knowsClock() {
+        return offsetMicros != Long.MIN_VALUE;
+    }
+
+    /** The venue's clock, less the quickest recent trip from it. */
+    long venueMicros(long nowNs) {
+        return nowNs / 1_000 + Math.max(offsetMicros, earlierOffsetMicros);
+    }
+
+    void stamped(long venueMicros, long nowNs) {
+        if (nowNs - windowStartNs > CLOCK_WINDOW_NS) {
+            earlierOffsetMicros = offsetMicros;
+            offsetMicros = Long.MIN_VALUE;
+            windowStartNs = nowNs;
+        }
+        offsetMicros = Math.max(offsetMicros, venueMicros - nowNs / 1_000);
+    }
+
+    void roundTrip(long ns) {
+        roundTrips.add(ns);
+    }
+
+    void answered(long atMicros, long asOfMicros) {
+        statusLagNs = Math.min(Math.max(0, atMicros - asOfMicros), STATUS_LAG_MAX_MICROS) * 1_000;
+    }
+}

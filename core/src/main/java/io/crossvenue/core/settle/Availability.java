@@ -1,9 +1,0 @@
-package io.crossvenue.core.settle;
-
-/** Whether a venue can be given a new child. */
-public enum Availability {
-    READY,
-    /** Logging on, or out of messages for the moment. An order with nowhere else to go may wait for it. */
-    SOON,
-    AWAY
-}

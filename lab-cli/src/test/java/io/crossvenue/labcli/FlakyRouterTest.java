@@ -1,0 +1,108 @@
+package io.crossvenue.labcli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
+import com.sun.net.httpserver.HttpServer;
+import io.crossvenue.config.Keys;
+import io.crossvenue.client.ApiClient;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Commands against stand-ins for routers that lose an answer, or freeze in the middle of one. */
+class FlakyRouterTest {
+    private final List<HttpServer> routers = new ArrayList<>();
+    private final List<String> hashes = new CopyOnWriteArrayList<>();
+
+    @AfterEach
+    void stopRouters() {
+        routers.forEach(router -> router.stop(0));
+    }
+
+    @Test
+    void everyAttemptToIssueAKeyCarriesTheKeyThatIsPrinted() throws IOException {
+        Terminal.Run run = run("admin issue-key ann", savingAKey(504), savingAKey(201));
+
+        assertThat(run.exit()).isZero();
+        assertThat(hashes).hasSize(2).containsOnly(Keys.hash(run.out().strip()));
+    }
+
+    @Test
+    void aKeyThatMayHaveBeenSavedIsPrintedToo() throws IOException {
+        Terminal.Run run = run("admin issue-key ann", savingAKey(504), savingAKey(401));
+
+        assertThat(run.exit()).isEqualTo(1);
+        assertThat(run.err()).contains("This key may have been saved");
+        assertThat(hashes).containsOnly(Keys.hash(run.out().strip()));
+    }
+
+    @Test
+    void anExportThatStallsStartsAgainOnTheNextRouter() throws IOException {
+        HttpHandler freezes = exchange -> {
+            exchange.sendResponseHeaders(200, 0);
+            exchange.getResponseBody().write("the first half".getBytes(UTF_8));
+            exchange.getResponseBody().flush();
+        };
+
+        assertThat(run("export", freezes, exchange -> answer(exchange, 200, "whole")))
+                .isEqualTo(new Terminal.Run(0, "whole", ""));
+    }
+
+    @Test
+    @Timeout(60)
+    void aRouterThatIsTooBusyToShakeHandsIsTriedAgain() throws Exception {
+        CompletableFuture<Terminal.Run> pull;
+        try (ServerSocket busy = new ServerSocket(0, 10, InetAddress.getLoopbackAddress())) {
+            busy.setSoTimeout(30_000);
+            pull = CompletableFuture.supplyAsync(
+                    () -> Terminal.execute("admin pull 0 --key k --url https://localhost:" + busy.getLocalPort()));
+
+            try (Socket ignored = busy.accept();
+                    Socket second = busy.accept()) {
+                assertThat(second.getPort()).isNotEqualTo(ignored.getPort());
+                assertThat(pull).isNotDone();
+            }
+        }
+        assertThat(pull.get().exit()).isNotZero();
+    }
+
+    private HttpHandler savingAKey(int status) {
+        return exchange -> {
+            hashes.add(ApiClient.JSON
+                    .readTree(exchange.getRequestBody())
+                    .path("keyHash")
+                    .asText());
+            answer(exchange, status, "{}");
+        };
+    }
+
+    private static void answer(HttpExchange exchange, int status, String body) throws IOException {
+        exchange.sendResponseHeaders(status, body.length());
+        exchange.getResponseBody().write(body.getBytes(UTF_8));
+        exchange.close();
+    }
+
+    private Terminal.Run run(String command, HttpHandler... handlers) throws IOException {
+        List<String> urls = new ArrayList<>();
+        for (HttpHandler handler : handlers) {
+            HttpServer router = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+            router.createContext("/", handler);
+            router.start();
+            routers.add(router);
+            urls.add("http://localhost:" + router.getAddress().getPort());
+        }
+        return Terminal.execute(command + " --key k --url " + String.join(",", urls));
+    }
+}

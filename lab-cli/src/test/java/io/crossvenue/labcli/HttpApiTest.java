@@ -1,0 +1,255 @@
+package io.crossvenue.labcli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+@Timeout(120)
+class HttpApiTest {
+    @RegisterExtension
+    static final TestCluster CLUSTER = new TestCluster("cluster.shards=2");
+
+    private final Terminal terminal = new Terminal(CLUSTER);
+    private final String trader = CLUSTER.key(0);
+    private final String operator = CLUSTER.info().operatorKey();
+    private ApiDescription api;
+
+    @BeforeEach
+    void readTheDescription() throws Exception {
+        api = new ApiDescription(
+                CLUSTER.info().routers().get(CLUSTER.follower()).http());
+    }
+
+    private static String order(String id, String contract, int size, String limit, String timeInForce) {
+        return "{'clientOrderId':'%s','contract':'%s','side':'buy','size':%d,'limit':'%s','timeInForce':'%s'}"
+                .formatted(id, contract, size, limit, timeInForce);
+    }
+
+    @Test
+    void everyOperationAnswersAsItIsDescribed() throws Exception {
+        trade();
+        freeStuckOrders();
+        changeTheDesk();
+        for (String id : List.of("getStatus", "checkAlive", "checkReady", "getMetrics", "getOpenApi")) {
+            api.call(200, "", id, "");
+        }
+        for (String id : List.of(
+                "listOpenOrders",
+                "exportDeskFills",
+                "getHealth",
+                "listChanges",
+                "getLimits",
+                "listKills",
+                "listTraders")) {
+            api.call(200, operator, id, "");
+        }
+        while (api.call(200, operator, "getLatency", "").path("points").isEmpty()) {
+            Thread.sleep(100);
+        }
+        api.call(204, operator, "isolate", "{'on':false}");
+        api.call(204, operator, "cutLink", "{'router':0,'on':false}");
+        api.call(204, operator, "isolateFromVenues", "{'on':false}");
+        api.call(204, operator, "skewClock", "{'skewMs':0}");
+        api.call(202, operator, "vouchWithout", "{'router':0}");
+        api.call(204, operator, "waiveVenue", "", "alder");
+        api.call(404, operator, "waiveVenue", "", "nowhere");
+        api.call(202, operator, "handOver", "");
+
+        String message = terminal.ok("watch --count 1 --json");
+        assertThat(api.mismatch("Order", message)).isEmpty();
+        assertThat(api.mismatch("Order", message.replace("\"fees\"", "\"fee\"")))
+                .as("the check can fail")
+                .contains("fees");
+        // A pull needs a cluster with no majority, so PullCommandTest checks its two calls.
+        assertThat(api.neverSucceeded()).containsExactly("getPull", "pullChildren", "streamOrders");
+    }
+
+    private void trade() throws Exception {
+        CLUSTER.setBook("alder", "C0", "0.45 10", "0.50 60");
+        CLUSTER.setBook("birch", "C0", "", "0.51 100");
+        terminal.await("quote buy C0 100 0.55", "100 of 100");
+        terminal.await("book C0", "alder 0.50");
+        String body = order("split", "C0", 100, "0.55", "ioc");
+        api.call(200, trader, "getBook", "", "C0", "outcome=no");
+        assertThat(api.call(200, trader, "quoteOrder", body).path("children").findValuesAsText("size"))
+                .containsExactly("60", "40");
+        String id = api.call(201, trader, "submitOrder", body).path("orderId").asText();
+        terminal.await("explain " + id, "filled with 100 of 100");
+        assertThat(api.call(200, trader, "getOrder", "", id).path("fees").asText())
+                .isEqualTo("1.74");
+        assertThat(api.call(200, trader, "submitOrder", body).path("orderId").asText())
+                .isEqualTo(id);
+        api.call(409, trader, "submitOrder", body.replace("100", "99"));
+        api.call(200, trader, "cancelOrder", "", id);
+        api.call(200, trader, "explainOrder", "", id);
+        assertThat(api.call(200, trader, "exportFills", "").asText())
+                .containsPattern(",alder,C0,yes,0\\.50,60,1\\.05,[-0-9T:.]+Z,taker,fill,,,false\r\n");
+
+        String resting = api.call(
+                        201,
+                        trader,
+                        "submitOrder",
+                        order("rest", "C0", 10, "0.20", "gtd").replace("}", ",'expireAt':'2999-01-01T00:00:00Z'}"))
+                .path("orderId")
+                .asText();
+        api.call(202, trader, "amendOrder", "{'amendId':'less','size':5,'limit':0.21}", resting);
+        api.call(200, trader, "amendOrder", "{'amendId':'less','size':5,'limit':0.21}", resting);
+        api.call(202, trader, "cancelOrder", "", resting);
+        api.call(200, trader, "listOrders", "", "limit=1");
+        assertThat(api.call(200, trader, "searchContracts", "", "q=c1")
+                        .at("/contracts/0/name")
+                        .asText())
+                .isEqualTo("C1");
+        api.call(200, trader, "getContract", "", "C0");
+        api.call(200, trader, "listVenues", "");
+        api.call(
+                200,
+                operator,
+                "setListingTerms",
+                "{'tick':'0.001','minSize':5,'fee':{'taker':{'flat':'0.01'}}}",
+                "C9",
+                "alder");
+        api.call(200, operator, "clearListingTerms", "", "C9", "alder");
+        api.call(200, trader, "whoAmI", "");
+    }
+
+    private void freeStuckOrders() throws Exception {
+        api.call(200, operator, "setTraderLimits", "{'children':1}", "T0");
+        CLUSTER.setBook("alder", "C1", "", "0.50 10");
+        terminal.await("book C1", "alder");
+        String id = api.call(201, trader, "submitOrder", order("capped", "C1", 30, "0.55", "gtc"))
+                .path("orderId")
+                .asText();
+        terminal.await("explain " + id, "paused");
+        api.call(200, operator, "resumeOrder", "", id);
+        terminal.await("explain " + id, "acknowledged " + id + "-2");
+        api.call(409, operator, "settleChild", "{'note':'a drill','fills':[]}", id + "-2");
+        String venue = api.call(200, trader, "getOrder", "", id)
+                .at("/children/1/venue")
+                .asText();
+        CLUSTER.control(venue, "POST", "/events", Map.of("do", "venueCut"));
+        api.call(200, operator, "settleChild", "{'note':'a drill','fills':[],'route':false}", id + "-2");
+        CLUSTER.control(venue, "POST", "/events", Map.of("do", "undo"));
+        terminal.await("explain " + id, "settled one of its children by hand");
+        api.call(200, operator, "setTraderLimits", "{'children':0}", "T0");
+    }
+
+    private void changeTheDesk() throws Exception {
+        api.call(200, operator, "setLimits", "{'orderValue':'1000000.50','distance':0}");
+        api.call(200, operator, "setKill", "{'scope':'contract','name':'C19','on':true}");
+        api.call(422, trader, "submitOrder", order("killed", "C19", 1, "0.50", "ioc"));
+        api.call(200, operator, "setVenueTerms", "{'queriesPerSec':500}", "cedar");
+        api.call(
+                200,
+                operator,
+                "setFee",
+                "{'taker':{'flat':'0.001'},'roundTo':'0.01','rounding':'half-even','from':'2999-01-01T00:00:00Z'}",
+                "cedar");
+        api.call(
+                200,
+                operator,
+                "putContract",
+                "{'title':'Dry','listings':[{'venue':'alder','symbol':'WET','outcome':'no'}]}",
+                "DRY");
+        api.call(200, operator, "withdrawFee", "", "cedar", "2999-01-01T00:00:00Z");
+        api.call(
+                200,
+                operator,
+                "patchContract",
+                "{'listings':[{'venue':'birch','symbol':'DRY/5'}],'removeVenues':['alder']}",
+                "DRY");
+        api.call(200, operator, "uploadContracts", "name,title\nSNOW,Snow in May\n");
+        api.call(200, operator, "uploadTraders", "name,role\ncarol,trader\n");
+        api.call(200, operator, "putTrader", "{'role':'operator'}", "carol");
+        api.call(
+                200,
+                operator,
+                "revokeKey",
+                "",
+                "carol",
+                api.call(201, operator, "issueKey", "{}", "carol").path("keyId").asText());
+        api.call(201, operator, "issueKey", "{'keyHash':'%s'}".formatted("a".repeat(64)), "carol");
+        api.call(200, operator, "revokeAllKeys", "", "carol");
+    }
+
+    @Test
+    void aTraderCannotSeeOrTouchAnothersOrder() throws Exception {
+        CLUSTER.setBook("alder", "C2", "", "0.50 10");
+        terminal.await("book C2", "alder");
+        String owner = CLUSTER.key(1);
+        String other = CLUSTER.key(2);
+        String body = order("secret", "C2", 20, "0.55", "gtc");
+        String id = api.call(201, owner, "submitOrder", body).path("orderId").asText();
+        terminal.await("explain " + id + " --as T1", "filled 10 of 20");
+
+        JsonNode unknown = api.call(404, other, "getOrder", "", "NOSUCH");
+        assertThat(api.call(404, other, "getOrder", "", id)).isEqualTo(unknown);
+        assertThat(api.call(404, other, "explainOrder", "", id)).isEqualTo(unknown);
+        assertThat(api.call(404, other, "cancelOrder", "", id)).isEqualTo(unknown);
+        assertThat(api.call(404, other, "amendOrder", "{'size':15}", id)).isEqualTo(unknown);
+        assertThat(api.call(200, other, "listOrders", "").path("orders")).isEmpty();
+        assertThat(api.call(200, other, "exportFills", "").asText().lines()).hasSize(1);
+        assertThat(api.call(200, "", "getMetrics", "").asText() + api.call(200, "", "getStatus", ""))
+                .doesNotContain(id, "secret", "\"C2\"")
+                // The status has the time, in which a T follows the date.
+                .doesNotContainPattern("(?<!\\d{4}-\\d\\d-\\d\\d)T1");
+
+        String own = api.call(201, other, "submitOrder", body).path("orderId").asText();
+        assertThat(own).as("the same clientOrderId").isNotEqualTo(id);
+        assertThat(terminal.ok("watch --count 1 --as T2")).contains(own);
+        assertThat(api.call(200, operator, "getOrder", "", id).path("status").asText())
+                .isEqualTo("working");
+    }
+
+    @Test
+    void whatOnlyTheLeaderCanCheckIsRefusedByNameAndNothingIsSaved() throws Exception {
+        String key = CLUSTER.key(3);
+
+        assertThat(api.call(400, key, "submitOrder", order("a", "C999", 1, "0.50", "ioc"))
+                        .path("detail")
+                        .asText())
+                .contains("contract");
+        assertThat(api.call(
+                                400,
+                                key,
+                                "submitOrder",
+                                order("a", "C3", 1, "0.50", "gtd").replace("}", ",'expireAt':'2001-01-01T00:00:00Z'}"))
+                        .path("detail")
+                        .asText())
+                .contains("expireAt");
+        assertThat(api.call(400, key, "listOrders", "", "cursor=1.2.3")
+                        .path("detail")
+                        .asText())
+                .contains("cursor");
+        assertThat(terminal.refused("watch --cursor 1.2.3")).contains("cursor");
+        assertThat(api.call(200, key, "listOrders", "").path("orders")).isEmpty();
+    }
+
+    @Test
+    void theExampleAlertsUseOnlyMetricsThatRoutersHave() throws Exception {
+        api.call(400, trader, "submitOrder", "{}");
+        StringBuilder served = new StringBuilder("crossvenue_events_total{ appears with its first event");
+        for (int router = 0; router < 3; router++) {
+            served.append(
+                    new ApiDescription(CLUSTER.info().routers().get(router).http())
+                            .call(200, "", "getMetrics", "")
+                            .asText());
+        }
+
+        assertThat(Pattern.compile("(crossvenue|jvm)_\\w+")
+                        .matcher(Files.readString(Path.of("../deploy/alerts.yml")))
+                        .results()
+                        .map(name -> name.group()))
+                .hasSizeGreaterThan(10)
+                .allSatisfy(name -> assertThat(served).containsPattern(name + "[{ ]"));
+    }
+}

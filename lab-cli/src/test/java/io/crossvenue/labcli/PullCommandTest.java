@@ -1,0 +1,58 @@
+package io.crossvenue.labcli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** An operator pulls the desk's children from one of three real routers that are cut off from each other. */
+@Timeout(120)
+class PullCommandTest {
+    @RegisterExtension
+    static final TestCluster CLUSTER = new TestCluster();
+
+    private final Terminal terminal = new Terminal(CLUSTER);
+    private final String operator = CLUSTER.info().operatorKey();
+
+    @Test
+    void childrenAreCancelledWithNoMajorityAndTheDeskStopsWhenItIsBack() throws Exception {
+        List<ApiDescription> routers = new ArrayList<>();
+        for (int id = 0; id < 3; id++) {
+            routers.add(new ApiDescription(CLUSTER.info().routers().get(id).http()));
+        }
+        ApiDescription api = routers.get(0);
+        terminal.json("buy C0 100 0.40 --tif gtc");
+        terminal.await("list --json", "\"state\":\"working\"");
+        api.call(404, operator, "getPull", "");
+        api.call(403, CLUSTER.key(0), "pullChildren", "");
+        assertThat(terminal.refused("admin pull 0")).contains("admin kill desk");
+
+        for (ApiDescription router : routers) {
+            router.call(204, operator, "isolate", "{'on':true}");
+        }
+        while (api.call(200, "", "getStatus", "").path("serving").asBoolean()) {
+            Thread.sleep(50);
+        }
+        Terminal.Run pull = terminal.run("admin pull 0");
+
+        assertThat(pull.exit()).as("%s", pull).isZero();
+        assertThat(pull.err()).contains("displaces any leader's logon");
+        assertThat(pull.out()).contains("No child is live");
+        assertThat(api.call(200, operator, "getPull", "").findValuesAsText("found"))
+                .containsOnlyOnce("1");
+        api.call(202, operator, "pullChildren", "");
+
+        for (ApiDescription router : routers) {
+            router.call(204, operator, "isolate", "{'on':false}");
+        }
+        terminal.await("admin health", "Kill switches that are on");
+        terminal.await("list", "cancelled");
+        // A cold venue may have refused a first child as too late.
+        assertThat(terminal.json("list").at("/orders/0/children"))
+                .filteredOn(child -> !child.path("reason").asText().equals("too-late"))
+                .hasSize(1);
+    }
+}

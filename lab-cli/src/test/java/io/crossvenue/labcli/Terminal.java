@@ -1,0 +1,55 @@
+package io.crossvenue.labcli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.crossvenue.server.Crossvenue;
+import io.crossvenue.client.ApiClient;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.util.stream.Stream;
+
+/** Runs the command in this process, against a test cluster. */
+record Terminal(TestCluster cluster) {
+    record Run(int exit, String out, String err) {}
+
+    /** Words are split at spaces. */
+    static Run execute(String line, String... more) {
+        StringWriter out = new StringWriter();
+        StringWriter err = new StringWriter();
+        int exit = Crossvenue.commandLine()
+                .setOut(new PrintWriter(out))
+                .setErr(new PrintWriter(err, true))
+                .execute(Stream.concat(Stream.of(line.split(" ")), Stream.of(more))
+                        .toArray(String[]::new));
+        return new Run(exit, out.toString(), err.toString());
+    }
+
+    Run run(String line) {
+        return execute(line, "--cluster", cluster.file().toString());
+    }
+
+    String ok(String line) {
+        Run run = run(line);
+        assertThat(run.exit()).as("%s: %s", line, run).isZero();
+        return run.out();
+    }
+
+    JsonNode json(String line) throws IOException {
+        return ApiClient.JSON.readTree(ok(line + " --json"));
+    }
+
+    String refused(String line) {
+        Run run = run(line);
+        assertThat(run.exit()).as("%s: %s", line, run).isNotZero();
+        return run.err();
+    }
+
+    /** Repeats a command until its output shows the text, whatever the spacing. The test's timeout ends the wait. */
+    void await(String line, String text) throws InterruptedException {
+        while (!ok(line).replaceAll(" +", " ").contains(text)) {
+            Thread.sleep(50);
+        }
+    }
+}

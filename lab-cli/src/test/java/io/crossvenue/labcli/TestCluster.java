@@ -1,0 +1,141 @@
+package io.crossvenue.labcli;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.crossvenue.lab.cluster.ClusterInfo;
+import io.crossvenue.lab.cluster.Folders;
+import io.crossvenue.lab.cluster.Jvms;
+import io.crossvenue.lab.cluster.LocalCluster;
+import io.crossvenue.lab.scenario.ScenarioFile;
+import io.crossvenue.server.Crossvenue;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.extension.AfterAllCallback;
+import org.junit.jupiter.api.extension.BeforeAllCallback;
+import org.junit.jupiter.api.extension.ExtensionContext;
+
+/**
+ * Three real routers and three real venues for the tests of one class: declare it as a static field with
+ * {@code @RegisterExtension}. The market is still and faultless, so books are empty until {@link #setBook}. There are
+ * traders T0 to T5, contracts C0 to C19, and the venues alder, birch and cedar with their usual fees and delays.
+ */
+public final class TestCluster implements BeforeAllCallback, AfterAllCallback {
+    public static final String STILL_MARKET = """
+            traders: 6
+            contracts: 20
+            market: {updatesPerSec: 0}
+            faults: null
+            venues: {dogwood: null, elm: null, fir: null}
+            """;
+
+    private final List<String> sets;
+    private Path dir;
+    private LocalCluster cluster;
+
+    /** Each of {@code sets} changes a key of the scenario, as {@code --set} does. */
+    public TestCluster(String... sets) {
+        this.sets = List.of(sets);
+    }
+
+    @Override
+    public void beforeAll(ExtensionContext context) throws IOException {
+        dir = Files.createTempDirectory("crossvenue-test");
+        cluster = new LocalCluster(
+                ScenarioFile.parse(STILL_MARKET, "test", sets), dir, Jvms.frugal(Crossvenue.class.getName()), false);
+        cluster.start();
+    }
+
+    @Override
+    public void afterAll(ExtensionContext context) {
+        if (cluster != null) {
+            cluster.close();
+        }
+        Folders.delete(dir);
+    }
+
+    /** What {@code cluster.json} holds, with today's process ids. */
+    public ClusterInfo info() {
+        return cluster.info();
+    }
+
+    /** The path of {@code cluster.json}. */
+    public Path file() {
+        return cluster.infoFile();
+    }
+
+    public String key(int trader) {
+        return info().traders().get(trader).key();
+    }
+
+    public int leader() {
+        return cluster.leader();
+    }
+
+    public int follower() {
+        return cluster.follower();
+    }
+
+    public void kill(int router) {
+        cluster.router(router).kill();
+    }
+
+    public void pause(int router, boolean on) {
+        cluster.router(router).pause(on);
+    }
+
+    /** Starts these routers, and returns once every running router is ready. */
+    public void restart(int... routers) {
+        for (int router : routers) {
+            cluster.router(router).start();
+        }
+        cluster.awaitReady();
+    }
+
+    /** Returns once every running router is ready, and the leader is in contact with every venue. */
+    public void awaitReady() {
+        cluster.awaitReady();
+    }
+
+    /** Levels are written as {@code "0.50 60, 0.51 40"}. The routers see them a few milliseconds later. */
+    public void setBook(String venue, String contract, String bids, String asks) {
+        control(venue, "PUT", "/book/" + contract, Map.of("bids", levels(bids), "asks", levels(asks)));
+    }
+
+    /** Calls a venue's control API. */
+    public void control(String venue, String method, String path, Object body) {
+        cluster.calls().call(method, venue(venue).control() + path, null, body);
+    }
+
+    /** Calls a router's HTTP API. Any answer but a 2xx is an {@link IllegalStateException} that shows it. */
+    public JsonNode call(int router, String method, String path, String key, Object body) {
+        return cluster.calls().call(method, info().routers().get(router).http() + path, key, body);
+    }
+
+    /** The lines of a venue's own record. */
+    public List<String> record(String venue) {
+        try {
+            return Files.readAllLines(Path.of(venue(venue).record()));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private ClusterInfo.Venue venue(String name) {
+        return info().venues().stream()
+                .filter(venue -> venue.name().equals(name))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private static List<List<Object>> levels(String text) {
+        return Stream.of(text.split(", *"))
+                .filter(level -> !level.isBlank())
+                .map(level -> level.split(" +"))
+                .map(level -> List.<Object>of(level[0], Long.parseLong(level[1])))
+                .toList();
+    }
+}

@@ -1,0 +1,66 @@
+package io.crossvenue.labcli.console;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.openqa.selenium.Keys.ENTER;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.crossvenue.labcli.TestCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A fresh browser for each test, on a real cluster. A script error on the page fails the test. */
+abstract class ConsoleFixture {
+    static final String ORDER = "#blotter-rows .row";
+
+    @TempDir
+    Path downloads;
+
+    Browser browser;
+
+    private final TestCluster cluster;
+
+    ConsoleFixture(TestCluster cluster) {
+        this.cluster = cluster;
+    }
+
+    @BeforeEach
+    void openBrowser() throws IOException {
+        browser = new Browser(downloads);
+    }
+
+    @AfterEach
+    void pageRaisedNoError() {
+        try (Browser closing = browser) {
+            assertThat(closing.errors()).isEmpty();
+        }
+    }
+
+    void openContract(int router, String key, String contract) {
+        browser.signIn(url(router), key);
+        browser.sees("#connection", "Live on router " + router);
+        browser.press("/", contract, ENTER);
+        browser.sees("#book-name", contract + " YES");
+    }
+
+    void restBuy() {
+        browser.click("#ticket option[value=gtc]");
+        browser.type("#ticket [name=size]", "50");
+        browser.type("#ticket [name=limit]", "0.45", ENTER);
+    }
+
+    /** Newest first. */
+    JsonNode savedOrders(int trader) {
+        return cluster.call(0, "GET", "/v1/orders", cluster.key(trader), null).get("orders");
+    }
+
+    JsonNode operate(String method, String path, Object body) {
+        return cluster.call(0, method, path, cluster.info().operatorKey(), body);
+    }
+
+    String url(int router) {
+        return cluster.info().routers().get(router).http();
+    }
+}

@@ -1,0 +1,47 @@
+package io.crossvenue.labcli.fix;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossvenue.labcli.TestCluster;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** A stock QuickFIX/J writes ISO-8859-1. */
+class CharsetTest {
+    @RegisterExtension
+    static final TestCluster CLUSTER = new TestCluster();
+
+    private static final String ORDER = "35=D|11=Müller|1=Zürich|54=1|38=10|40=2|44=0.45|59=1|55=";
+
+    @Test
+    void textIsTheSameOverHttpAndReturnsAsItWasSent() throws Exception {
+        try (QuickFixClient engine = engine(0, "")) {
+            engine.send(ORDER + "C0");
+
+            engine.expect("150=0|11=Müller|1=Zürich");
+            assertThat(CLUSTER.call(0, "GET", "/v1/orders", CLUSTER.key(0), null)
+                            .at("/orders/0/clientOrderId")
+                            .asText())
+                    .isEqualTo("Müller");
+            assertThat(engine.complaints).isEmpty();
+        }
+    }
+
+    @Test
+    void aLogonThatNamesTheCharsetGetsItInTheReportsThatWereMissed() throws Exception {
+        try (QuickFixClient engine = engine(1, "LogonTag1=347=ISO-8859-1")) {
+            engine.send(ORDER + "C1");
+            engine.expect("150=0|11=Müller");
+            engine.logOut();
+            CLUSTER.setBook("alder", "C1", "", "0.40 10");
+            engine.logOn();
+
+            engine.expect("150=F|11=Müller|1=Zürich");
+        }
+    }
+
+    private static QuickFixClient engine(int trader, String setting) throws Exception {
+        int port = CLUSTER.info().routers().get(0).fixPort();
+        return new QuickFixClient("T" + trader, CLUSTER.key(trader), port, port, setting);
+    }
+}
