@@ -47,7 +47,7 @@ public final class ApiClient {
     private static final Duration UPLOAD = Duration.ofMinutes(1);
     private static final String CSV = "text/csv";
     private static final Duration PATIENCE = Duration.ofSeconds(15);
-    private static final long PAUSE_MILLIS = 200;
+    private static final long DELAY_MILLIS = 200;
     private static final String DOUBT =
             ". An attempt may have been saved: check before you do otherwise, or repeat it unchanged";
 
@@ -215,7 +215,7 @@ public final class ApiClient {
                 String why = (unreached >= routers.size() || reached.isEmpty()) ? trouble : reached;
                 throw doubt ? new OutcomeUnknown(why) : new IOException(why);
             }
-            Thread.sleep(unreached > 0 ? 0 : PAUSE_MILLIS);
+            Thread.sleep(unreached > 0 ? 0 : DELAY_MILLIS);
         }
     }
 

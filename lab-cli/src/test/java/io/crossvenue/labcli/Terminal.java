@@ -3,8 +3,8 @@ package io.crossvenue.labcli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.crossvenue.server.Crossvenue;
 import io.crossvenue.client.ApiClient;
+import io.crossvenue.server.Crossvenue;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;

@@ -42,10 +42,10 @@ public interface Replica {
     void vouchWithout(int router);
 
     /**
-     * The newest doubt of each kind about the log's history. From {@link StateMachine#startLeading} on, it includes all
+     * The newest warning of each kind about the log's history. From {@link StateMachine#startLeading} on, it includes all
      * that the replicas which elected this one knew.
      */
-    List<HistoryDoubt> doubts();
+    List<LossWarning> lossWarnings();
 
     ReplicaStatus status();
 }

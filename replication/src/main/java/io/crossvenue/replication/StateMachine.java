@@ -36,8 +36,8 @@ public interface StateMachine {
     /** This replica leads, and has applied every entry of earlier terms. Called at most once for a term. */
     void startLeading(long term);
 
-    /** While this replica leads, {@link Replica#doubts} has gained a newer one. */
-    default void doubtsChanged() {}
+    /** While this replica leads, {@link Replica#lossWarnings} has gained a newer one. */
+    default void lossWarningsChanged() {}
 
     /** How well a router could serve as leader; higher is better. It guides handovers, and has no say in votes. */
     default int fitness(int router) {

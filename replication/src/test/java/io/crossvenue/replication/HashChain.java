@@ -18,7 +18,7 @@ final class HashChain implements StateMachine {
     long count;
     long hash;
     long leadingTerm = -1;
-    List<HistoryDoubt> doubtsAtTermStart = List.of();
+    List<LossWarning> warningsAtTermStart = List.of();
     int unfitRouter = -1;
     int restores;
     long recoveryNs;
@@ -114,7 +114,7 @@ final class HashChain implements StateMachine {
         referee.check(!leads(), "leading began twice");
         referee.elected(term);
         leadingTerm = term;
-        doubtsAtTermStart = replica.doubts();
+        warningsAtTermStart = replica.lossWarnings();
         proposed = 0;
     }
 

@@ -22,8 +22,8 @@ class MajorityRecoveryTest {
 
     @ParameterizedTest
     @EnumSource
-    void withOneGoneForGoodEachOtherRebootsInTurnAndNoOneIsInDoubt(Disk disk) {
-        List<HistoryDoubt> before = cluster.warm().ledger(0).replica.doubts();
+    void withOneGoneForGoodEachOtherRebootsInTurnAndNoOneIsWarned(Disk disk) {
+        List<LossWarning> before = cluster.warm().ledger(0).replica.lossWarnings();
         cluster.machine(4).powerOff();
 
         for (int router = 0; router < 4; router++) {
@@ -39,7 +39,7 @@ class MajorityRecoveryTest {
             cluster.commit(10).awaitReady();
         }
 
-        assertThat(cluster.ledger(cluster.leader()).replica.doubts()).isEqualTo(before);
+        assertThat(cluster.ledger(cluster.leader()).replica.lossWarnings()).isEqualTo(before);
     }
 
     /** The last entries are on the two that are down, and were on the disk that is now empty. */

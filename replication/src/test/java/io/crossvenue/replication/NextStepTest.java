@@ -62,14 +62,15 @@ class NextStepTest {
     void aRouterThatWasVouchedAwayIsNeverWaitedForAgain() {
         Cluster cluster = withRouter0LostAndRouter1Rebooted();
         cluster.vouch(1, 0);
-        List<HistoryDoubt> doubts =
-                cluster.commit(10).awaitReady().ledger(1).replica.doubts();
+        List<LossWarning> warnings =
+                cluster.commit(10).awaitReady().ledger(1).replica.lossWarnings();
 
         cluster.machine(2).powerOff();
         cluster.machine(2).disk().erase();
         cluster.start(2);
 
-        assertThat(cluster.commit(10).awaitReady().ledger(2).replica.doubts()).isEqualTo(doubts);
+        assertThat(cluster.commit(10).awaitReady().ledger(2).replica.lossWarnings())
+                .isEqualTo(warnings);
         assertThat(losses(cluster)).singleElement().asString().contains("without routers [0]");
     }
 
@@ -158,9 +159,9 @@ class NextStepTest {
     }
 
     private static List<String> losses(Cluster cluster) {
-        return cluster.ledger(cluster.leader()).replica.doubts().stream()
-                .filter(doubt -> doubt.kind() == HistoryDoubt.Kind.LOSS)
-                .map(HistoryDoubt::text)
+        return cluster.ledger(cluster.leader()).replica.lossWarnings().stream()
+                .filter(warning -> warning.kind() == LossWarning.Kind.LOSS)
+                .map(LossWarning::text)
                 .toList();
     }
 }

@@ -26,7 +26,7 @@ import quickfix.field.OrderQty;
 /** Open-loop traders, and venues that fill every child at once. An order is timed from when it was due. */
 public final class OutboxLoad {
     /** The rate is full for this long before the timing starts. */
-    private static final double SETTLING_SEC = 10;
+    private static final double STEADYING_SEC = 10;
 
     private static final double TIMED_SEC = 30;
     private static final long DRAIN_NS = TimeUnit.SECONDS.toNanos(30);
@@ -64,7 +64,7 @@ public final class OutboxLoad {
 
     private long send(List<Session> traders, double perSec, double rampSec, SplittableRandom random) {
         long startNs = System.nanoTime();
-        double warmupSec = rampSec + SETTLING_SEC;
+        double warmupSec = rampSec + STEADYING_SEC;
         long sent = 0;
         double atSec = 0;
         while (atSec < warmupSec + TIMED_SEC) {

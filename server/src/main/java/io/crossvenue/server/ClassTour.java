@@ -1,13 +1,13 @@
 package io.crossvenue.server;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.crossvenue.client.ApiClient;
 import io.crossvenue.config.ClusterInit;
 import io.crossvenue.config.RouterConfig;
 import io.crossvenue.platform.Address;
 import io.crossvenue.platform.real.RealHost;
 import io.crossvenue.router.rehearsal.Rehearsal;
 import io.crossvenue.router.rehearsal.StandIns;
-import io.crossvenue.client.ApiClient;
 import io.crossvenue.server.process.RouterProcess;
 import java.io.IOException;
 import java.net.InetAddress;

@@ -1,15 +1,15 @@
 package io.crossvenue.server;
 
-import io.crossvenue.core.Refusal;
-import io.crossvenue.client.admin.AdminCommand;
 import io.crossvenue.client.ApiClient;
 import io.crossvenue.client.Preload;
+import io.crossvenue.client.admin.AdminCommand;
 import io.crossvenue.client.trade.ExplainCommand;
 import io.crossvenue.client.trade.ExportCommand;
 import io.crossvenue.client.trade.ListCommand;
 import io.crossvenue.client.trade.MarketCommands;
 import io.crossvenue.client.trade.OrderCommands;
 import io.crossvenue.client.trade.WatchCommand;
+import io.crossvenue.core.Refusal;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;

@@ -30,7 +30,7 @@ final class Endpoint implements Connection {
     private long unreadBytes;
     private long lastArrivalNs;
     private long retryNs;
-    private boolean paused;
+    private boolean readingPaused;
     private boolean closed;
     private boolean endSent;
 
@@ -100,10 +100,10 @@ final class Endpoint implements Connection {
     }
 
     @Override
-    public void pauseReading(boolean paused) {
+    public void pauseReading(boolean readingPaused) {
         checkThread();
-        this.paused = paused;
-        if (!paused) {
+        this.readingPaused = readingPaused;
+        if (!readingPaused) {
             loop.execute(onReadable);
         }
     }
@@ -113,7 +113,7 @@ final class Endpoint implements Connection {
         checkThread();
         flush();
         handler = null;
-        paused = false;
+        readingPaused = false;
         loop = (VirtualLoop) target;
         loop.execute(() -> open(next));
     }
@@ -162,7 +162,7 @@ final class Endpoint implements Connection {
             world.virtualNetwork.stall(this);
             return;
         }
-        long nowNs = world.settledNs();
+        long nowNs = world.horizonNs();
         while (nowNs >= retryNs && !travelling.isEmpty() && travelling.element().arrivalNs <= nowNs) {
             arrived.add(travelling.remove());
         }
@@ -178,7 +178,7 @@ final class Endpoint implements Connection {
     }
 
     private void read() {
-        while (handler != null && world.running == loop && !paused && !closed && !arrived.isEmpty()) {
+        while (handler != null && world.running == loop && !readingPaused && !closed && !arrived.isEmpty()) {
             Piece piece = arrived.remove();
             unreadBytes -= piece.size();
             if (piece.bytes == null) {

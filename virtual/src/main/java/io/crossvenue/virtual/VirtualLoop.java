@@ -88,7 +88,7 @@ final class VirtualLoop implements Loop {
 
     /** Threads come out of a pause one by one, and may see what has arrived before the timers that are overdue. */
     void resume() {
-        busyUntilNs = Math.max(busyUntilNs, world.settledNs() + RESUMING.drawNs(world.random));
+        busyUntilNs = Math.max(busyUntilNs, world.horizonNs() + RESUMING.drawNs(world.random));
         timersLast = world.random.nextBoolean();
         wake();
     }
@@ -96,7 +96,7 @@ final class VirtualLoop implements Loop {
     private void wake() {
         if (!wakeDue && !ready.isEmpty()) {
             wakeDue = true;
-            world.at(Math.max(busyUntilNs, world.settledNs()), null, () -> {
+            world.at(Math.max(busyUntilNs, world.horizonNs()), null, () -> {
                 wakeDue = false;
                 if (timersLast) {
                     timersLast = false;
@@ -117,14 +117,14 @@ final class VirtualLoop implements Loop {
     private void drain() {
         world.running = this;
         try {
-            for (int ran = 0; process.runnable() && busyUntilNs <= world.settledNs() && !ready.isEmpty(); ran++) {
+            for (int ran = 0; process.runnable() && busyUntilNs <= world.horizonNs() && !ready.isEmpty(); ran++) {
                 if (ran == TASKS_AT_ONE_INSTANT_MAX) {
                     process.halt("thread " + name + " spins", null);
                 }
                 process.step(Step.TASK, process.machine());
                 ready.remove().run();
                 if (ready.isEmpty() && napNs > 0) {
-                    busyUntilNs = Math.max(busyUntilNs, world.settledNs() + napNs);
+                    busyUntilNs = Math.max(busyUntilNs, world.horizonNs() + napNs);
                 }
             }
         } catch (Throwable e) {

@@ -162,7 +162,7 @@ public final class World {
     }
 
     /** The time up to which every thread has run. */
-    long settledNs() {
+    long horizonNs() {
         return nowNs;
     }
 

@@ -69,18 +69,18 @@ final class OrderEntry {
     private void attempt(Terms terms) {
         if (sessionContext.checkpoints().mayHaveRefused(origin.sequence())) {
             // The trader may think this order dead, so it is not entered.
-            fence(terms, stale(terms), "its terms differ");
+            setTombstone(terms, stale(terms), "its terms differ");
         } else {
             submit(terms);
         }
     }
 
     /** Rejects an order of which another router, or an earlier attempt, may still hold a copy. */
-    private void fence(Terms terms, Refusal why, String whyNot) {
+    private void setTombstone(Terms terms, Refusal why, String whyNot) {
         sessionContext
                 .calls()
                 .call(
-                        () -> sessionContext.front().fence(key, terms, origin.copiesStaleAtMicros()),
+                        () -> sessionContext.front().setTombstone(key, terms, origin.copiesStaleAtMicros()),
                         order -> found(order, whyNot),
                         refusal -> {
                             if (refusal.kind() == Refusal.Kind.NEVER_ENTERED) {
@@ -110,7 +110,7 @@ final class OrderEntry {
             } else if (ClusterRequests.passing(refusal)) {
                 rejectMessage.run();
             } else if (inDoubt) {
-                fence(terms, refusal, refusal.detail());
+                setTombstone(terms, refusal, refusal.detail());
             } else {
                 lookUp(refusal, () -> refuse(terms, () -> reject(refusal)), rejectMessage);
             }

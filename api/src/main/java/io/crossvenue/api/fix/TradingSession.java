@@ -42,7 +42,7 @@ final class TradingSession implements Front.StreamListener {
 
     private final Front.Subscription subscription;
     private long lastToken;
-    private boolean paused;
+    private boolean readingPaused;
     private boolean live;
     private int openingOrders;
 
@@ -126,8 +126,8 @@ final class TradingSession implements Front.StreamListener {
     void handle(ApplicationRequest request) {
         if (request.origin().replayed()) {
             // An engine replays a whole gap at once, and its trader could do nothing about a refusal.
-            if (!paused) {
-                pauseWhileBusy();
+            if (!readingPaused) {
+                pauseInputWhileBusy();
             }
         } else if (sequencer.unfinished()
                 >= (request instanceof ApplicationRequest.Cancel ? REQUESTS_AND_CANCELS_MAX : REQUESTS_MAX)) {
@@ -190,15 +190,15 @@ final class TradingSession implements Front.StreamListener {
                 }));
     }
 
-    private void pauseWhileBusy() {
+    private void pauseInputWhileBusy() {
         boolean busy = sequencer.unfinished() >= REQUESTS_MAX / 2
                 || sessionContext.sink().crowded();
-        if (busy != paused) {
-            paused = busy;
-            tasks.session().pause(busy);
+        if (busy != readingPaused) {
+            readingPaused = busy;
+            tasks.session().pauseInput(busy);
         }
         if (busy) {
-            tasks.later(WAIT_NS, this::pauseWhileBusy);
+            tasks.later(WAIT_NS, this::pauseInputWhileBusy);
         }
     }
 

@@ -85,7 +85,7 @@ final class OrderCalls {
         return front.resume(call.trader().name(), call.path("orderId")).thenCompose(order -> answer(call, 200, order));
     }
 
-    CompletableFuture<HttpAnswer> settleChild(HttpCall call) {
+    CompletableFuture<HttpAnswer> settleByHand(HttpCall call) {
         JsonFields body = call.body("note", "fills", "route");
         String note = body.text("note").strip();
         Refusal.require(
@@ -94,7 +94,7 @@ final class OrderCalls {
         List<Execution> fills = body.objects("fills", List.of("execId", "price", "size", "fee")).stream()
                 .map(OrderCalls::execution)
                 .toList();
-        return front.settleChild(
+        return front.settleByHand(
                         call.trader().name(),
                         call.path("childId"),
                         fills,

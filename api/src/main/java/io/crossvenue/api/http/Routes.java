@@ -109,7 +109,7 @@ final class Routes {
                         call -> new FillExport(apiThread, call).ofDesk()));
         operator(GET, "/orders", "listOpenOrders", orders::listAllOpen);
         operator(POST, "/orders/:orderId/resume", "resumeOrder", orders::resume);
-        operator(POST, "/children/:childId/settlement", "settleChild", orders::settleChild);
+        operator(POST, "/children/:childId/settlement", "settleChild", orders::settleByHand);
     }
 
     private void desk() {

@@ -59,8 +59,8 @@ public final class HealthJson {
         out.text("name", venue.name())
                 .flag("loggedOn", venue.loggedOn())
                 .flag("feedLive", venue.feedLive())
-                .text("halt", venue.halt())
-                .flag("selfHalted", venue.selfHalted())
+                .text("halt", venue.whyStopped())
+                .flag("selfHalted", venue.halted())
                 .millis("roundTripMs", venue.roundTripMicros())
                 .number("openChildren", venue.openChildren());
     }

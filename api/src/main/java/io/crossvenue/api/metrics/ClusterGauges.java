@@ -81,8 +81,8 @@ final class ClusterGauges {
                 "venue.halted",
                 "1 if routing there has stopped",
                 venues,
-                venue -> bit(!venue.halt().isEmpty()));
-        set("venue.self.halted", "1 if the venue itself has halted trading", venues, venue -> bit(venue.selfHalted()));
+                venue -> bit(!venue.whyStopped().isEmpty()));
+        set("venue.self.halted", "1 if the venue itself has halted trading", venues, venue -> bit(venue.halted()));
         set(
                 "venue.round.trip.seconds",
                 "The median time to an answer, of late",

@@ -13,7 +13,7 @@ import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.lead.ShardHealth;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.ledger.Ledger;
-import io.crossvenue.core.ledger.OrderFences;
+import io.crossvenue.core.ledger.Tombstones;
 import io.crossvenue.core.money.FeeRates;
 import io.crossvenue.core.money.FeeSchedule;
 import io.crossvenue.core.money.Rounding;
@@ -256,12 +256,12 @@ final class LedgerFront implements Front {
     }
 
     @Override
-    public CompletableFuture<Order> fence(OrderKey key, Terms terms, long staleAtMicros) {
+    public CompletableFuture<Order> setTombstone(OrderKey key, Terms terms, long staleAtMicros) {
         return call(() -> {
             Order order = ledger.orders().byKey(key);
             if (order == null) {
-                apply(new Command.FenceOrder(new OrderFences.Fence(key, staleAtMicros)));
-                throw OrderFences.fenced();
+                apply(new Command.SetTombstone(new Tombstones.Tombstone(key, staleAtMicros)));
+                throw Tombstones.refusal();
             }
             return order;
         });
@@ -393,7 +393,7 @@ final class LedgerFront implements Front {
     }
 
     @Override
-    public CompletableFuture<Order> settleChild(
+    public CompletableFuture<Order> settleByHand(
             String by, String childId, List<Execution> fills, String note, boolean route) {
         throw new UnsupportedOperationException();
     }

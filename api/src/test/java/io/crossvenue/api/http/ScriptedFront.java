@@ -203,7 +203,7 @@ final class ScriptedFront implements Front {
     }
 
     @Override
-    public CompletableFuture<Order> fence(OrderKey key, Terms terms, long staleAtMicros) {
+    public CompletableFuture<Order> setTombstone(OrderKey key, Terms terms, long staleAtMicros) {
         throw new UnsupportedOperationException();
     }
 
@@ -258,7 +258,7 @@ final class ScriptedFront implements Front {
     }
 
     @Override
-    public CompletableFuture<Order> settleChild(
+    public CompletableFuture<Order> settleByHand(
             String by, String childId, List<Execution> fills, String note, boolean route) {
         return refuse(Refusal.Kind.UNAVAILABLE);
     }

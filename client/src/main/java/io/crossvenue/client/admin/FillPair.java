@@ -27,7 +27,7 @@ record FillPair(List<RecordedFill> atDesk, List<RecordedFill> atVenue, String ve
         lines.stream()
                 .filter(line -> line.kind() == Kind.ORDER)
                 .forEach(order -> trades.putIfAbsent(order.child(), order.trade()));
-        return SettledTotals.replacing(
+        return ByHandTotals.replacing(
                         lines.stream().filter(line -> line.kind() != Kind.ORDER).toList())
                 .collect(Collectors.groupingBy(RecordedFill::identity))
                 .values()

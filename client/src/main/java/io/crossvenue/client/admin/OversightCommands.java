@@ -2,10 +2,10 @@ package io.crossvenue.client.admin;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.crossvenue.core.Refusal;
 import io.crossvenue.client.ApiClient;
 import io.crossvenue.client.trade.OrderList;
 import io.crossvenue.client.trade.OrderView;
+import io.crossvenue.core.Refusal;
 import java.io.IOException;
 import java.util.List;
 import java.util.regex.Matcher;

@@ -2,9 +2,9 @@ package io.crossvenue.client.admin;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.crossvenue.api.json.Words;
-import io.crossvenue.core.Refusal;
 import io.crossvenue.client.ApiClient;
 import io.crossvenue.client.TimeRange;
+import io.crossvenue.core.Refusal;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

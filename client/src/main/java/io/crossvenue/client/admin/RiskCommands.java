@@ -2,8 +2,8 @@ package io.crossvenue.client.admin;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.crossvenue.api.json.DeskJson;
-import io.crossvenue.core.Refusal;
 import io.crossvenue.client.ApiClient;
+import io.crossvenue.core.Refusal;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +19,7 @@ final class RiskCommands {
     @Command(name = "kill", description = "Turn a kill switch on: block new children, and cancel working ones.")
     static final class KillOn extends Switch {}
 
-    @Command(name = "unkill", description = "Turn a kill switch off, or lift a venue's halt.")
+    @Command(name = "unkill", description = "Turn a kill switch off, or lift a venue's quarantine.")
     static final class KillOff extends Switch {}
 
     abstract static class Switch extends OperatorCommand {

@@ -1,9 +1,9 @@
 package io.crossvenue.client.trade;
 
-import io.crossvenue.core.Refusal;
 import io.crossvenue.client.ApiClient;
 import io.crossvenue.client.ApiCommand;
 import io.crossvenue.client.TimeRange;
+import io.crossvenue.core.Refusal;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.Reader;

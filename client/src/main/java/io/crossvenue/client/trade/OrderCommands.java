@@ -2,10 +2,10 @@ package io.crossvenue.client.trade;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.crossvenue.api.json.Words;
-import io.crossvenue.core.order.OrderIds;
-import io.crossvenue.core.order.Status;
 import io.crossvenue.client.ApiClient;
 import io.crossvenue.client.ApiCommand;
+import io.crossvenue.core.order.OrderIds;
+import io.crossvenue.core.order.Status;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -144,11 +144,11 @@ public final class OrderCommands {
         boolean noWait;
 
         /** The request is saved by now, so losing the cluster must not look like a refusal. */
-        final void follow(ApiClient api, JsonNode saved, Predicate<JsonNode> settled) throws InterruptedException {
+        final void follow(ApiClient api, JsonNode saved, Predicate<JsonNode> done) throws InterruptedException {
             long deadlineNs = System.nanoTime() + WAIT.toNanos();
             JsonNode order = saved;
             try {
-                while (!noWait && !settled.test(order) && System.nanoTime() - deadlineNs < 0) {
+                while (!noWait && !done.test(order) && System.nanoTime() - deadlineNs < 0) {
                     Thread.sleep(POLL_MILLIS);
                     order = api.get(path(saved.path("orderId").asText()));
                 }

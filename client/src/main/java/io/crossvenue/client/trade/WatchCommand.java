@@ -19,7 +19,7 @@ import picocli.CommandLine.Option;
 @Command(name = "watch", description = "Print each change to your orders as it happens, until Ctrl-C.")
 public final class WatchCommand extends ApiCommand {
     private static final long SILENCE_NS = TimeUnit.SECONDS.toNanos(4);
-    private static final long PAUSE_MILLIS = 250;
+    private static final long DELAY_MILLIS = 250;
 
     @Option(names = "--count", description = "Stop after this many updates.")
     long count = Long.MAX_VALUE;
@@ -53,7 +53,7 @@ public final class WatchCommand extends ApiCommand {
                             e);
                 }
             }
-            Thread.sleep(count > 0 ? PAUSE_MILLIS : 0);
+            Thread.sleep(count > 0 ? DELAY_MILLIS : 0);
         }
     }
 

@@ -35,7 +35,7 @@ public sealed interface DeskChange {
     /** Drops the schedule announced for this time, which must not have come. */
     record WithdrawFee(String venue, long fromMicros) implements DeskChange {}
 
-    /** Turning a venue's switch off also lifts a halt that the venue brought on itself. */
+    /** Turning a venue's switch off also lifts its quarantine. */
     record SetKill(Kill kill, boolean on) implements DeskChange {}
 
     /** Goes {@link Together} with a change that was worked out from this revision, and refuses it if another came first. */

@@ -38,7 +38,7 @@ final class ChildWatch extends WatchList.Link {
     VenueReport.@Nullable Found expired;
 
     /** Its resting size may have changed without our hearing, so it needs an answer although it was acknowledged. */
-    boolean doubted;
+    boolean suspect;
 
     /** Its query waits for a connection or for its turn, so the time until the next one starts only when it has left. */
     boolean asleep;
@@ -85,7 +85,7 @@ final class ChildWatch extends WatchList.Link {
 
     /** Resting, as far as we know, with nothing outstanding. */
     boolean quiet() {
-        return acknowledged && !ended && !venueOrder.immediate() && !cancelWanted && !doubted;
+        return acknowledged && !ended && !venueOrder.immediate() && !cancelWanted && !suspect;
     }
 
     void cancelAlarm() {

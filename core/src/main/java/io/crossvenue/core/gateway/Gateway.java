@@ -314,11 +314,11 @@ public final class Gateway {
     }
 
     /** The feed shows less at the child's price than we think it has there. Its fill may have been lost. */
-    public void doubt(String childId) {
+    public void suspect(String childId) {
         ChildWatch watch = poller.watch(childId);
         // The feed shows an expiry before its report has been read.
         if (watch != null && !expiry.due(watch)) {
-            poller.doubt(watch);
+            poller.suspect(watch);
         }
     }
 

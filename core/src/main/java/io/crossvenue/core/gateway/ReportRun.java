@@ -22,7 +22,7 @@ final class ReportRun {
     static int end(List<VenueReport> reports, int from, ChildWatch watch) {
         long filled = watch.filled;
         int end = from;
-        boolean live = !watch.ended && !watch.doubted;
+        boolean live = !watch.ended && !watch.suspect;
         while (live
                 && end < Math.min(reports.size(), from + REPORTS_MAX)
                 && reports.get(end) instanceof Found report

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * nothing here concludes anything from an answer or from the lack of one.
  */
 final class StatusPoller {
-    private static final long DOUBT_AGE_NS = 500 * Time.MILLIS;
+    private static final long SUSPECT_AGE_NS = 500 * Time.MILLIS;
 
     /** How seldom the order of a stuck child is looked at while its query cannot leave. */
     private static final long SLEEP_NS = 5_000 * Time.MILLIS;
@@ -134,7 +134,7 @@ final class StatusPoller {
             one.add(watch);
             resting.inherited(one);
         } else {
-            watch.doubted = watch.quiet();
+            watch.suspect = watch.quiet();
             active.add(watch);
             await(watch, Gateway.STUCK_NS);
         }
@@ -159,7 +159,7 @@ final class StatusPoller {
         }
         watch.follow(child);
         watch.heardNs = time.nowNs();
-        watch.doubted = child.itemised() < child.filled();
+        watch.suspect = child.itemised() < child.filled();
         if (child.settled()) {
             forget(child.id());
         } else if (watch.quiet()) {
@@ -213,7 +213,7 @@ final class StatusPoller {
     /** Nothing more need be asked about the child while the report waits for its order's turn. */
     void expired(ChildWatch watch, VenueReport.Found report) {
         watch.expired = report;
-        watch.doubted = false;
+        watch.suspect = false;
         confirm(watch);
     }
 
@@ -232,15 +232,15 @@ final class StatusPoller {
 
     /** The answer so far has left some of the child's fills out. The next query follows once it has all come. */
     void readOn(ChildWatch watch) {
-        if (watch.doubted) {
+        if (watch.suspect) {
             await(watch, overdueNs());
         }
     }
 
-    void doubt(ChildWatch watch) {
-        if (watch.quiet() && time.nowNs() - watch.heardNs > DOUBT_AGE_NS) {
+    void suspect(ChildWatch watch) {
+        if (watch.quiet() && time.nowNs() - watch.heardNs > SUSPECT_AGE_NS) {
             listener.count(RoutingEvent.FILL_SUSPECTED_FROM_FEED);
-            watch.doubted = true;
+            watch.suspect = true;
             active.add(watch);
             await(watch, overdueNs());
         }
@@ -290,9 +290,9 @@ final class StatusPoller {
         return all;
     }
 
-    /** A vague reply about a quiet child puts it in doubt. */
+    /** A vague reply about a quiet child makes it suspect. */
     void askAboutNow(ChildWatch watch) {
-        watch.doubted |= watch.quiet();
+        watch.suspect |= watch.quiet();
         active.add(watch);
         askNow(watch);
     }
@@ -362,7 +362,7 @@ final class StatusPoller {
         health.sent();
         Objects.requireNonNull(session).query(watch.venueOrder, watch.lastQueryId, watch.fills.ask(watch.lastQueryId));
         if (watch.alarm == null) {
-            watch.doubted = true;
+            watch.suspect = true;
             active.add(watch);
             await(watch, queryTiming.firstAskNs(timing, QueryTiming.NO_HURRY));
         } else if (watch.asleep) {

@@ -14,11 +14,11 @@ import java.util.Map;
  * answers, so it asks less and less often.
  */
 public final class StrayPoller {
-    private static final long PAUSE_MIN_NS = 250 * Time.MILLIS;
-    private static final long PAUSE_MAX_NS = 30_000 * Time.MILLIS;
+    private static final long DELAY_MIN_NS = 250 * Time.MILLIS;
+    private static final long DELAY_MAX_NS = 30_000 * Time.MILLIS;
 
-    /** The pause is this many times shorter than the time for which we have been asking. */
-    private static final int PAUSE_DIVISOR = 10;
+    /** The delay is this many times shorter than the time for which we have been asking. */
+    private static final int DELAY_DIVISOR = 10;
 
     private final Time time;
     private final StatusPoller poller;
@@ -118,7 +118,7 @@ public final class StrayPoller {
             return;
         }
         VenueConnection session = poller.session();
-        long pauseNs = (time.nowNs() - poll.sinceNs) / PAUSE_DIVISOR;
+        long delayNs = (time.nowNs() - poll.sinceNs) / DELAY_DIVISOR;
         if (session != null && (first || !poller.scheduler.waitsToAskAside(venueOrder))) {
             poller.scheduler.cancelStray(venueOrder.childId(), () -> session.cancel(venueOrder));
             poller.askAside(venueOrder, queryId -> {
@@ -128,7 +128,7 @@ public final class StrayPoller {
             });
         }
         // By the median: a few held-up replies must not put every try off while an order may show too few fills.
-        long leastNs = PAUSE_MIN_NS + 2 * poller.timing.roundTripNs(0.5);
-        poll.alarm = time.after(Math.min(Math.max(leastNs, pauseNs), PAUSE_MAX_NS), () -> round(poll, false));
+        long leastNs = DELAY_MIN_NS + 2 * poller.timing.roundTripNs(0.5);
+        poll.alarm = time.after(Math.min(Math.max(leastNs, delayNs), DELAY_MAX_NS), () -> round(poll, false));
     }
 }

@@ -2,6 +2,7 @@ package io.crossvenue.core.lead;
 
 import io.crossvenue.core.RoutingEvent;
 import io.crossvenue.core.desk.Limits;
+import io.crossvenue.core.gateway.Availability;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.market.Ladder;
@@ -15,7 +16,6 @@ import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.plan.Offer;
 import io.crossvenue.core.plan.Planner;
-import io.crossvenue.core.gateway.Availability;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

@@ -175,7 +175,7 @@ final class ContractQueue implements Book.Watcher {
         if (level == null) {
             book.watchLevels(maker, ours.restingPriceBits(maker));
         } else if (level.total() > size) {
-            level.eachOver(size, context.liquidity.gateway(book)::doubt);
+            level.eachOver(size, context.liquidity.gateway(book)::suspect);
         }
     }
 

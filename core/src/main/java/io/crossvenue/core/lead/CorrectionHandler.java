@@ -2,6 +2,9 @@ package io.crossvenue.core.lead;
 
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.Time;
+import io.crossvenue.core.gateway.CorrectionPoller;
+import io.crossvenue.core.gateway.Gateway;
+import io.crossvenue.core.gateway.StrayPoller;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.ledger.OrderSlices;
@@ -9,9 +12,6 @@ import io.crossvenue.core.ledger.Stray;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderIds;
-import io.crossvenue.core.gateway.CorrectionPoller;
-import io.crossvenue.core.gateway.Gateway;
-import io.crossvenue.core.gateway.StrayPoller;
 import io.crossvenue.core.venue.CorrectionPage;
 import io.crossvenue.core.venue.VenueOrder;
 import io.crossvenue.core.venue.VenueReport;
@@ -69,7 +69,7 @@ final class CorrectionHandler {
         return order.isFinal() || (child != null && child.settledByHand());
     }
 
-    void settle(Command.SettleByHand command, Consumer<@Nullable Refusal> outcome) {
+    void settleByHand(Command.SettleByHand command, Consumer<@Nullable Refusal> outcome) {
         Order order = proposals.order(command.settle().order());
         Child child = order.child(command.settle().childId());
         if (child == null || child.settled()) {

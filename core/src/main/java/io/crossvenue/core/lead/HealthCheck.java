@@ -2,6 +2,7 @@ package io.crossvenue.core.lead;
 
 import io.crossvenue.core.Time;
 import io.crossvenue.core.desk.VenueTerms;
+import io.crossvenue.core.gateway.Gateway;
 import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.market.Market;
 import io.crossvenue.core.order.Child;
@@ -9,7 +10,6 @@ import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Note;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderIds;
-import io.crossvenue.core.gateway.Gateway;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -77,24 +77,24 @@ public final class HealthCheck {
 
     private static ShardHealth.Venue venue(Ledger committed, Leader leader, Market market, String name) {
         Gateway gateway = leader.gateway(name);
-        boolean selfHalted = market.feed(name).halted() || gateway.refusesAsHalted();
+        boolean halted = market.feed(name).halted() || gateway.refusesAsHalted();
         return new ShardHealth.Venue(
                 name,
                 gateway.loggedOn(),
                 market.feed(name).live(),
-                halt(committed, name, selfHalted),
-                selfHalted,
+                whyStopped(committed, name, halted),
+                halted,
                 gateway.timing().measuredRoundTripNs() / 1_000,
                 gateway.watched());
     }
 
     /** A cause that an operator must lift comes first. */
-    private static String halt(Ledger committed, String venue, boolean selfHalted) {
-        if (!committed.halt(venue).isEmpty()) {
-            return committed.halt(venue);
+    private static String whyStopped(Ledger committed, String venue, boolean halted) {
+        if (!committed.quarantine(venue).isEmpty()) {
+            return committed.quarantine(venue);
         } else if (committed.desk().venueKilled(venue)) {
             return "the kill switch is on";
         }
-        return selfHalted ? "the venue has halted trading" : "";
+        return halted ? "the venue has halted trading" : "";
     }
 }

@@ -4,6 +4,8 @@ import io.crossvenue.core.Invariant;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.RoutingEvent;
 import io.crossvenue.core.Time;
+import io.crossvenue.core.gateway.Gateway;
+import io.crossvenue.core.gateway.QueryPace;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.ledger.CommandBatch;
 import io.crossvenue.core.ledger.Ledger;
@@ -23,8 +25,6 @@ import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.plan.ListingState;
 import io.crossvenue.core.plan.Quote;
-import io.crossvenue.core.gateway.Gateway;
-import io.crossvenue.core.gateway.QueryPace;
 import io.crossvenue.core.venue.VenueReport;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -252,8 +252,8 @@ public final class Leader {
     }
 
     /** Asks the child's venue first, and then gives the refusal, or null if the settlement has been proposed. */
-    public void settle(Command.SettleByHand settle, Consumer<@Nullable Refusal> outcome) {
-        corrections.settle(settle, outcome);
+    public void settleByHand(Command.SettleByHand settle, Consumer<@Nullable Refusal> outcome) {
+        corrections.settleByHand(settle, outcome);
     }
 
     /** The child's venue says that it was cancelled because the desk asked. */
@@ -295,7 +295,7 @@ public final class Leader {
         gateway(child.venue()).committed(child.id());
     }
 
-    /** The desk, a halt or the books in use have changed. */
+    /** The desk, a quarantine, a halt or the books in use have changed. */
     public void reconsider() {
         ahead().desk().venues().forEach(venue -> gateway(venue.name()).revise(venue));
         restingOrders.watchBooks();

@@ -1,6 +1,7 @@
 package io.crossvenue.core.lead;
 
 import io.crossvenue.core.desk.Contract;
+import io.crossvenue.core.gateway.Availability;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.market.Ladder;
 import io.crossvenue.core.money.Dollars;
@@ -17,7 +18,6 @@ import io.crossvenue.core.plan.ListingState;
 import io.crossvenue.core.plan.Offer;
 import io.crossvenue.core.plan.Planner;
 import io.crossvenue.core.plan.Quote;
-import io.crossvenue.core.gateway.Availability;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

@@ -2,6 +2,7 @@ package io.crossvenue.core.lead;
 
 import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.desk.WorstFill;
+import io.crossvenue.core.gateway.Availability;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.market.Ladder;
 import io.crossvenue.core.market.OwnBook;
@@ -14,7 +15,6 @@ import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.plan.Offer;
-import io.crossvenue.core.gateway.Availability;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;

@@ -30,16 +30,16 @@ public record ShardHealth(
     /**
      * One venue, as this shard sees it.
      *
-     * @param halt why routing there has stopped; empty if it has not
-     * @param selfHalted whether the venue itself has halted trading, which only it can end
+     * @param whyStopped why routing there has stopped, for a kill switch, a quarantine or a halt; empty if it has not
+     * @param halted whether the venue itself has halted trading, which only it can end
      * @param roundTripMicros the median of late
      */
     public record Venue(
             String name,
             boolean loggedOn,
             boolean feedLive,
-            String halt,
-            boolean selfHalted,
+            String whyStopped,
+            boolean halted,
             long roundTripMicros,
             int openChildren) {}
 

@@ -1,13 +1,13 @@
 package io.crossvenue.core.lead;
 
 import io.crossvenue.core.Time;
+import io.crossvenue.core.gateway.QuietChildren;
 import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.core.order.Side;
-import io.crossvenue.core.gateway.QuietChildren;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;

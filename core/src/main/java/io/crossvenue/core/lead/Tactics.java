@@ -1,10 +1,10 @@
 package io.crossvenue.core.lead;
 
+import io.crossvenue.core.gateway.QueryTiming;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.plan.Offer;
 import io.crossvenue.core.plan.Planner;
-import io.crossvenue.core.gateway.QueryTiming;
 import java.util.List;
 import java.util.function.ToLongFunction;
 

@@ -11,7 +11,7 @@ import java.util.List;
  * @param accepted an order for each new child, as it was when that child was its newest
  * @param finished each order that has just become final
  * @param ended every final version, even one that a later command of the entry has corrected
- * @param rulesChanged the desk changed, or a venue was halted
+ * @param rulesChanged the desk changed, or a venue was quarantined
  */
 public record AppliedEntry(
         long atMicros,

@@ -1,5 +1,6 @@
 package io.crossvenue.core.ledger;
 
+import io.crossvenue.core.StoredAs;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Revision;
 import io.crossvenue.core.order.Amendment;
@@ -130,7 +131,8 @@ public sealed interface Command {
     record AdvanceClock(long toMicros) implements Command {}
 
     /** No copy of a FIX order that is being rejected may become an order. */
-    record FenceOrder(OrderFences.Fence fence) implements Command {}
+    @StoredAs("FenceOrder")
+    record SetTombstone(Tombstones.Tombstone tombstone) implements Command {}
 
     /** A connection takes over a trader's FIX session. */
     record OpenSession(FixSession.Id id, long connection, boolean reset) implements Command {}
@@ -174,7 +176,7 @@ public sealed interface Command {
     /**
      * The log has lost entries. Open orders are cancelled, and trading stops until an operator goes on.
      *
-     * @param serial of replication's doubt, or 0
+     * @param serial of replication's loss warning, or 0
      * @param order the highest number known to be among what was lost, or 0
      */
     record HistoryLost(long serial, long order, String evidence) implements Command, OfHistory {}

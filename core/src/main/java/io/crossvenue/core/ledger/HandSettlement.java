@@ -31,7 +31,7 @@ public final class HandSettlement {
             Refusal.require(ids.add(fill.execId()), "fills has an execId twice");
             requirePossible(venue, draft, child, fill);
         }
-        Note done = Interventions.settle(draft, settle);
+        Note done = Interventions.settleByHand(draft, settle);
         if (!command.route() && draft.stop == null) {
             draft.stop = Stop.SETTLED;
         }

@@ -100,7 +100,7 @@ final class Interventions {
     }
 
     /** Returns what was done, for the alerts. */
-    static Note settle(OrderDraft draft, Command.Settle settle) {
+    static Note settleByHand(OrderDraft draft, Command.Settle settle) {
         Child child = draft.child(settle.childId());
         conflictIf(child.settled(), child.id() + " is already settled");
         ReportMerge fills = new ReportMerge(

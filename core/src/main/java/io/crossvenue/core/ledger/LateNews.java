@@ -24,13 +24,13 @@ final class LateNews {
         return followUps;
     }
 
-    boolean settle(Command.SettleByHand command, long atMicros) {
+    boolean settleByHand(Command.SettleByHand command, long atMicros) {
         OrderDraft draft = ledger.draft(command.settle().order(), atMicros);
         ledger.alert(HandSettlement.apply(ledger.desk(), draft, command));
         Order order = draft.build();
         ledger.put(order);
         Child child = Objects.requireNonNull(order.child(command.settle().childId()));
-        return follow(child.id(), Stray.settled(draft.old, child, atMicros));
+        return follow(child.id(), Stray.settledByHand(draft.old, child, atMicros));
     }
 
     boolean stage(Order slice) {
@@ -53,7 +53,7 @@ final class LateNews {
         Child child = draft.child(report.childId());
         LateReport late = new LateReport(draft, report, followUps.strays().get(child.id()), command.keepsWords());
         if (!late.contradiction.isEmpty()) {
-            ledger.halt(child.venue(), child.id(), late.contradiction, atMicros);
+            ledger.quarantine(child.venue(), child.id(), late.contradiction, atMicros);
         } else if (late.foundLive) {
             ledger.alert(new Note(
                     atMicros, child.venue(), child.id() + ": was settled by hand, but is live; it is being cancelled"));

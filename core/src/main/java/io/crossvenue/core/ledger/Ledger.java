@@ -41,8 +41,8 @@ public final class Ledger {
     private final OrderTable orders;
     private final HistoryIntegrity history;
     private final FixSessions sessions;
-    private final OrderFences fences;
-    private final Map<String, Note> halts = new LinkedHashMap<>();
+    private final Tombstones tombstones;
+    private final Map<String, Note> quarantines = new LinkedHashMap<>();
     private final DeskRevisions revisions;
     private final KillSweeper sweeper;
     private final LateNews late;
@@ -62,7 +62,7 @@ public final class Ledger {
         /** The order's newest child has passed every check. */
         default void accepted(Order order) {}
 
-        /** The desk changed, or a venue was halted. */
+        /** The desk changed, or a venue was quarantined. */
         default void rulesChanged() {}
 
         default void alerted(Note alert) {}
@@ -96,11 +96,11 @@ public final class Ledger {
         revisions = new DeskRevisions(this, desk, Objects.requireNonNullElse(state.staging(), DeskStaging.NONE));
         this.listener = listener;
         sessions = new FixSessions(state.sessions());
-        fences = new OrderFences(state.fences());
+        tombstones = new Tombstones(state.tombstones());
         this.orders = orders;
         sweeper = new KillSweeper(this, Objects.requireNonNullElse(state.kills(), KillSweeps.NONE));
         history = new HistoryIntegrity(this, Objects.requireNonNullElse(state.history(), HistoryState.NONE));
-        state.halts().forEach(halt -> halts.put(halt.by(), halt));
+        state.quarantines().forEach(quarantine -> quarantines.put(quarantine.by(), quarantine));
         alerts = state.alerts();
         late = new LateNews(this, listener, Objects.requireNonNullElse(state.followUps(), FollowUps.NONE));
         lastNumber = state.lastNumber();
@@ -128,7 +128,7 @@ public final class Ledger {
                 evictedThrough,
                 List.of(),
                 List.of(),
-                List.copyOf(halts.values()),
+                List.copyOf(quarantines.values()),
                 alerts,
                 clockMicros,
                 wholeDesk,
@@ -136,7 +136,7 @@ public final class Ledger {
                 sessions.all(),
                 history.state(),
                 followUps(),
-                fences.all(),
+                tombstones.all(),
                 kills());
     }
 
@@ -213,13 +213,13 @@ public final class Ledger {
     }
 
     /** Why a venue stopped being trusted; empty if it has not. */
-    public String halt(String venue) {
-        Note halt = halts.get(venue);
-        return halt == null ? "" : halt.text();
+    public String quarantine(String venue) {
+        Note quarantine = quarantines.get(venue);
+        return quarantine == null ? "" : quarantine.text();
     }
 
     public boolean mayRouteTo(String venue) {
-        return !halts.containsKey(venue) && !desk().venueKilled(venue);
+        return !quarantines.containsKey(venue) && !desk().venueKilled(venue);
     }
 
     /** Returns whether anything changed, or throws a {@link Refusal}. */
@@ -257,10 +257,10 @@ public final class Ledger {
             return Interventions.enact(desk(), draft) && save(draft);
         } else if (command instanceof Command.Settle settle) {
             OrderDraft draft = draft(settle.order(), atMicros);
-            alert(Interventions.settle(draft, settle));
+            alert(Interventions.settleByHand(draft, settle));
             return save(draft);
         } else if (command instanceof Command.SettleByHand byHand) {
-            return late.settle(byHand, atMicros);
+            return late.settleByHand(byHand, atMicros);
         } else if (command instanceof Command.Correct correct) {
             return late.correct(correct, atMicros);
         } else if (command instanceof Command.StageOrder stage) {
@@ -283,8 +283,8 @@ public final class Ledger {
             return revisions.adopt(adopt, atMicros);
         } else if (command instanceof Command.AdvanceClock advance) {
             return advanceClock(advance.toMicros());
-        } else if (command instanceof Command.FenceOrder fence) {
-            advanceClock(fences.set(fence.fence(), atMicros));
+        } else if (command instanceof Command.SetTombstone set) {
+            advanceClock(tombstones.set(set.tombstone(), atMicros));
             return true;
         } else if (command instanceof Command.OpenSession open) {
             return sessions.open(open.id(), open.connection(), open.reset());
@@ -299,7 +299,7 @@ public final class Ledger {
         } else if (command instanceof Command.SkipTo skip) {
             return skipTo(skip.count());
         } else if (command instanceof Command.Contradicted word) {
-            return halt(word.venue(), word.childId(), word.how(), atMicros);
+            return quarantine(word.venue(), word.childId(), word.how(), atMicros);
         }
         long through = ((Command.Evict) command).through();
         orders.evict(through);
@@ -322,8 +322,8 @@ public final class Ledger {
         return Interventions.stop(draft, why, by) && save(draft);
     }
 
-    void liftHalt(String venue) {
-        halts.remove(venue);
+    void liftQuarantine(String venue) {
+        quarantines.remove(venue);
     }
 
     void rulesChanged() {
@@ -350,7 +350,7 @@ public final class Ledger {
             // Not yet a final refusal, since a later leader's stamps may be earlier than this one.
             throw new Refusal(Kind.UNAVAILABLE, "enterBy has passed; repeat the submit for a final answer");
         }
-        fences.requireUnfenced(key, terms);
+        tombstones.requireNone(key, terms);
         RiskCheck.order(this, key, terms, submit.checked().holding(), 0);
         Refusal.require(!terms.expiredAt(atMicros), "expireAt is in the past");
         long number = ++lastNumber;
@@ -401,12 +401,12 @@ public final class Ledger {
         boolean changed = merge.apply() && !draft.old.isFinal() && save(draft);
         return merge.contradiction().isEmpty()
                 ? changed
-                : halt(child.venue(), child.id(), merge.contradiction(), draft.atMicros);
+                : quarantine(child.venue(), child.id(), merge.contradiction(), draft.atMicros);
     }
 
-    boolean halt(String venue, String childId, String how, long atMicros) {
+    boolean quarantine(String venue, String childId, String how, long atMicros) {
         Note alert = new Note(atMicros, venue, childId + ": " + venue + " " + how);
-        halts.putIfAbsent(venue, alert);
+        quarantines.putIfAbsent(venue, alert);
         alert(alert);
         listener.rulesChanged();
         return true;

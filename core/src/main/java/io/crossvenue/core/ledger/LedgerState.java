@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * All of a ledger, as a snapshot stores it.
  *
  * @param desk every revision, in snapshots of the first release; later ones have {@code wholeDesk} instead
- * @param halts why routing has stopped, with the venue as each note's author
+ * @param quarantines why routing has stopped, with the venue as each note's author
  * @param clockMicros see {@link Ledger#clockMicros}
  */
 public record LedgerState(
@@ -23,7 +23,7 @@ public record LedgerState(
         long evictedThrough,
         List<Order> orders,
         List<Revision> desk,
-        List<Note> halts,
+        List<Note> quarantines,
         List<Note> alerts,
         long clockMicros,
         @Nullable DeskChange wholeDesk,
@@ -31,10 +31,10 @@ public record LedgerState(
         List<FixSession> sessions,
         @Nullable HistoryState history,
         @Nullable FollowUps followUps,
-        List<OrderFences.Fence> fences,
+        List<Tombstones.Tombstone> tombstones,
         @Nullable KillSweeps kills) {
     public LedgerState {
-        fences = Objects.requireNonNullElse(fences, List.of());
+        tombstones = Objects.requireNonNullElse(tombstones, List.of());
         sessions = Objects.requireNonNullElse(sessions, List.of());
     }
 
@@ -45,7 +45,7 @@ public record LedgerState(
                 evictedThrough,
                 others,
                 desk,
-                halts,
+                quarantines,
                 alerts,
                 clockMicros,
                 wholeDesk,
@@ -53,7 +53,7 @@ public record LedgerState(
                 sessions,
                 history,
                 followUps,
-                fences,
+                tombstones,
                 kills);
     }
 }

@@ -15,7 +15,7 @@ import java.util.Objects;
  */
 public record Stray(Child child, Terms terms, long sinceMicros, boolean alerted, String contract, boolean mayRest) {
     /** A child that an operator has just settled. {@code before} is its order until then. */
-    static Stray settled(Order before, Child child, long atMicros) {
+    static Stray settledByHand(Order before, Child child, long atMicros) {
         boolean open = !Objects.requireNonNull(before.child(child.id())).state().ended();
         return new Stray(
                 child,

@@ -42,8 +42,8 @@ public record FeeSchedule(FeeRates taker, FeeRates maker, long roundToMicros, Ro
     public long sizeWithin(FeeRates rates, int price, long marginMicros, long wanted) {
         long room = marginMicros * FINE_PER_MICRO - rates.perContract(price);
         // Rounding adds less than one step to a fill, and from this size on the room alone covers that.
-        long doubtful = room > 0 ? Math.min(wanted, roundToMicros * FINE_PER_MICRO / room) : wanted;
-        for (long size = 1; size <= doubtful; size++) {
+        long toCheck = room > 0 ? Math.min(wanted, roundToMicros * FINE_PER_MICRO / room) : wanted;
+        for (long size = 1; size <= toCheck; size++) {
             long allowed = marginMicros * size;
             if (feeMicros(rates, price, size) > allowed) {
                 return size - 1;

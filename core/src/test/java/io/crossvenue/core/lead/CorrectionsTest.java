@@ -60,7 +60,7 @@ class CorrectionsTest {
         assertThat(shard.a.orders).hasSize(1);
         assertThat(shard.b.orders).isEmpty();
         assertThat(shard.ledger.alerts()).singleElement().asString().contains("bust of e1 on A takes back 40");
-        assertThat(shard.ledger.halt("A")).isEmpty();
+        assertThat(shard.ledger.quarantine("A")).isEmpty();
     }
 
     @Test
@@ -93,7 +93,7 @@ class CorrectionsTest {
                     .extracting(Fill::execId, Fill::price, Fill::size)
                     .containsExactly(tuple("e2", 4_900, 60L));
             assertThat(other.order(order).filled()).isEqualTo(100);
-            assertThat(other.ledger.halt("A")).isEmpty();
+            assertThat(other.ledger.quarantine("A")).isEmpty();
         }
     }
 
@@ -141,7 +141,7 @@ class CorrectionsTest {
     }
 
     @Test
-    void aFillAfterTheVenuesOwnEndIsALateFillAndHaltsTheVenueOnce() {
+    void aFillAfterTheVenuesOwnEndIsALateFillAndQuarantinesTheVenueOnce() {
         long order = filledForty();
         shard.archive();
 
@@ -153,7 +153,7 @@ class CorrectionsTest {
                 .extracting(Correction::kind, Correction::sizeChange)
                 .containsExactly(tuple(Correction.Kind.LATE_FILL, 10L), tuple(Correction.Kind.LATE_FILL, 20L));
         assertThat(shard.order(order).filled()).isEqualTo(40);
-        assertThat(shard.ledger.halt("A")).contains("after it had ended");
+        assertThat(shard.ledger.quarantine("A")).contains("after it had ended");
         assertThat(shard.ledger.alerts()).hasSize(3);
     }
 

@@ -33,14 +33,14 @@ class JoinedReportsTest {
     }
 
     @Test
-    void anyStoryLeavesTheSameChildFillsAndHaltAsItsReportsOneAtATime() {
-        int halted = 0;
+    void anyStoryLeavesTheSameChildFillsAndQuarantineAsItsReportsOneAtATime() {
+        int quarantined = 0;
         for (int seed = 0; seed < 3_000; seed++) {
             List<Object> apart = outcome(seed, false);
             assertThat(outcome(seed, true)).as("seed %d", seed).isEqualTo(apart);
-            halted += apart.get(0).equals(true) ? 1 : 0;
+            quarantined += apart.get(0).equals(true) ? 1 : 0;
         }
-        assertThat(halted).isBetween(300, 2_700);
+        assertThat(quarantined).isBetween(300, 2_700);
     }
 
     private static List<Object> outcome(int seed, boolean together) {
@@ -63,7 +63,7 @@ class JoinedReportsTest {
         Order order =
                 shard.leader.ahead().orders().byNumber(shard.leader.ahead().lastNumber());
         return List.of(
-                !shard.leader.ahead().halt("A").isEmpty(),
+                !shard.leader.ahead().quarantine("A").isEmpty(),
                 order.child(childId),
                 order.fills().stream()
                         .map(fill -> List.of(fill.execId(), fill.price(), fill.size()))

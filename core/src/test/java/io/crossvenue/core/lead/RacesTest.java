@@ -199,7 +199,7 @@ class RacesTest {
     }
 
     @Test
-    void race12AnOverfillIsRecordedAndHaltsTheVenue() {
+    void race12AnOverfillIsRecordedAndQuarantinesTheVenue() {
         long order = buyOnA(Finality.ORDERED);
 
         shard.a.reports(FILLED, 130, fill("x", 130));
@@ -208,7 +208,7 @@ class RacesTest {
         shard.buy(IOC);
 
         assertThat(shard.order(order).filled()).isEqualTo(130);
-        assertThat(shard.ledger.halt("A")).contains("130 filled of 100");
+        assertThat(shard.ledger.quarantine("A")).contains("130 filled of 100");
         assertThat(shard.ledger.alerts()).hasSize(1);
         assertThat(shard.a.orders).hasSize(1);
         assertThat(shard.b.orders).hasSize(1);

@@ -282,7 +282,7 @@ class SettleByHandTest {
                 .isEqualTo(settled);
         assertThat(shard.order(order).version()).isEqualTo(settled.version() + 1);
         assertThat(shard.order(order).ended()).isEqualTo(settled.ended());
-        assertThat(shard.ledger.halt("A")).isEmpty();
+        assertThat(shard.ledger.quarantine("A")).isEmpty();
         assertThat(shard.ledger.followUps().strays()).isEmpty();
     }
 

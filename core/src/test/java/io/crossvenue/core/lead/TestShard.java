@@ -158,7 +158,7 @@ final class TestShard implements Leader.Listener, Ledger.Listener {
     /** Settles A's newest child. The list gets the outcome once the venue has answered. */
     List<Optional<Refusal>> settle(long order, boolean route, Execution... fills) {
         List<Optional<Refusal>> outcome = new ArrayList<>();
-        leader.settle(
+        leader.settleByHand(
                 new Command.SettleByHand(
                         new Command.Settle(order, a.child().childId(), List.of(fills), "ops", "by phone"), route),
                 refusal -> outcome.add(Optional.ofNullable(refusal)));

@@ -65,11 +65,11 @@ class VenueTroubleTest {
     void healthNamesAHaltThatAVenuesFeedTellsOf() {
         shard.market.feed("A").halt(true);
         assertThat(health())
-                .extracting(ShardHealth.Venue::halt, ShardHealth.Venue::selfHalted)
+                .extracting(ShardHealth.Venue::whyStopped, ShardHealth.Venue::halted)
                 .containsExactly(tuple("the venue has halted trading", true), tuple("", false));
 
         shard.market.feed("A").halt(false);
-        assertThat(health()).extracting(ShardHealth.Venue::halt).containsOnly("");
+        assertThat(health()).extracting(ShardHealth.Venue::whyStopped).containsOnly("");
     }
 
     @Test
@@ -78,10 +78,10 @@ class VenueTroubleTest {
         shard.a.says(new VenueReport.Unclear(shard.a.child().childId(), shard.a.now(), About.CANCEL, Trouble.HALTED));
         shard.waitMillis(1_000);
         shard.a.answers(WORKING, 0);
-        assertThat(health().get(0).halt()).isEqualTo("the venue has halted trading");
+        assertThat(health().get(0).whyStopped()).isEqualTo("the venue has halted trading");
 
         shard.a.reports(CANCELLED, 0);
-        assertThat(health().get(0).halt()).isEmpty();
+        assertThat(health().get(0).whyStopped()).isEmpty();
     }
 
     private List<ShardHealth.Venue> health() {

@@ -193,7 +193,7 @@ class CorrectionOrderingsTest {
         assertThat(Totals.of(order)).as("%s after %s", order.fills(), reports).isEqualTo(truth);
         assertThat(order.netFilled()).isEqualTo(truth.size());
         assertThat(order.fills()).isEqualTo(order(settled).fills());
-        assertThat(ledger.halt("A")).isEmpty();
+        assertThat(ledger.quarantine("A")).isEmpty();
         hear(ledger, reports);
         assertThat(order(ledger)).isSameAs(order);
     }

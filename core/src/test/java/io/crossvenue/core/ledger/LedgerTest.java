@@ -110,7 +110,7 @@ class LedgerTest {
     }
 
     @Test
-    void aFillPastTheLimitIsKeptAndHaltsTheVenueUntilAnOperatorLiftsIt() {
+    void aFillPastTheLimitIsKeptAndQuarantinesTheVenueUntilAnOperatorLiftsIt() {
         Ledger ledger = withOneOrder();
         ledger.apply(route(5_000, 60), 0);
 
@@ -151,23 +151,24 @@ class LedgerTest {
         Ledger ledger = afterReports(report(ChildState.LOST, 0, List.of()), report(ChildState.WORKING, 0, List.of()));
 
         assertThat(ledger.orders().byNumber(1).free()).isEqualTo(40);
-        assertThat(ledger.halt("A")).contains("reported it live");
+        assertThat(ledger.quarantine("A")).contains("reported it live");
     }
 
     @Test
-    void eachWayOfContradictingItselfHaltsAVenueAndLosesNoFill() {
+    void eachWayOfContradictingItselfQuarantinesAVenueAndLosesNoFill() {
         Command ten = report(ChildState.WORKING, 10, List.of(new Execution("x", 5_000, 10, 0)));
         Command cancelledEmpty = report(ChildState.CANCELLED, 0, List.of());
 
-        assertHalted("in two ways", ten, report(ChildState.WORKING, 10, List.of(new Execution("x", 4_900, 10, 0))));
-        assertHalted("after it had ended", cancelledEmpty, ten);
-        assertHalted("ended it with 0 filled", ten, cancelledEmpty);
-        assertHalted("called it filled at 10 of 60", ten, report(ChildState.FILLED, 10, List.of()));
+        assertQuarantined(
+                "in two ways", ten, report(ChildState.WORKING, 10, List.of(new Execution("x", 4_900, 10, 0))));
+        assertQuarantined("after it had ended", cancelledEmpty, ten);
+        assertQuarantined("ended it with 0 filled", ten, cancelledEmpty);
+        assertQuarantined("called it filled at 10 of 60", ten, report(ChildState.FILLED, 10, List.of()));
     }
 
-    private static void assertHalted(String why, Command... reports) {
+    private static void assertQuarantined(String why, Command... reports) {
         Ledger ledger = afterReports(reports);
-        assertThat(ledger.halt("A")).contains(why);
+        assertThat(ledger.quarantine("A")).contains(why);
         assertThat(ledger.alerts()).hasSize(1);
         assertThat(ledger.orders().byNumber(1).filled()).isEqualTo(10);
     }

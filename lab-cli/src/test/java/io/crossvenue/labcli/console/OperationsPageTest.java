@@ -56,7 +56,7 @@ class OperationsPageTest extends ConsoleFixture {
     }
 
     @Test
-    void aVenueThatHaltedItselfIsNotSaidToHaveBeenKilled() {
+    void aQuarantinedVenueIsNotSaidToHaveBeenKilled() {
         openOperations(0, CLUSTER.info().operatorKey());
         // The desk expects no fee, so the venue's usual one breaks the limit.
         operate("PUT", "/v1/admin/venues/birch/fee", Map.of("taker", Map.of(), "maker", Map.of()));

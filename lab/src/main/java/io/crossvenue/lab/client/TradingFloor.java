@@ -86,7 +86,7 @@ public final class TradingFloor {
             new Screens(this, scenario, scenario.readers(), startMicros).readOn();
         }
         long graceMicros = GRACE_MICROS + scenario.cancelAllMicros();
-        at(timeOverMicros, () -> later(TICK_NS, () -> finishOnceSettled(timeOverMicros, graceMicros)));
+        at(timeOverMicros, () -> later(TICK_NS, () -> finishOnceDrained(timeOverMicros, graceMicros)));
         return finished;
     }
 
@@ -160,12 +160,12 @@ public final class TradingFloor {
         later(TICK_NS, this::rebalance);
     }
 
-    private void finishOnceSettled(long timeOverMicros, long graceMicros) {
+    private void finishOnceDrained(long timeOverMicros, long graceMicros) {
         long now = now();
         if (traders.stream()
                 .flatMap(trader -> trader.clientOrders().stream())
                 .anyMatch(clientOrder -> clientOrder.deadlineMicros(timeOverMicros, graceMicros) > now)) {
-            later(10 * TICK_NS, () -> finishOnceSettled(timeOverMicros, graceMicros));
+            later(10 * TICK_NS, () -> finishOnceDrained(timeOverMicros, graceMicros));
         } else if (scenario.correctsFills() || record.sawSettlement()) {
             later(CORRECTIONS_NS, this::leave);
         } else {

@@ -54,7 +54,7 @@ final class HastyOperator {
                         new Channel(loop, cluster.routers.get(random.nextInt(cluster.routers.size())), why -> {});
                 List<Execution> fills = fillsFor(order, child);
                 channel.call(
-                        front -> front.settleChild(SimCluster.OPERATOR, child.id(), fills, "a guess", false),
+                        front -> front.settleByHand(SimCluster.OPERATOR, child.id(), fills, "a guess", false),
                         settled -> world.count(
                                 fills.isEmpty()
                                         ? TraderHabits.Whim.SETTLED_BY_HAND

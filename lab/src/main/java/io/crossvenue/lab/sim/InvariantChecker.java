@@ -196,13 +196,13 @@ final class InvariantChecker {
         violations.add("not-recovered", what);
     }
 
-    /** Call it last. With {@code settled}, every finished order has had time to reach the archives. */
-    Violations findings(Map<String, Long> counts, boolean settled) {
+    /** Call it last. With {@code quiesced}, every finished order has had time to reach the archives. */
+    Violations findings(Map<String, Long> counts, boolean quiesced) {
         BUGS.stream()
                 .map(Host::nameOf)
                 .filter(counts::containsKey)
                 .forEach(name -> violations.add("bug-branch", name + " was reached"));
-        if (settled) {
+        if (quiesced) {
             newestHeard.values().stream()
                     .filter(order -> order.status() == Status.PAUSED
                             && order.children().stream().noneMatch(this::awaitsOperator))

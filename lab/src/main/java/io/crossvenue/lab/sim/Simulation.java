@@ -97,18 +97,18 @@ public final class Simulation {
             }
         }
         checker.tradersLeft(new MoneyCheck(cluster.venues, world.wallMicros()));
-        boolean settled = settleAndInspect();
-        boolean aged = settled && rareFaults.perhapsLowerRetention();
+        boolean quiesced = quiesceAndInspect();
+        boolean aged = quiesced && rareFaults.perhapsLowerRetention();
         if (aged) {
             checker.retentionLowered();
-            settleAndInspect();
+            quiesceAndInspect();
             world.runFor(AGEING);
             rareFaults.emptyADisk();
-            settleAndInspect();
+            quiesceAndInspect();
         }
         cluster.venues.export(folder.resolve(Audit.VENUE_RECORDS));
-        Violations found = checker.findings(world.counts(), settled);
-        if (settled && !aged) {
+        Violations found = checker.findings(world.counts(), quiesced);
+        if (quiesced && !aged) {
             restore.perhapsRestore(found);
         }
         Report report = Audit.of(folder, Audit.Options.STRICT, found);
@@ -156,15 +156,15 @@ public final class Simulation {
         }
     }
 
-    private boolean settleAndInspect() {
-        boolean settled = !checker.sawHalt() && awaitReplicas();
+    private boolean quiesceAndInspect() {
+        boolean quiesced = !checker.sawHalt() && awaitReplicas();
         cluster.routers.forEach(router -> router.stores().forEach((path, store) -> {
             checker.inspect(router.machine().name(), path, store);
-            if (settled) {
+            if (quiesced) {
                 checker.inspectHoldings(router.machine().name(), path, store);
             }
         }));
-        return settled;
+        return quiesced;
     }
 
     /** With the faults over, every replica must come back, and store all that the others have. */

@@ -46,7 +46,7 @@ class LargeOrdersTest {
                 .mapToObj(fill -> new Execution(fill + "€".repeat(72), 4_000, 1, 0))
                 .toList();
         routers.play(new VenueEvent.Cut(0.3));
-        routers.ask(front -> front.settleChild("ops", order.children().get(0).id(), fills, "by phone", false));
+        routers.ask(front -> front.settleByHand("ops", order.children().get(0).id(), fills, "by phone", false));
         routers.runFor(600);
         return order.id();
     }

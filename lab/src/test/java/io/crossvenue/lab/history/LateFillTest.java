@@ -35,7 +35,7 @@ class LateFillTest {
         String child = rest();
 
         assertThat(routers.refusal(routers.follower()
-                        .send(front -> front.settleChild("ops", child, List.of(), "a wrong id", true))))
+                        .send(front -> front.settleByHand("ops", child, List.of(), "a wrong id", true))))
                 .isEqualTo(Refusal.Kind.CONFLICT);
         routers.runFor(1_000);
         assertThat(routers.childrenAtVenue()).isEqualTo(1);
@@ -46,9 +46,9 @@ class LateFillTest {
         String child = rest();
         routers.play(new VenueEvent.Cut(6.0));
         List<Execution> fills = List.of(new Execution("mine", 4_000, 60, 0));
-        Order ended = routers.ask(front -> front.settleChild("ops", child, fills, "by phone", false));
+        Order ended = routers.ask(front -> front.settleByHand("ops", child, fills, "by phone", false));
         routers.runFor(3_000);
-        Order repeated = routers.ask(front -> front.settleChild("ops", child, fills, "by phone", false));
+        Order repeated = routers.ask(front -> front.settleByHand("ops", child, fills, "by phone", false));
         assertThat(repeated).isEqualTo(ended);
         routers.leader().host.kill();
 
@@ -76,7 +76,7 @@ class LateFillTest {
         trusting.runFor(4_000);
 
         ShardHealth health = trusting.ask(front -> front.health(0));
-        assertThat(health.venues().get(0).halt()).contains(ended.id());
+        assertThat(health.venues().get(0).whyStopped()).contains(ended.id());
         assertThat(trusting.ask(LateFillTest::kills)).containsExactly(alder);
         assertThat(trusting.order("o").fills()).isEmpty();
         assertThat(trusting.order("o").netFilled()).isEqualTo(100 * trusting.childrenAtVenue());

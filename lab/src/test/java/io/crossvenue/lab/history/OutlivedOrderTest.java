@@ -28,7 +28,7 @@ class OutlivedOrderTest {
         Order settled = routers.rest("settled");
         routers.play(new VenueEvent.Cut(110.0));
         routers.runFor(4_000);
-        routers.ask(front -> front.settleChild("ops", settled.children().get(0).id(), List.of(), "by phone", false));
+        routers.ask(front -> front.settleByHand("ops", settled.children().get(0).id(), List.of(), "by phone", false));
         awaitRemoval("settled");
         Routers.Node leader = routers.leader();
         leader.host.kill();

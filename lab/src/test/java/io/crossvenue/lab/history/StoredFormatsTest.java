@@ -161,7 +161,7 @@ class StoredFormatsTest {
         String child = routers.rest("settled").children().get(0).id();
         routers.play(new VenueEvent.Cut(6.0));
         routers.ask(front ->
-                front.settleChild("ops", child, List.of(new Execution("mine", 3_900, 60, 0)), "by phone", false));
+                front.settleByHand("ops", child, List.of(new Execution("mine", 3_900, 60, 0)), "by phone", false));
         routers.offerAt("0.40");
         routers.await(() -> routers.order("settled").netFilled() == 0);
         Files.writeString(config.dataDir(0).resolve(SHOWN), shown(routers));

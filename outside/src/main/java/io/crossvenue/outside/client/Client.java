@@ -12,9 +12,9 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 import quickfix.ConfigError;
 
-/** One run: make traders, trade while connections drop, let everything settle, and read the closing state. */
+/** One run: make traders, trade while connections drop, let every order end, and read the closing state. */
 public final class Client {
-    private static final Duration SETTLING_MAX = Duration.ofSeconds(60);
+    private static final Duration DRAINING_MAX = Duration.ofSeconds(60);
     /** Longer than a late bust takes to be made and found, and than a FIX engine takes to find a live router. */
     private static final Duration QUIET = Duration.ofSeconds(8);
 
@@ -43,8 +43,8 @@ public final class Client {
             client.connect(trust);
             System.out.println("Trading");
             client.trade();
-            System.out.println("Settling");
-            client.settle();
+            System.out.println("Draining");
+            client.drain();
         }
     }
 
@@ -76,14 +76,14 @@ public final class Client {
             Trader trader = traders.get(index);
             trader.trade(draw.next(trader.caller().trader()), traders.get((index + 1) % traders.size()), tasks);
         });
-        tasks.finish(SETTLING_MAX);
+        tasks.finish(DRAINING_MAX);
     }
 
-    private void settle() throws InterruptedException, IOException {
+    private void drain() throws InterruptedException, IOException {
         for (Trader trader : traders) {
             trader.awaitAnswers();
         }
-        long deadline = Micros.now() + SETTLING_MAX.toSeconds() * Micros.SECOND;
+        long deadline = Micros.now() + DRAINING_MAX.toSeconds() * Micros.SECOND;
         for (Caller caller : everyone) {
             while (!new Blotter(caller).sweep() && Micros.now() < deadline) {
                 Thread.sleep(1000);

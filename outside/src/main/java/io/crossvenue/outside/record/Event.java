@@ -58,7 +58,7 @@ public sealed interface Event {
         }
     }
 
-    /** Every page of a trader's orders. The closing one is read once the run has settled. */
+    /** Every page of a trader's orders. The closing one is read once every order has ended. */
     record Listing(long t, long sent, String trader, boolean closing, List<OrderView> orders) implements Event {}
 
     /** An order on a trader's WebSocket, which is resumed by cursor whenever it drops. */

@@ -27,7 +27,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     private Handler handler;
     private @Nullable ByteBuf gathered;
     private @Nullable String closeReason;
-    private boolean paused;
+    private boolean readingPaused;
     private boolean moving;
     private boolean closedHere;
     private boolean inactive;
@@ -69,10 +69,10 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     }
 
     @Override
-    public void pauseReading(boolean paused) {
-        this.paused = paused;
-        channel.config().setAutoRead(!paused);
-        if (!paused) {
+    public void pauseReading(boolean readingPaused) {
+        this.readingPaused = readingPaused;
+        channel.config().setAutoRead(!readingPaused);
+        if (!readingPaused) {
             later(this::deliver);
         }
     }
@@ -136,7 +136,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     }
 
     private void deliver() {
-        while (!held.isEmpty() && (closedHere || !(paused || moving))) {
+        while (!held.isEmpty() && (closedHere || !(readingPaused || moving))) {
             ByteBuf bytes = held.remove();
             if (!closedHere) {
                 handler.received(bytes.nioBuffer());

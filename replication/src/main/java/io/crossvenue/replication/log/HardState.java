@@ -13,13 +13,13 @@ import java.util.stream.Stream;
  * @param vote the router that has its vote in this term, or {@link #NO_VOTE}
  * @param generations for each replica of the shard, itself included, the only one of its lives that counts. A replica
  *     begins a new generation each time that it recovers.
- * @param doubts not read or written with the rest, because they go at the end of the enclosing record
+ * @param lossWarnings not read or written with the rest, because they go at the end of the enclosing record
  */
-public record HardState(int term, int vote, List<Long> generations, Doubts doubts) {
+public record HardState(int term, int vote, List<Long> generations, LossWarnings lossWarnings) {
     public static final int NO_VOTE = -1;
 
     public HardState(int term, int vote, List<Long> generations) {
-        this(term, vote, generations, Doubts.NONE);
+        this(term, vote, generations, LossWarnings.NONE);
     }
 
     public static HardState none(int replicas) {
@@ -53,17 +53,17 @@ public record HardState(int term, int vote, List<Long> generations, Doubts doubt
     }
 
     public HardState withVote(int newTerm, int newVote) {
-        return new HardState(newTerm, newVote, generations, doubts);
+        return new HardState(newTerm, newVote, generations, lossWarnings);
     }
 
-    public HardState withDoubts(Doubts more) {
-        return new HardState(term, vote, generations, doubts.merge(more));
+    public HardState withLossWarnings(LossWarnings more) {
+        return new HardState(term, vote, generations, lossWarnings.merge(more));
     }
 
     /** Generations only rise. */
     public HardState withGeneration(int rank, long generation) {
         List<Long> raised = new ArrayList<>(generations);
         raised.set(rank, Math.max(generation(rank), generation));
-        return new HardState(term, vote, List.copyOf(raised), doubts);
+        return new HardState(term, vote, List.copyOf(raised), lossWarnings);
     }
 }

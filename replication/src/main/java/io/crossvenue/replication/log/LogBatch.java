@@ -20,7 +20,7 @@ public record LogBatch(HardState hardState, long commitIndex, Position base, Lis
         long commitIndex = BinaryFields.naturalLong(from);
         Position base = Position.read(from);
         List<RaftEntry> entries = RaftEntry.readAll(from, base.term());
-        LogBatch batch = new LogBatch(hardState.withDoubts(Doubts.read(from)), commitIndex, base, entries);
+        LogBatch batch = new LogBatch(hardState.withLossWarnings(LossWarnings.read(from)), commitIndex, base, entries);
         BinaryFields.require(commitIndex <= batch.last().index(), "more is committed than was logged");
         return batch;
     }
@@ -29,7 +29,7 @@ public record LogBatch(HardState hardState, long commitIndex, Position base, Lis
         hardState.write(to);
         base.write(to.putLong(commitIndex));
         RaftEntry.writeAll(to, entries);
-        hardState.doubts().write(to);
+        hardState.lossWarnings().write(to);
     }
 
     int encodedBytes() {
@@ -37,7 +37,7 @@ public record LogBatch(HardState hardState, long commitIndex, Position base, Lis
                 + Long.BYTES
                 + Position.BYTES
                 + RaftEntry.encodedBytes(entries)
-                + hardState.doubts().encodedBytes();
+                + hardState.lossWarnings().encodedBytes();
     }
 
     public Position last() {

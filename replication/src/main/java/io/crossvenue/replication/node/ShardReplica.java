@@ -1,6 +1,6 @@
 package io.crossvenue.replication.node;
 
-import io.crossvenue.replication.HistoryDoubt;
+import io.crossvenue.replication.LossWarning;
 import io.crossvenue.replication.Replica;
 import io.crossvenue.replication.ReplicaGroup;
 import io.crossvenue.replication.ReplicaStatus;
@@ -153,8 +153,8 @@ final class ShardReplica implements Replica, AutoCloseable {
     }
 
     @Override
-    public List<HistoryDoubt> doubts() {
-        return log == null ? List.of() : log.hardState().doubts().newest();
+    public List<LossWarning> lossWarnings() {
+        return log == null ? List.of() : log.hardState().lossWarnings().newest();
     }
 
     @Override
@@ -281,10 +281,10 @@ final class ShardReplica implements Replica, AutoCloseable {
         if (recovery != null) {
             recovery.answer(router, question, reply);
         } else if (raft != null && log != null) {
-            raft.fence(router, question.claim());
+            raft.supersede(router, question.claim());
             DurableState durableState = DurableState.of(log);
             log.whenDurable(() -> reply.accept(durableState));
-            raft.fence(group.self(), question.yours());
+            raft.supersede(group.self(), question.yours());
         }
     }
 }

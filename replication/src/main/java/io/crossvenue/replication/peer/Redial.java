@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Dials again whenever a link is down, until it is told to stop. */
 public final class Redial implements Link.Handler {
-    private static final long PAUSE_NS = TimeUnit.MILLISECONDS.toNanos(45);
+    private static final long DELAY_NS = TimeUnit.MILLISECONDS.toNanos(45);
 
     private final Loop loop;
     private final Consumer<Link.Handler> dialler;
@@ -57,6 +57,6 @@ public final class Redial implements Link.Handler {
         if (wasOpen && !stopped) {
             handler.closed();
         }
-        loop.schedule(PAUSE_NS, this::dial);
+        loop.schedule(DELAY_NS, this::dial);
     }
 }

@@ -27,7 +27,7 @@ final class Elections {
     private final MicroRaftNode node;
     private final ReplicaLinks links;
     private final DurableLog log;
-    private final Runnable settle;
+    private final Runnable advance;
     private final RandomGenerator random;
     private final ElectionTimeouts timeouts;
     private final LogRelay relay;
@@ -53,20 +53,20 @@ final class Elections {
 
     private record Early(ReplicaMessage.RequestVote request, long atNs) {}
 
-    /** @param settle to be run after a timer has moved the node */
+    /** @param advance to be run after a timer has moved the node */
     Elections(
             ReplicaGroup group,
             MicroRaftNode node,
             ReplicaLinks links,
             DurableLog log,
             LogRelay relay,
-            Runnable settle) {
+            Runnable advance) {
         this.relay = relay;
         this.group = group;
         this.node = node;
         this.links = links;
         this.log = log;
-        this.settle = settle;
+        this.advance = advance;
         this.random = group.host().newRandom();
         this.knownTerm = node.term();
         this.turns = group.routers();
@@ -245,7 +245,7 @@ final class Elections {
                 node.standDown(node.term());
             }
             node.canvass();
-            settle.run();
+            advance.run();
         }
     }
 

@@ -2,8 +2,8 @@ package io.crossvenue.replication.raft;
 
 import io.crossvenue.replication.format.BinaryFields;
 import io.crossvenue.replication.format.FormatException;
-import io.crossvenue.replication.log.Doubts;
 import io.crossvenue.replication.log.LogBatch;
+import io.crossvenue.replication.log.LossWarnings;
 import io.crossvenue.replication.log.Position;
 import io.crossvenue.replication.log.RaftEntry;
 import io.crossvenue.replication.raft.ReplicaMessage.Append;
@@ -60,7 +60,7 @@ final class MessageCodec {
         } else if (message instanceof LogTail m) {
             return RaftEntry.encodedBytes(m.entries());
         } else if (message instanceof Known m) {
-            return m.generations().size() * Long.BYTES + m.doubts().encodedBytes();
+            return m.generations().size() * Long.BYTES + m.lossWarnings().encodedBytes();
         }
         return message instanceof Successors m ? m.routers().size() * Integer.BYTES : 0;
     }
@@ -116,7 +116,7 @@ final class MessageCodec {
         } else if (message instanceof Known m) {
             to.put(KNOWN).putInt(m.generations().size());
             m.generations().forEach(to::putLong);
-            m.doubts().write(to);
+            m.lossWarnings().write(to);
         }
     }
 
@@ -158,7 +158,7 @@ final class MessageCodec {
                         Stream.generate(() -> BinaryFields.naturalLong(from))
                                 .limit(BinaryFields.natural(from))
                                 .toList(),
-                        Doubts.read(from));
+                        LossWarnings.read(from));
             default -> throw new FormatException("the type of message is unknown");
         };
     }

@@ -5,7 +5,7 @@ import java.util.function.BooleanSupplier;
 
 /** When a shard's first choice of leader asks to lead again, so that leaders stay spread over the routers. */
 public final class PreferredLeader {
-    private static final int SETTLE_TIMEOUTS = 50;
+    private static final int STABLE_TIMEOUTS = 50;
     private static final int TIMEOUTS_BETWEEN_SHARDS = 5;
     private static final int WAIT_BEATS_MAX = 1500 * ReplicaGroup.BEATS_IN_TIMEOUT;
 
@@ -21,7 +21,7 @@ public final class PreferredLeader {
         // With one shard there is nothing to spread, and any change of leader costs a moment of trading.
         firstChoice = group.rank() == 0 && group.membership().shards() > 1;
         waitBeats =
-                (SETTLE_TIMEOUTS + group.shard() / routers * TIMEOUTS_BETWEEN_SHARDS) * ReplicaGroup.BEATS_IN_TIMEOUT;
+                (STABLE_TIMEOUTS + group.shard() / routers * TIMEOUTS_BETWEEN_SHARDS) * ReplicaGroup.BEATS_IN_TIMEOUT;
     }
 
     /** Returns true if it is time to ask. Each request doubles the wait, so an unsteady router is soon left alone. */

@@ -17,7 +17,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A replica that takes part in Raft. Each input moves the {@link MicroRaftNode}, and {@link #settle} then acts on the result. */
+/** A replica that takes part in Raft. Each input moves the {@link MicroRaftNode}, and {@link #advance} then acts on the result. */
 public final class RaftReplica {
     private final ReplicaGroup group;
     private final PeerPort port;
@@ -59,7 +59,7 @@ public final class RaftReplica {
         raftSender = new RaftSender(log, links);
         node = new MicroRaftNode(group, restored, log, applier, raftSender::add);
         relay = new LogRelay(group, node, links, snapshots);
-        elections = new Elections(group, node, links, log, relay, this::settle);
+        elections = new Elections(group, node, links, log, relay, this::advance);
     }
 
     /** Joins the group. If it hears of a newer life of this router, it runs the task, which must {@link #stop} it. */
@@ -67,11 +67,11 @@ public final class RaftReplica {
         onSuperseded = whenSuperseded;
         log.onSynced(position -> {
             node.synced(position);
-            settle();
+            advance();
         });
         elections.start();
         node.start(commitIndex);
-        settle();
+        advance();
         links.open(port);
         group.loop().schedule(group.beatNs(), this::beat);
     }
@@ -89,7 +89,7 @@ public final class RaftReplica {
     /** The router's process has sent no heartbeat for too long, and nothing else for this long at least. */
     public void processSilent(int router, long forNs) {
         elections.processSilent(router, forNs);
-        settle();
+        advance();
     }
 
     public void stepDown(long term) {
@@ -126,8 +126,8 @@ public final class RaftReplica {
     }
 
     /** Shuts out the router's earlier generations. That is durable with the log's next sync. */
-    public void fence(int router, long generation) {
-        links.fence(router, generation);
+    public void supersede(int router, long generation) {
+        links.supersede(router, generation);
     }
 
     public ReplicaStatus status() {
@@ -189,7 +189,7 @@ public final class RaftReplica {
             pumpDue = true;
             group.loop().execute(() -> {
                 pumpDue = false;
-                settle();
+                advance();
             });
         }
     }
@@ -207,12 +207,12 @@ public final class RaftReplica {
         } else if (preferredLeader.asksSoon()) {
             machine.mayLeadSoon();
         }
-        settle();
+        advance();
         group.loop().schedule(group.beatNs(), this::beat);
     }
 
     /** Never runs inside a call from the state machine. */
-    private void settle() {
+    private void advance() {
         if (stopped) {
             return;
         }
@@ -261,7 +261,7 @@ public final class RaftReplica {
             node.skipTo(position);
             applier.restore(snapshot);
         }
-        settle();
+        advance();
     }
 
     /** MicroRaft would repeat its vote to a later life of the router that it voted for. */
@@ -307,8 +307,8 @@ public final class RaftReplica {
         }
 
         @Override
-        public void doubtsChanged() {
-            lead(node.term(), leading -> machine.doubtsChanged());
+        public void lossWarningsChanged() {
+            lead(node.term(), leading -> machine.lossWarningsChanged());
         }
 
         @Override
@@ -344,7 +344,7 @@ public final class RaftReplica {
                 node.handle(router, message);
                 ifLeading(leading -> leading.received(router, message));
             }
-            settle();
+            advance();
         }
     }
 }

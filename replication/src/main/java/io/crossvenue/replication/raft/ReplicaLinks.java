@@ -3,9 +3,9 @@ package io.crossvenue.replication.raft;
 import io.crossvenue.replication.ReplicaGroup;
 import io.crossvenue.replication.ReplicationEvent;
 import io.crossvenue.replication.format.BinaryFields;
-import io.crossvenue.replication.log.Doubts;
 import io.crossvenue.replication.log.DurableLog;
 import io.crossvenue.replication.log.HardState;
+import io.crossvenue.replication.log.LossWarnings;
 import io.crossvenue.replication.peer.Link;
 import io.crossvenue.replication.peer.PeerPort;
 import io.crossvenue.replication.peer.Redial;
@@ -42,7 +42,7 @@ final class ReplicaLinks {
         /** The router, which may be this one, has a newer generation. What its earlier ones said must not count. */
         void superseded(int router);
 
-        void doubtsChanged();
+        void lossWarningsChanged();
     }
 
     ReplicaLinks(ReplicaGroup group, DurableLog log, Listener listener) {
@@ -97,7 +97,7 @@ final class ReplicaLinks {
      * From now on, hears nothing from an earlier generation of the router, and tells the others so before it says
      * anything else to them.
      */
-    void fence(int router, long generation) {
+    void supersede(int router, long generation) {
         if (generation <= generationOf(router) || closed) {
             return;
         }
@@ -115,13 +115,13 @@ final class ReplicaLinks {
 
     private void hear(ReplicaMessage.Known known) {
         BinaryFields.require(known.generations().size() == group.routers().size(), "the number of replicas is wrong");
-        Doubts before = log.hardState().doubts();
-        log.promise(log.hardState().withDoubts(known.doubts()));
-        if (!log.hardState().doubts().equals(before)) {
+        LossWarnings before = log.hardState().lossWarnings();
+        log.promise(log.hardState().withLossWarnings(known.lossWarnings()));
+        if (!log.hardState().lossWarnings().equals(before)) {
             tellAll();
-            listener.doubtsChanged();
+            listener.lossWarningsChanged();
         }
-        group.routers().forEach(router -> fence(router, known.generations().get(group.rankOf(router))));
+        group.routers().forEach(router -> supersede(router, known.generations().get(group.rankOf(router))));
     }
 
     private void tellAll() {
@@ -132,7 +132,7 @@ final class ReplicaLinks {
         send(
                 router,
                 new ReplicaMessage.Known(
-                        log.hardState().generations(), log.hardState().doubts()));
+                        log.hardState().generations(), log.hardState().lossWarnings()));
     }
 
     private void drop(int router) {
@@ -145,14 +145,14 @@ final class ReplicaLinks {
 
     private void greeted(Link link, ReplicaMessage.Greeting greeting) {
         int router = link.router();
-        fence(group.self(), greeting.yours());
+        supersede(group.self(), greeting.yours());
         if (closed) {
             link.close();
         } else if (greeting.mine() < generationOf(router)) {
             group.count(ReplicationEvent.OLD_GENERATION_REFUSED);
             link.close();
         } else {
-            fence(router, greeting.mine());
+            supersede(router, greeting.mine());
             drop(router);
             links.put(router, link);
             linkedAtNs.put(router, group.loop().nowNs());

@@ -1,6 +1,6 @@
 package io.crossvenue.replication.raft;
 
-import io.crossvenue.replication.log.Doubts;
+import io.crossvenue.replication.log.LossWarnings;
 import io.crossvenue.replication.log.Position;
 import io.crossvenue.replication.log.RaftEntry;
 import java.util.List;
@@ -59,7 +59,7 @@ sealed interface ReplicaMessage {
      * What the sender knows of every replica's generation, by rank, and of the log's history. It follows the greeting and
      * each change, so the link's order puts it before any vote or acknowledgement that was given with this knowledge.
      */
-    record Known(List<Long> generations, Doubts doubts) implements ReplicaMessage {}
+    record Known(List<Long> generations, LossWarnings lossWarnings) implements ReplicaMessage {}
 
     /** The kinds of request. */
     enum VoteKind {

@@ -1,14 +1,14 @@
 package io.crossvenue.replication.recovery;
 
-import io.crossvenue.replication.HistoryDoubt;
+import io.crossvenue.replication.LossWarning;
 import io.crossvenue.replication.NextStep;
 import io.crossvenue.replication.ReplicaGroup;
 import io.crossvenue.replication.ReplicationEvent;
 import io.crossvenue.replication.copy.CopyClient;
-import io.crossvenue.replication.log.Doubts;
 import io.crossvenue.replication.log.Generations;
 import io.crossvenue.replication.log.HardState;
 import io.crossvenue.replication.log.LogBatch;
+import io.crossvenue.replication.log.LossWarnings;
 import io.crossvenue.replication.log.Position;
 import io.crossvenue.replication.log.ReplicaCopy;
 import io.crossvenue.replication.log.Snapshot;
@@ -204,10 +204,10 @@ public final class Recovery implements RecoveryResponder.Source {
             askLater(objection.get().waitingFor());
             return;
         }
-        long serial = Math.max(hardState.doubts().highestSerial() + 1, claim);
-        decision.unwitnessedStart(serial).ifPresent(this::doubt);
+        long serial = Math.max(hardState.lossWarnings().highestSerial() + 1, claim);
+        decision.unwitnessedStart(serial).ifPresent(this::warn);
         if (!acceptedElsewhere) {
-            decision.loss(serial).ifPresent(this::doubt);
+            decision.loss(serial).ifPresent(this::warn);
         }
         for (int router : decision.absent()) {
             hardState = hardState.withGeneration(
@@ -254,12 +254,12 @@ public final class Recovery implements RecoveryResponder.Source {
         group.loop().schedule(group.timeoutNs(), this::ask);
     }
 
-    private void doubt(HistoryDoubt doubt) {
-        hardState = hardState.withDoubts(Doubts.of(doubt));
+    private void warn(LossWarning warning) {
+        hardState = hardState.withLossWarnings(LossWarnings.of(warning));
     }
 
     private long lossSerial() {
-        return hardState.doubts().serialOf(HistoryDoubt.Kind.LOSS);
+        return hardState.lossWarnings().serialOf(LossWarning.Kind.LOSS);
     }
 
     /** It may have voted in any term up to the highest that anyone knows, so its vote there counts as spent. */
@@ -280,7 +280,7 @@ public final class Recovery implements RecoveryResponder.Source {
         public void heard(DurableState durableState) {
             raiseTerm(Math.max(
                     durableState.hardState().term(), durableState.last().term()));
-            hardState = hardState.withDoubts(durableState.hardState().doubts());
+            hardState = hardState.withLossWarnings(durableState.hardState().lossWarnings());
             for (int rank = 0; rank < group.routers().size(); rank++) {
                 hardState =
                         hardState.withGeneration(rank, durableState.hardState().generation(rank));

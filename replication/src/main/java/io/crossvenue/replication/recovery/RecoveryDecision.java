@@ -1,6 +1,6 @@
 package io.crossvenue.replication.recovery;
 
-import io.crossvenue.replication.HistoryDoubt;
+import io.crossvenue.replication.LossWarning;
 import io.crossvenue.replication.NextStep;
 import io.crossvenue.replication.ReplicaGroup;
 import io.crossvenue.replication.ReplicationEvent;
@@ -79,15 +79,15 @@ final class RecoveryDecision {
         return Optional.empty();
     }
 
-    Optional<HistoryDoubt> unwitnessedStart(long serial) {
+    Optional<LossWarning> unwitnessedStart(long serial) {
         String text = "Routers " + unproven() + " started with nothing to show that their disks were current."
                 + " If they were restored from backups, everything after " + newest + " is missing.";
-        return Optional.of(new HistoryDoubt(HistoryDoubt.Kind.UNWITNESSED_START, serial, text))
-                .filter(doubt -> mayLackEntries());
+        return Optional.of(new LossWarning(LossWarning.Kind.UNWITNESSED_START, serial, text))
+                .filter(warning -> mayLackEntries());
     }
 
     /** Present if only an operator's word lets the recovery go on, or a witness saw more committed than any log has. */
-    Optional<HistoryDoubt> loss(long serial) {
+    Optional<LossWarning> loss(long serial) {
         boolean vouched = !absent.isEmpty() || objection(Set.of()).isPresent();
         if (!vouched && !(mayLackEntries() && highest(DurableState::witnessedCommitIndex) > newest.index())) {
             return Optional.empty();
@@ -97,7 +97,7 @@ final class RecoveryDecision {
                 + " from disks that may be old" + (absent.isEmpty() ? "" : ", and without routers " + absent)
                 + "; whatever came after " + newest + " may be missing"
                 + (witnessed.isAfter(newest) ? ", and the log once reached " + witnessed : "");
-        return Optional.of(new HistoryDoubt(HistoryDoubt.Kind.LOSS, serial, text));
+        return Optional.of(new LossWarning(LossWarning.Kind.LOSS, serial, text));
     }
 
     /** An entry was committed on a majority, so it can be missing only if a majority may have lost it. */

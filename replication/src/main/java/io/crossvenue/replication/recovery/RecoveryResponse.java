@@ -1,8 +1,8 @@
 package io.crossvenue.replication.recovery;
 
 import io.crossvenue.replication.format.BinaryFields;
-import io.crossvenue.replication.log.Doubts;
 import io.crossvenue.replication.log.HardState;
+import io.crossvenue.replication.log.LossWarnings;
 import io.crossvenue.replication.log.Position;
 import io.crossvenue.replication.log.StoredLog;
 import io.crossvenue.replication.recovery.DurableState.Phase;
@@ -19,12 +19,15 @@ record RecoveryResponse(long round, DurableState durableState) {
     byte[] encode() {
         HardState hardState = durableState.hardState();
         return BinaryFields.write(
-                FIXED_BYTES + hardState.encodedBytes() + hardState.doubts().encodedBytes(), to -> {
+                FIXED_BYTES
+                        + hardState.encodedBytes()
+                        + hardState.lossWarnings().encodedBytes(),
+                to -> {
                     hardState.write(to.putLong(round).putLong(durableState.generation()));
                     durableState.last().write(to);
                     durableState.witnessed().write(to.put((byte) CONDITIONS.indexOf(durableState.condition())));
                     to.putLong(durableState.witnessedCommitIndex());
-                    hardState.doubts().write(to.put((byte) PHASES.indexOf(durableState.phase())));
+                    hardState.lossWarnings().write(to.put((byte) PHASES.indexOf(durableState.phase())));
                 });
     }
 
@@ -43,6 +46,12 @@ record RecoveryResponse(long round, DurableState durableState) {
         long commitIndex = BinaryFields.naturalLong(from);
         Phase phase = BinaryFields.oneOf(from, PHASES);
         return new DurableState(
-                generation, hardState.withDoubts(Doubts.read(from)), last, condition, witnessed, commitIndex, phase);
+                generation,
+                hardState.withLossWarnings(LossWarnings.read(from)),
+                last,
+                condition,
+                witnessed,
+                commitIndex,
+                phase);
     }
 }

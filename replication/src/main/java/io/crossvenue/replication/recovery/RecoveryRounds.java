@@ -55,7 +55,7 @@ final class RecoveryRounds {
     void nextRound(long ownClaim) {
         round++;
         for (Peer peer : linked.values()) {
-            peer.fenced = ownClaim == claim && (peer.fenced || peer.answer != null);
+            peer.confirms = ownClaim == claim && (peer.confirms || peer.answer != null);
             peer.answer = null;
         }
         claim = ownClaim;
@@ -72,7 +72,7 @@ final class RecoveryRounds {
 
     /** The answers of processes that had all taken the claim before this round began. */
     NavigableMap<Integer, DurableState> confirmations() {
-        return answersOf(peer -> peer.fenced);
+        return answersOf(peer -> peer.confirms);
     }
 
     private NavigableMap<Integer, DurableState> answersOf(Predicate<Peer> chosen) {
@@ -98,7 +98,7 @@ final class RecoveryRounds {
         private @Nullable Link link;
         private @Nullable DurableState answer;
         private boolean owes;
-        private boolean fenced;
+        private boolean confirms;
 
         Peer(int router) {
             this.router = router;
@@ -128,7 +128,7 @@ final class RecoveryRounds {
             linked.remove(router);
             link = null;
             answer = null;
-            fenced = false;
+            confirms = false;
             listener.changed();
         }
 

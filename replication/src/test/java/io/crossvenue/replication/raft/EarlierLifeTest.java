@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.platform.Loop;
 import io.crossvenue.replication.Cluster;
-import io.crossvenue.replication.log.Doubts;
+import io.crossvenue.replication.log.LossWarnings;
 import io.crossvenue.replication.log.Position;
 import io.crossvenue.replication.log.RaftEntry;
 import io.crossvenue.replication.peer.Link;
@@ -47,7 +47,8 @@ class EarlierLifeTest {
         int term = first.awaitBallot(ReplicaMessage.VoteKind.ELECTION);
 
         first.say(new ReplicaMessage.Vote(false, term, true));
-        second.say(new ReplicaMessage.Known(List.of(superseded ? LATER : EARLIER, EARLIER, 0L, 0L, 0L), Doubts.NONE));
+        second.say(new ReplicaMessage.Known(
+                List.of(superseded ? LATER : EARLIER, EARLIER, 0L, 0L, 0L), LossWarnings.NONE));
         second.say(new ReplicaMessage.Vote(false, term, true));
 
         assertThat(cluster.status(REAL).role()).isEqualTo(superseded ? "follower" : "leader");

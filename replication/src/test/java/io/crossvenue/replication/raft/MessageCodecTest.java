@@ -3,8 +3,8 @@ package io.crossvenue.replication.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.replication.Fuzz;
-import io.crossvenue.replication.HistoryDoubt;
-import io.crossvenue.replication.log.Doubts;
+import io.crossvenue.replication.LossWarning;
+import io.crossvenue.replication.log.LossWarnings;
 import io.crossvenue.replication.log.Position;
 import io.crossvenue.replication.log.RaftEntry;
 import java.util.List;
@@ -34,7 +34,7 @@ class MessageCodecTest {
                 new ReplicaMessage.WantLog(position, 60),
                 new ReplicaMessage.LogTail(position, 69, List.of(new RaftEntry(4, new byte[] {1, 2}))),
                 new ReplicaMessage.Known(
-                        List.of(7L, 8L, 9L), Doubts.of(new HistoryDoubt(HistoryDoubt.Kind.LOSS, 5, "lost"))),
+                        List.of(7L, 8L, 9L), LossWarnings.of(new LossWarning(LossWarning.Kind.LOSS, 5, "lost"))),
                 new ReplicaMessage.GetReady(),
                 new ReplicaMessage.Reclaim());
     }

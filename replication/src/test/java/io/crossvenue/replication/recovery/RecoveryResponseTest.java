@@ -3,9 +3,9 @@ package io.crossvenue.replication.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.replication.Fuzz;
-import io.crossvenue.replication.HistoryDoubt;
-import io.crossvenue.replication.log.Doubts;
+import io.crossvenue.replication.LossWarning;
 import io.crossvenue.replication.log.HardState;
+import io.crossvenue.replication.log.LossWarnings;
 import io.crossvenue.replication.log.Position;
 import io.crossvenue.replication.log.StoredLog;
 import java.util.List;
@@ -15,7 +15,7 @@ class RecoveryResponseTest {
     @Test
     void anAnswerArrivesAsItWasSentAndDamageIsNeverWorseThanMalformed() {
         HardState hardState = new HardState(
-                4, 2, List.of(7L, 8L, 9L), Doubts.of(new HistoryDoubt(HistoryDoubt.Kind.LOSS, 5, "lost")));
+                4, 2, List.of(7L, 8L, 9L), LossWarnings.of(new LossWarning(LossWarning.Kind.LOSS, 5, "lost")));
         RecoveryResponse answer = new RecoveryResponse(
                 3,
                 new DurableState(

@@ -25,7 +25,7 @@ final class Copier {
     private @Nullable Link asked;
     private Loop.@Nullable Timer patience;
     private @Nullable Link slow;
-    private boolean pausing;
+    private boolean backingOff;
 
     /** The next holding to fetch, while they are being copied. */
     private byte @Nullable [] holdingsFrom;
@@ -43,12 +43,12 @@ final class Copier {
 
     /** Asks for the next page, unless one is on its way, the last was asked for just now, or no peer is further on. */
     void askAfter(long position) {
-        Link source = asked == null && !pausing ? archivePeers.sourceAfter(position, slow) : null;
+        Link source = asked == null && !backingOff ? archivePeers.sourceAfter(position, slow) : null;
         if (source != null) {
             asked = source;
-            pausing = true;
+            backingOff = true;
             loop.schedule(BETWEEN_ASKS_NS, () -> {
-                pausing = false;
+                backingOff = false;
                 retry.run();
             });
             patience = loop.schedule(PATIENCE_NS, () -> reconsider(source, position));

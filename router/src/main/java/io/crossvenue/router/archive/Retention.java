@@ -50,8 +50,8 @@ final class Retention {
                 host.count(ArchiveEvent.ORDERS_REMOVED);
                 onRemoved.run();
             }
-            long pauseMillis = removed[0] >= OrderStore.PAGE_ROWS ? BETWEEN_PAGES_MILLIS : periodMillis;
-            loop.schedule(pauseMillis * MILLI_NS, this::age);
+            long delayMillis = removed[0] >= OrderStore.PAGE_ROWS ? BETWEEN_PAGES_MILLIS : periodMillis;
+            loop.schedule(delayMillis * MILLI_NS, this::age);
         });
     }
 }

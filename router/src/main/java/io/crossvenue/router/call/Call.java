@@ -1,5 +1,6 @@
 package io.crossvenue.router.call;
 
+import io.crossvenue.core.StoredAs;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.DeskVersion;
@@ -18,10 +19,10 @@ public sealed interface Call {
     /** Whether it can change anything, so that an unanswered attempt leaves its outcome unknown. */
     default boolean writes() {
         return this instanceof Submit
-                || this instanceof Fence
+                || this instanceof SetTombstone
                 || this instanceof Cancel
                 || this instanceof Amend
-                || this instanceof Settle
+                || this instanceof SettleByHand
                 || this instanceof Resume
                 || this instanceof Waive
                 || this instanceof OpenSession
@@ -40,7 +41,8 @@ public sealed interface Call {
     record Submit(OrderKey key, Terms terms) implements Call {}
 
     /** Answered with {@link Notice.One} if the key names an order, and otherwise refused as never entered. */
-    record Fence(OrderKey key, Terms terms, long staleAtMicros) implements Call {}
+    @StoredAs("Fence")
+    record SetTombstone(OrderKey key, Terms terms, long staleAtMicros) implements Call {}
 
     /** Answered with {@link Notice.One} or {@link Notice.OneAt}. */
     record Cancel(String owner, OrderRef order, @Nullable String cancelId) implements Call {}
@@ -52,7 +54,8 @@ public sealed interface Call {
     record Get(String owner, OrderRef order) implements Call {}
 
     /** Answered with {@link Notice.One}. */
-    record Settle(String childId, List<Execution> fills, String note, boolean route) implements Call {}
+    @StoredAs("Settle")
+    record SettleByHand(String childId, List<Execution> fills, String note, boolean route) implements Call {}
 
     /** Answered with {@link Notice.One}. */
     record Resume(String orderId) implements Call {}

@@ -15,6 +15,7 @@ import com.fasterxml.jackson.databind.jsontype.NamedType;
 import com.fasterxml.jackson.databind.jsontype.TypeResolverBuilder;
 import com.fasterxml.jackson.databind.jsontype.impl.StdTypeResolverBuilder;
 import com.fasterxml.jackson.dataformat.cbor.databind.CBORMapper;
+import io.crossvenue.core.StoredAs;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -25,7 +26,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The form of whatever has no binary one, and of all that releases up to 0.2.0 stored: a version byte, then CBOR. A record
  * is an array of its components, a member of a sealed interface is tagged with its name, and so is an enum constant. A
- * stored type may therefore gain components at its end, and may never be renamed or reordered.
+ * stored type may therefore gain components at its end, and may never be reordered. It
+ * may be renamed only with {@link StoredAs}.
  */
 public final class Cbor {
     public static final int VERSION = 1;
@@ -93,10 +95,13 @@ public final class Cbor {
         public List<NamedType> findSubtypes(Annotated type) {
             Class<?>[] members = type.getRawType().getPermittedSubclasses();
             return members == null
-                    ? List.of(new NamedType(type.getRawType(), type.getRawType().getSimpleName()))
-                    : Stream.of(members)
-                            .map(member -> new NamedType(member, member.getSimpleName()))
-                            .toList();
+                    ? List.of(tagged(type.getRawType()))
+                    : Stream.of(members).map(RecordsAsArrays::tagged).toList();
+        }
+
+        private static NamedType tagged(Class<?> member) {
+            StoredAs renamed = member.getAnnotation(StoredAs.class);
+            return new NamedType(member, renamed == null ? member.getSimpleName() : renamed.value());
         }
     }
 }

@@ -121,9 +121,10 @@ public final class ClusterFront implements Front {
     }
 
     @Override
-    public CompletableFuture<Order> fence(OrderKey key, Terms terms, long staleAtMicros) {
+    public CompletableFuture<Order> setTombstone(OrderKey key, Terms terms, long staleAtMicros) {
         return map(
-                one(shardOf(key.contract()), key.trader(), new Call.Fence(key, terms, staleAtMicros)), Accepted::order);
+                one(shardOf(key.contract()), key.trader(), new Call.SetTombstone(key, terms, staleAtMicros)),
+                Accepted::order);
     }
 
     @Override
@@ -151,13 +152,13 @@ public final class ClusterFront implements Front {
     }
 
     @Override
-    public CompletableFuture<Order> settleChild(
+    public CompletableFuture<Order> settleByHand(
             String by, String childId, List<Execution> fills, String note, boolean route) {
         return map(
                 one(
                         shardOf(new OrderRef.ById(OrderIds.parentOf(childId))),
                         by,
-                        new Call.Settle(childId, fills, note, route)),
+                        new Call.SettleByHand(childId, fills, note, route)),
                 Accepted::order);
     }
 

@@ -58,7 +58,7 @@ public interface Front {
      * Gives the order that has this key. If there is none, it fails with {@code NEVER_ENTERED} once no FIX message with
      * the key that is stale by this time can become an order.
      */
-    CompletableFuture<Order> fence(OrderKey key, Terms terms, long staleAtMicros);
+    CompletableFuture<Order> setTombstone(OrderKey key, Terms terms, long staleAtMicros);
 
     default CompletableFuture<Accepted> cancel(Trader viewer, OrderRef order) {
         return cancel(viewer, order, null);
@@ -112,7 +112,7 @@ public interface Front {
     CompletableFuture<?> checkListings(List<Contract> contracts);
 
     /** Ends a child on an operator's word that these, with those already known, are all of its fills. */
-    CompletableFuture<Order> settleChild(String by, String childId, List<Execution> fills, String note, boolean route);
+    CompletableFuture<Order> settleByHand(String by, String childId, List<Execution> fills, String note, boolean route);
 
     /** Gives an order that reached its cap on children as many again. */
     CompletableFuture<Order> resume(String by, String orderId);

@@ -115,7 +115,7 @@ final class LeaderCalls {
     private static int room(Call call) {
         if (call instanceof Call.ShowQuote) {
             return PENDING_MAX / 10;
-        } else if (call instanceof Call.Submit || call instanceof Call.Fence || call instanceof Call.Amend) {
+        } else if (call instanceof Call.Submit || call instanceof Call.SetTombstone || call instanceof Call.Amend) {
             return PENDING_MAX;
         }
         return (call instanceof Call.Cancel ? 2 : 3) * PENDING_MAX;

@@ -14,7 +14,7 @@ final class Throttle {
     /** A desk at its peak has fewer on one front, so a flood's window does not outlive it. */
     static final int WINDOW_MIN = 16;
 
-    /** So the window settles where the leader sheds about one order in ten. */
+    /** So the window levels off where the leader sheds about one order in ten. */
     private static final double GROWTH = 0.1;
 
     /** The window also narrows with each answer that took this much longer than the quickest of late. */

@@ -57,7 +57,7 @@ final class MemoryNetwork implements Network {
         private final Queue<ByteBuffer> unread = new ArrayDeque<>();
         private Handler handler;
         private End other = this;
-        private boolean paused;
+        private boolean readingPaused;
         private boolean closed;
 
         End(Handler handler) {
@@ -83,13 +83,13 @@ final class MemoryNetwork implements Network {
 
         @Override
         public void pauseReading(boolean now) {
-            paused = now;
+            readingPaused = now;
             loop.execute(this::deliver);
         }
 
         @Override
         public void moveTo(Loop unused, Handler next) {
-            paused = true;
+            readingPaused = true;
             loop.execute(() -> {
                 handler = next;
                 pauseReading(false);
@@ -107,7 +107,7 @@ final class MemoryNetwork implements Network {
         }
 
         private void deliver() {
-            while (!paused && !closed && !unread.isEmpty()) {
+            while (!readingPaused && !closed && !unread.isEmpty()) {
                 handler.received(unread.remove());
             }
         }

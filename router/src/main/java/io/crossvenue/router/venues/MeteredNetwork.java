@@ -49,7 +49,7 @@ public record MeteredNetwork(Network real, LongSupplier nowNs, ReportBacklog bac
         private long sentSinceTurn;
         private long handedOverNs;
         private boolean behind;
-        private boolean paused;
+        private boolean readingPaused;
         private boolean turnDue;
         private boolean closedHere;
 
@@ -97,7 +97,7 @@ public record MeteredNetwork(Network real, LongSupplier nowNs, ReportBacklog bac
 
         @Override
         public void pauseReading(boolean pause) {
-            paused = pause;
+            readingPaused = pause;
             goOn();
         }
 
@@ -105,9 +105,9 @@ public record MeteredNetwork(Network real, LongSupplier nowNs, ReportBacklog bac
             if (closedHere) {
                 return;
             }
-            socket().pauseReading(paused || !held.isEmpty());
+            socket().pauseReading(readingPaused || !held.isEmpty());
             // It stays behind for a turn after its last piece, since the socket may hold much more.
-            setBehind(!paused && (behind || !held.isEmpty()));
+            setBehind(!readingPaused && (behind || !held.isEmpty()));
             if (behind && !turnDue) {
                 turnDue = true;
                 // A timer, unlike a task, lets the loop read its other sockets first.
@@ -142,7 +142,7 @@ public record MeteredNetwork(Network real, LongSupplier nowNs, ReportBacklog bac
             long partNs = Math.max(TURN_NS, Math.min(TURN_MAX_NS, waitedNs / WAIT_PER_PART));
             long mostBytes = PIECE_BYTES + BYTES_PER_BYTE_SENT * sentSinceTurn;
             sentSinceTurn = 0;
-            while (bytes.hasRemaining() && !paused && !closedHere) {
+            while (bytes.hasRemaining() && !readingPaused && !closedHere) {
                 ByteBuffer piece = bytes.slice(bytes.position(), (int) Math.min(mostBytes, bytes.remaining()));
                 bytes.position(bytes.position() + piece.remaining());
                 handler.received(piece);

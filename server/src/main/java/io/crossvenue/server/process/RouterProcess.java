@@ -42,7 +42,7 @@ public final class RouterProcess implements AutoCloseable {
     private static final long SUCCESSOR_DIALS_NS = TimeUnit.MILLISECONDS.toNanos(300);
 
     /** This router's traders move to the others only once its successor has logged on and served the calls that waited. */
-    private static final long SUCCESSOR_SETTLES_NS = TimeUnit.MILLISECONDS.toNanos(250);
+    private static final long SUCCESSOR_STARTS_NS = TimeUnit.MILLISECONDS.toNanos(250);
 
     private final RealHost host = new RealHost();
     private final List<OrderStore> stores = new CopyOnWriteArrayList<>();
@@ -179,7 +179,7 @@ public final class RouterProcess implements AutoCloseable {
             LockSupport.parkNanos(POLL_NS);
         } while (System.nanoTime() - deadlineNs < 0 && !othersLead(router));
         if (led) {
-            LockSupport.parkNanos(Math.min(SUCCESSOR_SETTLES_NS, deadlineNs - System.nanoTime()));
+            LockSupport.parkNanos(Math.min(SUCCESSOR_STARTS_NS, deadlineNs - System.nanoTime()));
         }
     }
 

@@ -27,7 +27,7 @@ public final class Feed implements BookSide.Watcher {
     /** Snapshots are spread out, so that a router's start does not hold up orders. */
     private static final int SNAPSHOTS_PER_BATCH = 64;
 
-    private static final long SNAPSHOT_PAUSE_NS = TimeUnit.MICROSECONDS.toNanos(200);
+    private static final long SNAPSHOT_DELAY_NS = TimeUnit.MICROSECONDS.toNanos(200);
     private static final long UNPUBLISHED_MAX = 2_000_000;
 
     private final Context context;
@@ -118,7 +118,7 @@ public final class Feed implements BookSide.Watcher {
             wanted.add(new Wanted(subscriber, key, context.contract(symbol)));
             if (!snapshotting) {
                 snapshotting = true;
-                context.loop().schedule(SNAPSHOT_PAUSE_NS, this::takeSnapshots);
+                context.loop().schedule(SNAPSHOT_DELAY_NS, this::takeSnapshots);
             }
         });
     }
@@ -131,7 +131,7 @@ public final class Feed implements BookSide.Watcher {
         seal(snapshots, false);
         snapshotting = !wanted.isEmpty();
         if (snapshotting) {
-            context.loop().schedule(SNAPSHOT_PAUSE_NS, this::takeSnapshots);
+            context.loop().schedule(SNAPSHOT_DELAY_NS, this::takeSnapshots);
         }
     }
 

@@ -104,15 +104,15 @@ public final class AcceptorSession extends FixLink implements MessageSink {
     }
 
     /** Stops or resumes reading. */
-    public void pause(boolean now) {
-        resendRequests.paused(now);
+    public void pauseInput(boolean now) {
+        resendRequests.readingPaused(now);
         pauseReading(now);
     }
 
     /** Answers the Logon that the application was given. */
     public void accept(Logon logon) {
         orEnd(() -> {
-            pause(false);
+            pauseInput(false);
             if (logon.restarts() || logon.nextExpected() != 0) {
                 inbound.expect(application.resume(logon.nextExpected()));
                 continueFrom(logon.reset() ? 1 : Math.max(1, logon.nextExpected()));
@@ -218,7 +218,7 @@ public final class AcceptorSession extends FixLink implements MessageSink {
         sequenceNumbers.heard(logonIn);
         inbound.handled(logonIn);
         stage = Stage.OPENING;
-        pause(true);
+        pauseInput(true);
         application.logon(logon);
     }
 

@@ -13,7 +13,7 @@ final class ResendRequests {
     private final AcceptorSession session;
     private final Supplier<InboundQueue> inbound;
     private Loop.Timer timer = () -> {};
-    private boolean paused;
+    private boolean readingPaused;
 
     ResendRequests(Loop loop, AcceptorSession session, Supplier<InboundQueue> inbound) {
         this.loop = loop;
@@ -34,8 +34,8 @@ final class ResendRequests {
     }
 
     /** While the session reads nothing, a gap that stays is not the trader's fault. */
-    void paused(boolean now) {
-        paused = now;
+    void readingPaused(boolean now) {
+        readingPaused = now;
     }
 
     void stop() {
@@ -54,7 +54,7 @@ final class ResendRequests {
         timer.cancel();
         timer = loop.schedule(delayNs, () -> {
             if (session.active() && inbound.get().hasGap()) {
-                if (inbound.get().next() == next && !paused) {
+                if (inbound.get().next() == next && !readingPaused) {
                     ifStuck.run();
                 } else {
                     awaitAnswer();

@@ -19,7 +19,7 @@ final class SessionCharset {
         this.link = link;
     }
 
-    /** Only a Logon can settle it in time for the reports that follow a reconnection. */
+    /** Only a Logon can choose it in time for the reports that follow a reconnection. */
     void declaredBy(Inbound logon) {
         declared = logon.has(Tag.MESSAGE_ENCODING) ? logon.text(Tag.MESSAGE_ENCODING) : "";
         if (declares("ISO-8859-1")) {

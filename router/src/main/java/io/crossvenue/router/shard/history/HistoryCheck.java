@@ -6,7 +6,7 @@ import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.ledger.Ledger;
-import io.crossvenue.replication.HistoryDoubt;
+import io.crossvenue.replication.LossWarning;
 import io.crossvenue.router.RouterEvent;
 import io.crossvenue.router.RouterSettings;
 import io.crossvenue.router.shard.leader.ArchiveLookup;
@@ -17,7 +17,7 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * A leader's search for history that its log has lost. It logs replication's doubts, has each venue's children audited,
+ * A leader's search for history that its log has lost. It logs replication's loss warnings, has each venue's children audited,
  * and turns a loss on this shard into the kill switch of the whole desk.
  */
 public final class HistoryCheck {
@@ -39,18 +39,18 @@ public final class HistoryCheck {
         reopening = new Reopening(context, term, committed);
     }
 
-    /** Call it before the term's first entry, and again when the doubts change. */
-    public void start(List<HistoryDoubt> doubts, long lastEntryMicros) {
+    /** Call it before the term's first entry, and again when the warnings change. */
+    public void start(List<LossWarning> warnings, long lastEntryMicros) {
         term.leader.propose(new Command.BeginChecks(lastEntryMicros));
-        for (HistoryDoubt doubt : doubts) {
-            if (doubt.kind() == HistoryDoubt.Kind.LOSS) {
-                term.leader.propose(new Command.HistoryLost(doubt.serial(), 0, doubt.text()));
+        for (LossWarning warning : warnings) {
+            if (warning.kind() == LossWarning.Kind.LOSS) {
+                term.leader.propose(new Command.HistoryLost(warning.serial(), 0, warning.text()));
             } else {
                 List<String> venues = context.settings().venues().stream()
                         .map(venue -> venue.terms().name())
                         .toList();
                 term.leader.propose(new Command.Restarted(
-                        doubt.serial(),
+                        warning.serial(),
                         lastEntryMicros,
                         venues,
                         true,

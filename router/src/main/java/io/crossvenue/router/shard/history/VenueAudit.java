@@ -1,6 +1,8 @@
 package io.crossvenue.router.shard.history;
 
 import io.crossvenue.core.Time;
+import io.crossvenue.core.gateway.Gateway;
+import io.crossvenue.core.gateway.MassStatus;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.ledger.HistoryIntegrity;
 import io.crossvenue.core.ledger.HistoryState;
@@ -8,8 +10,6 @@ import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderIds;
-import io.crossvenue.core.gateway.Gateway;
-import io.crossvenue.core.gateway.MassStatus;
 import io.crossvenue.core.venue.ListedChild;
 import io.crossvenue.platform.Host;
 import io.crossvenue.router.archive.FinishedOrders;
@@ -78,7 +78,7 @@ final class VenueAudit implements MassStatus.Reader {
         foreign = new ForeignChildren(host, ahead().ids().cluster(), text -> term.alert(venue, text));
     }
 
-    /** A new leader that has no reason to doubt its log first gets trading going again. */
+    /** A new leader that has no loss warning first gets trading going again. */
     void start() {
         if (urgent()) {
             read();
@@ -122,9 +122,9 @@ final class VenueAudit implements MassStatus.Reader {
     @Override
     public void page(List<ListedChild> children, Runnable nextPage) {
         foreign.page(children);
-        long pauseNs = pace.page(
+        long delayNs = pace.page(
                 children.size(), children.stream().filter(ListedChild::open).count());
-        Runnable goOn = () -> term.after(urgent() ? 0 : pauseNs, nextPage);
+        Runnable goOn = () -> term.after(urgent() ? 0 : delayNs, nextPage);
         List<ListedChild> absent = new ArrayList<>();
         List<ListedChild> evicted = new ArrayList<>();
         Iterator<ListedChild> rest = children.iterator();

@@ -6,7 +6,7 @@ import io.crossvenue.core.Refusal.Kind;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.ledger.HandSettlement;
 import io.crossvenue.core.ledger.Ledger;
-import io.crossvenue.core.ledger.OrderFences;
+import io.crossvenue.core.ledger.Tombstones;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Holding;
 import io.crossvenue.core.order.Order;
@@ -78,16 +78,16 @@ public final class OrderHandler {
         });
     }
 
-    public void fence(Caller caller, Call.Fence call) {
+    public void setTombstone(Caller caller, Call.SetTombstone call) {
         check(caller, call.key(), (earlier, checked) -> {
             if (earlier != null) {
                 answer(caller, earlier, false);
                 return;
             }
-            term.leader.propose(new Command.FenceOrder(new OrderFences.Fence(call.key(), call.staleAtMicros())));
+            term.leader.propose(new Command.SetTombstone(new Tombstones.Tombstone(call.key(), call.staleAtMicros())));
             deadline.check(call.terms());
             deadline.requireNoLoss(call.terms());
-            throw OrderFences.fenced();
+            throw Tombstones.refusal();
         });
     }
 
@@ -143,7 +143,7 @@ public final class OrderHandler {
     }
 
     /** The call is made again after a change of leader, and must then get the same answer. */
-    public void settle(Caller caller, Call.Settle call) {
+    public void settleByHand(Caller caller, Call.SettleByHand call) {
         find(caller, "", new OrderRef.ById(OrderIds.parentOf(call.childId())), order -> {
             Command.Settle settle =
                     new Command.Settle(order.number(), call.childId(), call.fills(), caller.by(), call.note());
@@ -152,7 +152,7 @@ public final class OrderHandler {
                 return;
             }
             requireOpen(order);
-            term.leader.settle(new Command.SettleByHand(settle, call.route()), refusal -> {
+            term.leader.settleByHand(new Command.SettleByHand(settle, call.route()), refusal -> {
                 if (refusal == null) {
                     answer(caller, Objects.requireNonNull(ahead().orders().byNumber(order.number())), true);
                 } else {

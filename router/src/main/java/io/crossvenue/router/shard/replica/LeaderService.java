@@ -17,7 +17,7 @@ import io.crossvenue.router.call.Caller;
 import io.crossvenue.router.call.Notice;
 import io.crossvenue.router.shard.desk.DeskKeeper;
 import io.crossvenue.router.shard.history.HistoryCheck;
-import io.crossvenue.router.shard.history.VenueHalts;
+import io.crossvenue.router.shard.history.Quarantines;
 import io.crossvenue.router.shard.leader.ArchiveLookup;
 import io.crossvenue.router.shard.leader.ClockAlerts;
 import io.crossvenue.router.shard.leader.EntryDeadline;
@@ -66,7 +66,7 @@ final class LeaderService {
         }
         desk = new DeskKeeper(context, term);
         history = new HistoryCheck(context, term, committed, lookup);
-        new VenueHalts(context, term, committed, lookup, history::unknownChild).start();
+        new Quarantines(context, term, committed, lookup, history::unknownChild).start();
         queue = new OrderQueue<>(term, context.settings().answers().queue(), term.reports::lastedNs, new Queued());
         confirmations = new SharedConfirmations(term, term::whenConfirmed);
         // Only then are this term's versions above those of any history that was lost.
@@ -82,7 +82,7 @@ final class LeaderService {
             } else {
                 queue.offer(submit.key().trader(), caller);
             }
-        } else if (caller.envelope().call() instanceof Call.Fence
+        } else if (caller.envelope().call() instanceof Call.SetTombstone
                 && history.reopening().closed()) {
             history.reopening().await(caller, () -> take(caller));
         } else {
@@ -125,8 +125,8 @@ final class LeaderService {
         long id = caller.id();
         if (call instanceof Call.Submit submit) {
             orders.submit(caller, submit);
-        } else if (call instanceof Call.Fence fence) {
-            orders.fence(caller, fence);
+        } else if (call instanceof Call.SetTombstone tombstone) {
+            orders.setTombstone(caller, tombstone);
         } else if (call instanceof Call.Cancel cancel) {
             term.hurry();
             orders.cancel(caller, cancel);
@@ -135,8 +135,8 @@ final class LeaderService {
                     id, committed.version(), committed.desk().version())));
         } else if (call instanceof Call.Amend amend) {
             orders.amend(caller, amend);
-        } else if (call instanceof Call.Settle settle) {
-            orders.settle(caller, settle);
+        } else if (call instanceof Call.SettleByHand settle) {
+            orders.settleByHand(caller, settle);
         } else if (call instanceof Call.Resume resume) {
             orders.resume(caller, resume);
         } else if (call instanceof Call.Waive waive) {

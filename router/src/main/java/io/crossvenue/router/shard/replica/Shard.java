@@ -261,7 +261,7 @@ public final class Shard implements StateMachine {
         LeaderService leading = new LeaderService(context, term, ledger, market, archive);
         service = leading;
         leading.history.reopening().onChange(fronts::announce);
-        leading.history.start(replica.doubts(), lastEntryMicros);
+        leading.history.start(replica.lossWarnings(), lastEntryMicros);
         ArchiveCheck.start(leading.term, archive, replica);
         leading.term.logOn(ledger.desk());
         fronts.announce();
@@ -275,9 +275,9 @@ public final class Shard implements StateMachine {
     }
 
     @Override
-    public void doubtsChanged() {
+    public void lossWarningsChanged() {
         if (service != null) {
-            service.history.start(replica.doubts(), lastEntryMicros);
+            service.history.start(replica.lossWarnings(), lastEntryMicros);
         }
     }
 
@@ -408,7 +408,7 @@ public final class Shard implements StateMachine {
             if (service != null) {
                 LOG.error("ALERT on shard {} from {}: {}", ids.shard(), alert.by(), alert.text());
                 // Counted only once committed: a deposed leader can mistake its successor's child for one of its own.
-                if (ledger.halt(alert.by()).equals(alert.text())) {
+                if (ledger.quarantine(alert.by()).equals(alert.text())) {
                     context.host().count(RoutingEvent.VENUE_CONTRADICTED_ITSELF);
                 }
             }

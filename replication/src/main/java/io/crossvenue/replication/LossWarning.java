@@ -5,10 +5,10 @@ package io.crossvenue.replication;
  * kind for good, and every leader is told. So a state machine records, for each kind, the highest serial that it has
  * reacted to.
  *
- * @param serial higher than that of any earlier doubt of this kind
+ * @param serial higher than that of any earlier warning of this kind
  * @param text what happened and what may be missing, for an operator
  */
-public record HistoryDoubt(Kind kind, long serial, String text) {
+public record LossWarning(Kind kind, long serial, String text) {
     /** How much is known. */
     public enum Kind {
         /**

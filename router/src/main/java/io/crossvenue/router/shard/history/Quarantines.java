@@ -23,10 +23,10 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The parts of safety rule 6 that reach past one ledger. A report is also checked against an order that has been
- * archived, and a venue that this shard has halted is switched off for every shard.
+ * archived, and a venue that this shard has quarantined is switched off for every shard.
  */
-public final class VenueHalts {
-    private static final Logger LOG = LoggerFactory.getLogger(VenueHalts.class);
+public final class Quarantines {
+    private static final Logger LOG = LoggerFactory.getLogger(Quarantines.class);
     private static final long SPREAD_EVERY_NS = 250 * Time.MILLIS;
 
     private final RouterContext context;
@@ -35,7 +35,7 @@ public final class VenueHalts {
     private final ArchiveLookup lookup;
     private final Consumer<String> unknownChildAt;
 
-    public VenueHalts(
+    public Quarantines(
             RouterContext context,
             LeaderTerm term,
             Ledger committed,
@@ -50,7 +50,7 @@ public final class VenueHalts {
 
     public void start() {
         term.onUnheld(this::checkArchived);
-        spreadHalts();
+        spread();
     }
 
     private void checkArchived(
@@ -95,11 +95,11 @@ public final class VenueHalts {
     }
 
     /** The guard keeps a shard that has yet to hear of an operator's decision from undoing it. */
-    private void spreadHalts() {
+    private void spread() {
         Desk desk = committed.desk();
         desk.venues().stream()
                 .map(VenueTerms::name)
-                .filter(venue -> !committed.halt(venue).isEmpty() && !desk.venueKilled(venue))
+                .filter(venue -> !committed.quarantine(venue).isEmpty() && !desk.venueKilled(venue))
                 .findFirst()
                 .ifPresent(venue -> context.reviser()
                         .accept(
@@ -107,6 +107,6 @@ public final class VenueHalts {
                                 new DeskChange.Together(List.of(
                                         new DeskChange.IfStillAt(desk.version()),
                                         new DeskChange.SetKill(new Kill(Kill.Scope.VENUE, venue), true)))));
-        term.after(SPREAD_EVERY_NS, this::spreadHalts);
+        term.after(SPREAD_EVERY_NS, this::spread);
     }
 }

@@ -1,7 +1,7 @@
 package io.crossvenue.replication;
 
-import static io.crossvenue.replication.HistoryDoubt.Kind.LOSS;
-import static io.crossvenue.replication.HistoryDoubt.Kind.UNWITNESSED_START;
+import static io.crossvenue.replication.LossWarning.Kind.LOSS;
+import static io.crossvenue.replication.LossWarning.Kind.UNWITNESSED_START;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.virtual.Storage;
@@ -13,26 +13,26 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whichever replica leads is told when its log may lack entries that were committed, and only then. */
-class HistoryDoubtTest {
+class LossWarningTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 3, 5})
     void aLeaderKnowsAsItsTermBeginsThatAMajorityRebooted(int routers) {
         Cluster cluster = Cluster.running(routers).warm();
-        long before = serial(leader(cluster).replica.doubts());
+        long before = serial(leader(cluster).replica.lossWarnings());
         IntStream.rangeClosed(0, routers / 2)
                 .forEach(router -> cluster.machine(router).powerOff());
         IntStream.rangeClosed(0, routers / 2).forEach(cluster::start);
 
-        List<HistoryDoubt> told = leader(cluster.commit(1)).doubtsAtTermStart;
+        List<LossWarning> told = leader(cluster.commit(1)).warningsAtTermStart;
 
-        assertThat(told).extracting(HistoryDoubt::kind).containsExactly(UNWITNESSED_START);
+        assertThat(told).extracting(LossWarning::kind).containsExactly(UNWITNESSED_START);
         assertThat(serial(told)).isGreaterThan(before);
     }
 
     @Test
-    void restartsAndTheRebootOfAMinorityRaiseNoDoubt() {
+    void restartsAndTheRebootOfAMinorityRaiseNoWarning() {
         Cluster cluster = Cluster.running(3).warm();
-        List<HistoryDoubt> before = leader(cluster).replica.doubts();
+        List<LossWarning> before = leader(cluster).replica.lossWarnings();
 
         for (int router = 0; router < 3; router++) {
             cluster.machine(router).powerOff();
@@ -43,7 +43,7 @@ class HistoryDoubtTest {
         IntStream.range(0, 3).forEach(router -> cluster.host(router).kill());
         cluster.startAll().commit(1);
 
-        assertThat(leader(cluster).doubtsAtTermStart).isEqualTo(before).isNotEmpty();
+        assertThat(leader(cluster).warningsAtTermStart).isEqualTo(before).isNotEmpty();
     }
 
     @Test
@@ -66,10 +66,10 @@ class HistoryDoubtTest {
         int first = cluster.leader();
         cluster.machine(first).powerOff();
 
-        assertThat(leader(cluster.commit(1)).doubtsAtTermStart)
-                .filteredOn(doubt -> doubt.kind() == LOSS)
+        assertThat(leader(cluster.commit(1)).warningsAtTermStart)
+                .filteredOn(warning -> warning.kind() == LOSS)
                 .singleElement()
-                .extracting(HistoryDoubt::text)
+                .extracting(LossWarning::text)
                 .asString()
                 .contains("after entry 51 of term 1", "once reached entry 81 of term 1");
     }
@@ -78,7 +78,7 @@ class HistoryDoubtTest {
         return cluster.ledger(cluster.leader());
     }
 
-    private static long serial(List<HistoryDoubt> doubts) {
-        return doubts.get(0).serial();
+    private static long serial(List<LossWarning> warnings) {
+        return warnings.get(0).serial();
     }
 }

@@ -13,10 +13,10 @@ import java.util.stream.Stream;
  * An operator's fills need not have the venue's ids, or be split as the venue split them. So a child that was settled by
  * hand is compared by its totals, net of corrections.
  */
-final class SettledTotals {
+final class ByHandTotals {
     private static final String EXEC_ID = "(total)";
 
-    private SettledTotals() {}
+    private ByHandTotals() {}
 
     /** The lines, with one for each side in place of all those of each such child. */
     static Stream<RecordedFill> replacing(List<RecordedFill> lines) {
@@ -29,7 +29,7 @@ final class SettledTotals {
                 .collect(Collectors.groupingBy(line -> List.of(line.child(), line.byVenue())))
                 .values()
                 .stream()
-                .map(SettledTotals::total)
+                .map(ByHandTotals::total)
                 .filter(total -> !Figures.NONE.equals(total.figures()));
         return Stream.concat(lines.stream().filter(line -> !settled.contains(line.child())), totals);
     }

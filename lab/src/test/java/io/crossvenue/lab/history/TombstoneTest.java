@@ -13,14 +13,15 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
-/** A fence gives a FIX order a final answer before it is stale: its order, or that no copy will enter. */
-class FenceTest {
+/** A tombstone gives a FIX order a final answer before it is stale: its order, or that no copy will enter. */
+class TombstoneTest {
     private final Routers routers = Routers.trading(1);
     private final Terms terms = sentNow();
 
     @Test
-    void aFenceOutlastsASnapshotAndARestartAndLetsALaterMessageIn() {
-        assertThat(routers.refusal(fence(routers.follower(), "a", terms))).isEqualTo(Kind.NEVER_ENTERED);
+    void aTombstoneOutlastsASnapshotAndARestartAndLetsALaterMessageIn() {
+        assertThat(routers.refusal(setTombstone(routers.follower(), "a", terms)))
+                .isEqualTo(Kind.NEVER_ENTERED);
         for (int i = 0; i < 30; i++) {
             routers.trade("fills the log " + i, 1);
         }
@@ -41,7 +42,8 @@ class FenceTest {
         String id = routers.ask(front -> front.submit(key("a"), terms)).order().id();
         routers.runFor(5_000);
 
-        assertThat(routers.result(fence(routers.leader(), "a", terms)).id()).isEqualTo(id);
+        assertThat(routers.result(setTombstone(routers.leader(), "a", terms)).id())
+                .isEqualTo(id);
     }
 
     @Test
@@ -49,15 +51,15 @@ class FenceTest {
         Routers.Node leader = routers.leader();
         routers.partition(leader);
 
-        assertThat(routers.refusal(fence(leader, "a", terms))).isEqualTo(Kind.OUTCOME_UNKNOWN);
+        assertThat(routers.refusal(setTombstone(leader, "a", terms))).isEqualTo(Kind.OUTCOME_UNKNOWN);
     }
 
     @Test
-    void aFenceThatHasMadeWayStillHoldsWhenEveryClockGoesBack() {
-        routers.refusal(fence(routers.leader(), "a", terms));
+    void aTombstoneThatHasMadeWayStillHoldsWhenEveryClockGoesBack() {
+        routers.refusal(setTombstone(routers.leader(), "a", terms));
         routers.nodes.forEach(node -> node.host.skewClock(200_000));
         routers.runFor(1_000);
-        routers.refusal(fence(routers.leader(), "b", staleIn(320_000)));
+        routers.refusal(setTombstone(routers.leader(), "b", staleIn(320_000)));
         routers.nodes.forEach(node -> node.host.skewClock(0));
         routers.runFor(1_000);
 
@@ -78,7 +80,8 @@ class FenceTest {
         return buy(100).with(OrderOptions.NONE.withFix(new FixOrigin(1, staleAtMicros, List.of())));
     }
 
-    private static CompletableFuture<Order> fence(Routers.Node at, String id, Terms terms) {
-        return at.send(front -> front.fence(key(id), terms, terms.options().deadlineMicros()));
+    private static CompletableFuture<Order> setTombstone(Routers.Node at, String id, Terms terms) {
+        return at.send(
+                front -> front.setTombstone(key(id), terms, terms.options().deadlineMicros()));
     }
 }
