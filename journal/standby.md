@@ -54,3 +54,12 @@ The second and third have since been taken off that path. The turns stayed at 15
 
 A stopping router now keeps its traders for 250 ms after its successor leads, so that their reconnecting does not fall into the takeover. That was on in
 these runs, and was not measured alone.
+
+## Dialling early
+With TLS, six handshakes stood between the election and the logons, on the thread that was also copying the ledger.
+
+| Option | Outcome |
+|---|---|
+| Followers keep a connection to each venue open all day | Not built. Venues close a connection that does not log on, and may take it for an attack. |
+| **A stopping leader warns its successor 300 ms ahead,** which opens TCP and TLS and sends nothing (`EarlyDialNetwork`) | Chosen. A router that is about to ask for its shard back does the same. |
+| The first follower also dials as soon as it gives up a silent leader | No gain. In three pauses each, on three cores a router, the first logon came 21 to 27 ms later with it and 18 to 27 without. An election takes only 4 to 11 ms. |
