@@ -1,8 +1,8 @@
 package io.crossvenue.core.lead;
 
 import io.crossvenue.core.Time;
+import io.crossvenue.core.history.History;
 import io.crossvenue.core.ledger.Command;
-import io.crossvenue.core.ledger.HistoryIntegrity;
 import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.Order;
@@ -32,7 +32,7 @@ final class CancelLog {
             send.run();
             return;
         }
-        HistoryIntegrity history = proposals.ledger().history();
+        History history = proposals.ledger().history();
         Order order = proposals.ledger().orders().byNumber(number);
         if (order != null && !history.cancelLogged(order, childId) && history.awaits(order, venue)) {
             // An entry made now would also explain a cancel that was forgotten.
@@ -45,7 +45,7 @@ final class CancelLog {
 
     /** Call it before the child's end is proposed, which would free its size. */
     void cancelledOnRequest(Order order, Child child) {
-        HistoryIntegrity history = proposals.ledger().history();
+        History history = proposals.ledger().history();
         // An order that waits for a sweep is as good as stopped. That sweep may be for this very loss.
         if (child.state().ended()
                 || history.cancelLogged(order, child.id())

@@ -2,13 +2,14 @@ package io.crossvenue.core.lead;
 
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.Time;
+import io.crossvenue.core.correction.OrderSlices;
+import io.crossvenue.core.correction.Stray;
 import io.crossvenue.core.gateway.CorrectionPoller;
 import io.crossvenue.core.gateway.Gateway;
 import io.crossvenue.core.gateway.StrayPoller;
 import io.crossvenue.core.ledger.Command;
+import io.crossvenue.core.ledger.LateNews;
 import io.crossvenue.core.ledger.Ledger;
-import io.crossvenue.core.ledger.OrderSlices;
-import io.crossvenue.core.ledger.Stray;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderIds;
@@ -227,7 +228,7 @@ final class CorrectionHandler {
             proposals.propose(new Command.Correct(command, found.archived ? order : null, found.through));
         } else if (staging.staged(order)) {
             proposals.propose(new Command.Correct(command, null, found.through));
-        } else if (OrderSlices.isNews(ledger(), order, command)) {
+        } else if (LateNews.isNews(ledger(), order, command)) {
             staging.stage(order, () -> bookAll(venue, List.of(report), done));
             return;
         }

@@ -1,7 +1,7 @@
 package io.crossvenue.core.lead;
 
+import io.crossvenue.core.correction.OrderSlices;
 import io.crossvenue.core.ledger.Command;
-import io.crossvenue.core.ledger.OrderSlices;
 import io.crossvenue.core.order.Order;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -24,7 +24,8 @@ final class OrderStaging {
     }
 
     boolean staged(Order archived) {
-        return !waiting.containsKey(archived.number()) && OrderSlices.next(proposals.ledger(), archived) == null;
+        return !waiting.containsKey(archived.number())
+                && OrderSlices.next(proposals.ledger().followUps(), archived) == null;
     }
 
     /** Runs the task once the order is staged. The task must read the archive again, since that takes time. */
@@ -37,7 +38,7 @@ final class OrderStaging {
     }
 
     private void proposeNext(Order archived) {
-        Order slice = OrderSlices.next(proposals.ledger(), archived);
+        Order slice = OrderSlices.next(proposals.ledger().followUps(), archived);
         if (slice == null) {
             Objects.requireNonNull(waiting.remove(archived.number())).forEach(Runnable::run);
         } else {

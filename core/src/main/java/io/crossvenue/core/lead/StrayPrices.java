@@ -1,6 +1,6 @@
 package io.crossvenue.core.lead;
 
-import io.crossvenue.core.ledger.Stray;
+import io.crossvenue.core.correction.Stray;
 import io.crossvenue.core.market.OwnOrders;
 import io.crossvenue.core.market.OwnOrders.Own;
 import io.crossvenue.core.order.Outcome;

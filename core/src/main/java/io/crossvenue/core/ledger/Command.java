@@ -1,8 +1,11 @@
 package io.crossvenue.core.ledger;
 
 import io.crossvenue.core.StoredAs;
+import io.crossvenue.core.correction.ChildReport;
+import io.crossvenue.core.correction.Stray;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Revision;
+import io.crossvenue.core.history.HistoryIntegrity;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Arrival;
 import io.crossvenue.core.order.ChildState;
@@ -44,7 +47,7 @@ public sealed interface Command {
             List<Execution> executions,
             int queries,
             String reason)
-            implements Command {}
+            implements Command, ChildReport {}
 
     /** No more children for this order. {@code cancelId} is the trader's id for the request, if it gave one. */
     record StopOrder(
@@ -86,7 +89,7 @@ public sealed interface Command {
      *
      * @param archived the order, if it has left memory and has not been staged
      * @param through the archive's position when that was read
-     * @param keepsWords false only in the entries of release 0.2.0, which replay through {@link MergeBySize}
+     * @param keepsWords false only in the entries of release 0.2.0, which replay through {@code MergeBySize}
      */
     record Correct(Report report, @Nullable Order archived, long through, boolean keepsWords) implements Command {
         public Correct(Report report, @Nullable Order archived, long through) {

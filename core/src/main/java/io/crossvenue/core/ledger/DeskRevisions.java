@@ -61,7 +61,7 @@ final class DeskRevisions {
         Desk before = desk;
         desk = next;
         for (Revision revision : news) {
-            ledger.history().revised(before, revision);
+            ledger.integrity().revised(before, revision);
             if (revision.change() instanceof DeskChange.SetKill set
                     && !set.on()
                     && set.kill().scope() == Kill.Scope.VENUE) {

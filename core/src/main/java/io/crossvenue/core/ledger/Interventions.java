@@ -106,7 +106,7 @@ final class Interventions {
         ReportMerge fills = new ReportMerge(
                 draft, child, new Command.Report(0, child.id(), ChildState.PENDING, 0, settle.executions(), 0, ""));
         fills.apply();
-        long filled = draft.fills.stream()
+        long filled = draft.fills().stream()
                 .filter(fill -> fill.childId().equals(child.id()))
                 .mapToLong(Fill::size)
                 .sum();

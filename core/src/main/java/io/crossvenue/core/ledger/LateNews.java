@@ -1,15 +1,19 @@
 package io.crossvenue.core.ledger;
 
+import io.crossvenue.core.correction.FollowUps;
+import io.crossvenue.core.correction.LateReport;
+import io.crossvenue.core.correction.Stray;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.Holding;
 import io.crossvenue.core.order.Note;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderIds;
+import io.crossvenue.core.order.Stop;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The part of a ledger that takes what is learned of a child after it was settled, and keeps the {@link FollowUps}. */
-final class LateNews {
+public final class LateNews {
     private final Ledger ledger;
     private final Ledger.Listener listener;
     private FollowUps followUps;
@@ -51,16 +55,34 @@ final class LateNews {
                 ? ledger.draft(report.order(), atMicros)
                 : new OrderDraft(archived, atMicros, ledger.version() + 1);
         Child child = draft.child(report.childId());
-        LateReport late = new LateReport(draft, report, followUps.strays().get(child.id()), command.keepsWords());
+        LateReport late = merge(draft, report, followUps.strays().get(child.id()), command.keepsWords());
+        boolean stops = late.filledMore && !draft.old.isFinal() && draft.stop == null;
+        if (stops) {
+            // The remainder was being routed on an operator's word, which has proved wrong.
+            draft.stop = Stop.SETTLED;
+        }
         if (!late.contradiction.isEmpty()) {
             ledger.quarantine(child.venue(), child.id(), late.contradiction, atMicros);
         } else if (late.foundLive) {
             ledger.alert(new Note(
                     atMicros, child.venue(), child.id() + ": was settled by hand, but is live; it is being cancelled"));
         }
-        boolean corrected = draft.learned() && ledger.save(draft);
+        boolean corrected = (draft.learned() || stops) && ledger.save(draft);
         followUps = staged == null ? followUps : followUps.withoutStaged(staged.id());
         return follow(child.id(), late.stray) || corrected || staged != null;
+    }
+
+    /** Whether the report would change the ledger, once that had the order. */
+    public static boolean isNews(Ledger ledger, Order archived, Command.Report report) {
+        OrderDraft draft = new OrderDraft(archived, 0, 0);
+        Stray known = ledger.followUps().strays().get(report.childId());
+        LateReport late = merge(draft, report, known, true);
+        return draft.learned() || !Objects.equals(late.stray, known);
+    }
+
+    private static LateReport merge(
+            OrderDraft draft, Command.Report report, @Nullable Stray known, boolean keepsWords) {
+        return new LateReport(draft, report, known, keepsWords, () -> ReportMerge.contradiction(draft.old, report));
     }
 
     boolean notFound(String childId) {

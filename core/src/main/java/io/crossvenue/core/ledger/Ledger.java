@@ -3,10 +3,15 @@ package io.crossvenue.core.ledger;
 import io.crossvenue.core.Invariant;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.Refusal.Kind;
+import io.crossvenue.core.correction.FollowUps;
+import io.crossvenue.core.correction.Stray;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.DeskStaging;
 import io.crossvenue.core.format.RequestFormat;
+import io.crossvenue.core.history.History;
+import io.crossvenue.core.history.HistoryIntegrity;
+import io.crossvenue.core.history.HistoryState;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildList;
 import io.crossvenue.core.order.ChildState;
@@ -99,7 +104,8 @@ public final class Ledger {
         tombstones = new Tombstones(state.tombstones());
         this.orders = orders;
         sweeper = new KillSweeper(this, Objects.requireNonNullElse(state.kills(), KillSweeps.NONE));
-        history = new HistoryIntegrity(this, Objects.requireNonNullElse(state.history(), HistoryState.NONE));
+        history = new HistoryIntegrity(
+                new HistoryCommands(this), Objects.requireNonNullElse(state.history(), HistoryState.NONE));
         state.quarantines().forEach(quarantine -> quarantines.put(quarantine.by(), quarantine));
         alerts = state.alerts();
         late = new LateNews(this, listener, Objects.requireNonNullElse(state.followUps(), FollowUps.NONE));
@@ -170,7 +176,7 @@ public final class Ledger {
         return lastNumber + version + desk().version().hash();
     }
 
-    public HistoryIntegrity history() {
+    public History history() {
         return history;
     }
 
@@ -291,7 +297,7 @@ public final class Ledger {
         } else if (command instanceof Command.SaveSessions save) {
             return sessions.save(save.sessions());
         } else if (command instanceof Command.OfHistory step) {
-            return history.apply(step, atMicros);
+            return HistoryCommands.apply(history, orders, step, atMicros);
         } else if (command instanceof Command.SliceKills slice) {
             return sweeper.slice(slice);
         } else if (command instanceof Command.SweepKills sweep) {
@@ -311,6 +317,10 @@ public final class Ledger {
         boolean moves = toMicros > clockMicros;
         clockMicros = Math.max(clockMicros, toMicros);
         return moves;
+    }
+
+    HistoryIntegrity integrity() {
+        return history;
     }
 
     KillSweeper sweeper() {

@@ -1,8 +1,10 @@
 package io.crossvenue.core.ledger;
 
+import io.crossvenue.core.correction.FollowUps;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.DeskStaging;
 import io.crossvenue.core.desk.Revision;
+import io.crossvenue.core.history.HistoryState;
 import io.crossvenue.core.order.Note;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.session.FixSession;

@@ -1,13 +1,10 @@
 package io.crossvenue.core.ledger;
 
-import io.crossvenue.core.Refusal;
+import io.crossvenue.core.correction.TradeDraft;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildList;
 import io.crossvenue.core.order.ChildState;
-import io.crossvenue.core.order.Correction;
-import io.crossvenue.core.order.Execution;
-import io.crossvenue.core.order.Fill;
 import io.crossvenue.core.order.GrowingList;
 import io.crossvenue.core.order.Hold;
 import io.crossvenue.core.order.Note;
@@ -16,16 +13,11 @@ import io.crossvenue.core.order.Status;
 import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.Timeline;
-import io.crossvenue.core.order.TradeList;
-import io.crossvenue.core.order.VenueWord;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** An order being changed. {@link #build} holds the parent's life cycle: its status follows from the rest. */
-final class OrderDraft {
-    final Order old;
-    final long atMicros;
-    final long version;
+final class OrderDraft extends TradeDraft {
     Terms terms;
     List<Amendment> amendments;
 
@@ -42,16 +34,11 @@ final class OrderDraft {
 
     int childrenMax;
     List<Child> children;
-    List<Fill> fills;
     List<Note> notes;
-    List<Correction> corrections;
-    List<VenueWord> words;
     Timeline timeline;
 
     OrderDraft(Order old, long atMicros, long version) {
-        this.old = old;
-        this.atMicros = atMicros;
-        this.version = version;
+        super(old, atMicros, version);
         terms = old.terms();
         amendments = old.amendments();
         amending = old.amending();
@@ -60,64 +47,12 @@ final class OrderDraft {
         hold = old.hold();
         childrenMax = old.childrenMax();
         children = old.children();
-        fills = old.fills();
         notes = old.notes();
-        corrections = old.corrections();
-        words = old.words();
         timeline = old.timeline();
-    }
-
-    Child child(String childId) {
-        Child child = old.child(childId);
-        if (child == null) {
-            throw new Refusal(Refusal.Kind.NOT_FOUND, "unknown child '" + childId + "'");
-        }
-        return child;
     }
 
     void replace(Child child) {
         children = ChildList.with(children, child);
-    }
-
-    @Nullable
-    Fill fill(String childId, String execId) {
-        return TradeList.find(fills, childId, execId);
-    }
-
-    @Nullable
-    Correction correction(String childId, String id) {
-        return TradeList.find(corrections, childId, id);
-    }
-
-    Fill fillOf(Child child, Execution execution) {
-        return new Fill(
-                child.id(),
-                execution.execId(),
-                child.venue(),
-                execution.price(),
-                execution.size(),
-                execution.feeMicros(),
-                atMicros,
-                version,
-                execution.venueAtMicros(),
-                execution.liquidity());
-    }
-
-    void add(Fill fill) {
-        fills = TradeList.plus(fills, fill);
-    }
-
-    void add(Correction correction) {
-        corrections = TradeList.plus(corrections, correction);
-    }
-
-    boolean corrected() {
-        return corrections.size() > old.corrections().size();
-    }
-
-    /** Whether a late report has changed anything. */
-    boolean learned() {
-        return corrected() || words.size() > old.words().size() || stop != old.stop();
     }
 
     void note(String by, String text) {
@@ -147,17 +82,17 @@ final class OrderDraft {
                 childrenMax,
                 status(settled, terms.size() - reserved),
                 children,
-                fills,
+                fills(),
                 old.arrival(),
                 notes,
                 old.createdAtMicros(),
                 atMicros,
                 version,
-                corrections,
+                corrections(),
                 hold,
                 old.isFinal() ? old.ended() : null,
                 timeline,
-                words));
+                words()));
     }
 
     private Status status(boolean settled, long free) {

@@ -1,5 +1,6 @@
 package io.crossvenue.core.ledger;
 
+import io.crossvenue.core.correction.CorrectionMerge;
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildState;
@@ -43,7 +44,7 @@ final class ReportMerge {
             restates |= executions.get(i).restatement() != null;
         }
         if (restates) {
-            executions.forEach(new CorrectionMerge(new ChildTrades(draft, child))::restate);
+            executions.forEach(new CorrectionMerge(draft, child)::restate);
         }
         long filled = Math.max(child.filled(), Math.max(report.filled(), itemised));
         ChildState state = nextState(filled);
@@ -93,7 +94,7 @@ final class ReportMerge {
 
     private boolean corrected(Execution execution) {
         return execution.restatement() != null
-                || draft.corrections.stream()
+                || draft.corrections().stream()
                         .anyMatch(correction -> correction.childId().equals(child.id())
                                 && correction.trade().execId().equals(execution.execId()));
     }

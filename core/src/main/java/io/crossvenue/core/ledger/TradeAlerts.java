@@ -18,18 +18,18 @@ final class TradeAlerts {
 
     static List<Note> of(OrderDraft draft, Desk desk, List<Note> earlier) {
         Order old = draft.old;
-        if (draft.fills.size() == old.fills().size()
-                && draft.corrections.size() == old.corrections().size()) {
+        if (draft.fills().size() == old.fills().size()
+                && draft.corrections().size() == old.corrections().size()) {
             return List.of();
         }
         List<Note> alerts = List.of();
-        for (int i = old.corrections().size(); i < draft.corrections.size(); i++) {
-            Correction correction = draft.corrections.get(i);
+        for (int i = old.corrections().size(); i < draft.corrections().size(); i++) {
+            Correction correction = draft.corrections().get(i);
             String whose = " (" + old.key().trader() + ", " + old.key().contract() + ")";
             alerts = GrowingList.plus(alerts, alert(draft, correction.trade(), correction.describe() + whose));
         }
-        for (int i = old.fills().size(); i < draft.fills.size(); i++) {
-            Fill trade = draft.fills.get(i);
+        for (int i = old.fills().size(); i < draft.fills().size(); i++) {
+            Fill trade = draft.fills().get(i);
             VenueTerms venue = desk.venue(trade.venue());
             String how = venue == null ? "" : FeeCheck.overcharge(venue, old, trade);
             if (!how.isEmpty()) {

@@ -4,7 +4,7 @@ import io.crossvenue.core.Time;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Kill;
-import io.crossvenue.core.ledger.HistoryIntegrity;
+import io.crossvenue.core.history.History;
 import io.crossvenue.platform.Host;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.replication.log.WholeFiles;
@@ -73,7 +73,7 @@ final class KillRequest {
 
     private void start(String operator) {
         if (by.isEmpty()) {
-            by = HistoryIntegrity.PULL_BY + operator;
+            by = History.PULL_BY + operator;
             LOG.warn("After a {}, this router turns on the desk's kill switch as soon as it reaches a leader", by);
             submit();
         }

@@ -3,9 +3,9 @@ package io.crossvenue.router.shard.history;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.desk.Kill;
+import io.crossvenue.core.history.History;
 import io.crossvenue.core.lead.ShardHealth;
 import io.crossvenue.core.ledger.Command;
-import io.crossvenue.core.ledger.HistoryIntegrity;
 import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.router.call.Caller;
 import io.crossvenue.router.shard.leader.LeaderTerm;
@@ -170,7 +170,7 @@ public final class Reopening {
         return term.nowNs() - restartedNs >= micros * 1_000;
     }
 
-    private HistoryIntegrity history() {
+    private History history() {
         return term.leader.ahead().history();
     }
 }

@@ -3,9 +3,9 @@ package io.crossvenue.router.shard.history;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.gateway.Gateway;
 import io.crossvenue.core.gateway.MassStatus;
+import io.crossvenue.core.history.History;
+import io.crossvenue.core.history.HistoryState;
 import io.crossvenue.core.ledger.Command;
-import io.crossvenue.core.ledger.HistoryIntegrity;
-import io.crossvenue.core.ledger.HistoryState;
 import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.Order;
@@ -304,7 +304,7 @@ final class VenueAudit implements MassStatus.Reader {
         return ahead().ids().number(OrderIds.parentOf(listed.childId()));
     }
 
-    private HistoryIntegrity history() {
+    private History history() {
         return ahead().history();
     }
 

@@ -32,7 +32,7 @@ import io.crossvenue.router.call.VenueContact;
 import io.crossvenue.router.feeds.Feeds;
 import io.crossvenue.router.feeds.ShardFeeds;
 import io.crossvenue.router.shard.desk.DeskSource;
-import io.crossvenue.router.shard.leader.ArchiveCheck;
+import io.crossvenue.router.shard.history.ArchiveCheck;
 import io.crossvenue.router.shard.leader.LeaderTerm;
 import io.crossvenue.router.shard.leader.RouterContext;
 import io.crossvenue.router.shard.leader.VenueReach;

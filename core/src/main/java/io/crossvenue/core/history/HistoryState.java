@@ -1,4 +1,4 @@
-package io.crossvenue.core.ledger;
+package io.crossvenue.core.history;
 
 import io.crossvenue.core.order.GrowingList;
 import io.crossvenue.core.order.Note;

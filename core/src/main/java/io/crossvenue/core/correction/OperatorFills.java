@@ -1,4 +1,4 @@
-package io.crossvenue.core.ledger;
+package io.crossvenue.core.correction;
 
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.Correction.Kind;
@@ -23,7 +23,7 @@ final class OperatorFills {
     private static final String CONFIRMED = "confirmed";
 
     private final ChildTrades trades;
-    private final OrderDraft draft;
+    private final TradeDraft draft;
     private final Child child;
     private final List<Fill> given;
 
@@ -57,7 +57,7 @@ final class OperatorFills {
     }
 
     /** Returns how much of the child's cumulative size the venue has now given prices for. */
-    long merge(Command.Report report) {
+    long merge(ChildReport report) {
         List<Execution> executions =
                 report.executions().stream().filter(each -> !heardBefore(each)).toList();
         // A correction also tells of its fill, whose own report may be lost or still on its way.

@@ -1,4 +1,4 @@
-package io.crossvenue.core.ledger;
+package io.crossvenue.core.correction;
 
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.Order;
@@ -15,7 +15,7 @@ import java.util.Objects;
  */
 public record Stray(Child child, Terms terms, long sinceMicros, boolean alerted, String contract, boolean mayRest) {
     /** A child that an operator has just settled. {@code before} is its order until then. */
-    static Stray settledByHand(Order before, Child child, long atMicros) {
+    public static Stray settledByHand(Order before, Child child, long atMicros) {
         boolean open = !Objects.requireNonNull(before.child(child.id())).state().ended();
         return new Stray(
                 child,
@@ -26,7 +26,7 @@ public record Stray(Child child, Terms terms, long sinceMicros, boolean alerted,
                 open && child.intent().resting());
     }
 
-    Stray resting(boolean may) {
+    public Stray resting(boolean may) {
         return new Stray(
                 child,
                 terms,

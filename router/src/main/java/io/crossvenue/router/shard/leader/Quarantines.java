@@ -1,18 +1,15 @@
-package io.crossvenue.router.shard.history;
+package io.crossvenue.router.shard.leader;
 
 import io.crossvenue.core.Time;
+import io.crossvenue.core.correction.Stray;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.ledger.Ledger;
-import io.crossvenue.core.ledger.Stray;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.venue.VenueReport;
-import io.crossvenue.router.shard.leader.ArchiveLookup;
-import io.crossvenue.router.shard.leader.LeaderTerm;
-import io.crossvenue.router.shard.leader.RouterContext;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;

@@ -1,11 +1,10 @@
-package io.crossvenue.core.ledger;
+package io.crossvenue.core.correction;
 
 import io.crossvenue.core.order.Correction;
 import io.crossvenue.core.order.Fill;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.VenueWord;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,17 +21,9 @@ public final class OrderSlices {
                 && order.words().size() <= ROWS_MAX;
     }
 
-    /** Whether the report would change the ledger, once that had the order. */
-    public static boolean isNews(Ledger ledger, Order archived, Command.Report report) {
-        OrderDraft draft = new OrderDraft(archived, 0, 0);
-        Stray known = ledger.followUps().strays().get(report.childId());
-        LateReport late = new LateReport(draft, report, known, true);
-        return draft.learned() || !Objects.equals(late.stray, known);
-    }
-
     /** The slice that follows what the ledger has staged of this version. Null if it has it all. */
-    public static @Nullable Order next(Ledger ledger, Order archived) {
-        Order staged = ledger.followUps().staged().get(archived.id());
+    public static @Nullable Order next(FollowUps followUps, Order archived) {
+        Order staged = followUps.staged().get(archived.id());
         if (staged == null || staged.version() != archived.version()) {
             staged = withRows(archived, List.of(), List.of(), List.of());
         }

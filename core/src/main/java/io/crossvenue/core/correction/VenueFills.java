@@ -1,4 +1,4 @@
-package io.crossvenue.core.ledger;
+package io.crossvenue.core.correction;
 
 import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.Fill;

@@ -1,7 +1,7 @@
-package io.crossvenue.core.ledger;
+package io.crossvenue.core.correction;
 
-import static io.crossvenue.core.ledger.ChildTrades.part;
-import static io.crossvenue.core.ledger.ChildTrades.sizeOf;
+import static io.crossvenue.core.correction.ChildTrades.part;
+import static io.crossvenue.core.correction.ChildTrades.sizeOf;
 
 import io.crossvenue.core.order.Fill;
 import java.util.ArrayDeque;

@@ -1,4 +1,4 @@
-package io.crossvenue.core.ledger;
+package io.crossvenue.core.correction;
 
 import io.crossvenue.core.order.Order;
 import java.util.LinkedHashMap;
@@ -19,24 +19,24 @@ public record FollowUps(Map<String, Stray> strays, Map<String, Long> correctionC
         return correctionCursors.getOrDefault(venue, 0L);
     }
 
-    FollowUps with(Stray stray) {
+    public FollowUps with(Stray stray) {
         return new FollowUps(changed(strays, map -> map.put(stray.child().id(), stray)), correctionCursors, staged);
     }
 
-    FollowUps withoutStray(String childId) {
+    public FollowUps withoutStray(String childId) {
         return new FollowUps(changed(strays, map -> map.remove(childId)), correctionCursors, staged);
     }
 
-    FollowUps withCursor(String venue, long cursor) {
+    public FollowUps withCursor(String venue, long cursor) {
         return new FollowUps(strays, changed(correctionCursors, map -> map.put(venue, cursor)), staged);
     }
 
-    FollowUps withSlice(Order slice) {
+    public FollowUps withSlice(Order slice) {
         return new FollowUps(
                 strays, correctionCursors, changed(staged, map -> map.merge(slice.id(), slice, OrderSlices::join)));
     }
 
-    FollowUps withoutStaged(String orderId) {
+    public FollowUps withoutStaged(String orderId) {
         return new FollowUps(strays, correctionCursors, changed(staged, map -> map.remove(orderId)));
     }
 

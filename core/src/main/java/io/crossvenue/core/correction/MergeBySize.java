@@ -1,4 +1,4 @@
-package io.crossvenue.core.ledger;
+package io.crossvenue.core.correction;
 
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.Correction;
@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class MergeBySize {
     private final ChildTrades trades;
-    private final OrderDraft draft;
+    private final TradeDraft draft;
     private final Child child;
 
     MergeBySize(ChildTrades trades) {
@@ -27,7 +27,7 @@ final class MergeBySize {
     }
 
     /** Returns the gross size that is then booked. */
-    long merge(Command.Report report) {
+    long merge(ChildReport report) {
         long excess = report.filled() - trades.booked();
         List<Execution> executions = report.executions();
         // What was booked stands for the venue's first fills, so the excess comes from its last.

@@ -1,4 +1,4 @@
-package io.crossvenue.core.ledger;
+package io.crossvenue.core.correction;
 
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.Correction;
@@ -10,7 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** One child's fills and corrections in a draft, and the ways to add a correction to them. */
-record ChildTrades(OrderDraft draft, Child child) {
+record ChildTrades(TradeDraft draft, Child child) {
     /** The id of a bust that takes back what an operator booked and the venue did not bear out. */
     static final String UNCONFIRMED = "unconfirmed";
 

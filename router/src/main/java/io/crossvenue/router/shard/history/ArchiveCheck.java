@@ -1,10 +1,11 @@
-package io.crossvenue.router.shard.leader;
+package io.crossvenue.router.shard.history;
 
 import io.crossvenue.core.Time;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.replication.Replica;
 import io.crossvenue.router.archive.Archive;
 import io.crossvenue.router.archive.Gap;
+import io.crossvenue.router.shard.leader.LeaderTerm;
 
 /**
  * What a leader does about finished orders that are missing. It can take no order while its own archive has a gap, so

@@ -1,4 +1,4 @@
-package io.crossvenue.core.ledger;
+package io.crossvenue.core.correction;
 
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.Correction.Kind;
@@ -10,11 +10,11 @@ import io.crossvenue.core.order.Restatement;
  * Turns what a venue says of one child into corrections. Any order and any repetition of its reports leave the same
  * size, cost and fees. The venue's fills are booked whole and corrected by id, unless an operator's stand for them.
  */
-final class CorrectionMerge {
+public final class CorrectionMerge {
     private final ChildTrades trades;
 
-    CorrectionMerge(ChildTrades trades) {
-        this.trades = trades;
+    public CorrectionMerge(TradeDraft draft, Child child) {
+        trades = new ChildTrades(draft, child);
     }
 
     /**
@@ -22,7 +22,7 @@ final class CorrectionMerge {
      *
      * @return how much of the child's cumulative size the venue has now given prices for
      */
-    long mergeLate(Command.Report report) {
+    long mergeLate(ChildReport report) {
         Child child = trades.child();
         OperatorFills given = new OperatorFills(trades);
         if (given.isEmpty()) {
@@ -40,7 +40,7 @@ final class CorrectionMerge {
     }
 
     /** For a fill that is booked under the venue's id. Does nothing for a plain fill. */
-    void restate(Execution execution) {
+    public void restate(Execution execution) {
         Restatement word = execution.restatement();
         if (word == null) {
             return;

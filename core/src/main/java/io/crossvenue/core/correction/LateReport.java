@@ -1,23 +1,32 @@
-package io.crossvenue.core.ledger;
+package io.crossvenue.core.correction;
 
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildState;
-import io.crossvenue.core.order.Stop;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A report about a child whose own fills can no longer change, because its order is final or an operator settled it. */
-final class LateReport {
+public final class LateReport {
     /** How the venue went against its own word. Empty if it did not: an operator's word is not the venue's. */
-    final String contradiction;
+    public final String contradiction;
 
     /** The venue works a child that an operator settled, and nobody has been told yet. */
-    final boolean foundLive;
+    public final boolean foundLive;
 
     /** The child, if its venue has more to say about it. */
-    final @Nullable Stray stray;
+    public final @Nullable Stray stray;
 
-    /** Adds the corrections to the draft. {@code known} is the child as a stray, if it is one. */
-    LateReport(OrderDraft draft, Command.Report report, @Nullable Stray known, boolean keepsWords) {
+    /** The child filled more than its end or its operator said. */
+    public final boolean filledMore;
+
+    /**
+     * Adds the corrections to the draft.
+     *
+     * @param known the child as a stray, if it is one
+     * @param against how the report would contradict the child, were it not late
+     */
+    public LateReport(
+            TradeDraft draft, ChildReport report, @Nullable Stray known, boolean keepsWords, Supplier<String> against) {
         Child child = draft.child(report.childId());
         ChildTrades trades = new ChildTrades(draft, child);
         long booked = trades.booked();
@@ -25,16 +34,13 @@ final class LateReport {
         boolean explained = child.settledByHand()
                 ? report.filled() <= Math.max(booked, child.intent().size())
                 : booked > child.filled() && report.filled() <= booked;
-        contradiction = told || explained ? "" : ReportMerge.contradiction(draft.old, report);
+        contradiction = told || explained ? "" : against.get();
         foundLive = known != null && !told && report.state() == ChildState.WORKING;
 
-        long itemised =
-                keepsWords ? new CorrectionMerge(trades).mergeLate(report) : new MergeBySize(trades).merge(report);
-        boolean filledMore = keepsWords ? report.filled() > child.filled() : itemised > booked;
-        if (filledMore && !draft.old.isFinal() && draft.stop == null) {
-            // The remainder was being routed on an operator's word, which has proved wrong.
-            draft.stop = Stop.SETTLED;
-        }
+        long itemised = keepsWords
+                ? new CorrectionMerge(draft, child).mergeLate(report)
+                : new MergeBySize(trades).merge(report);
+        filledMore = keepsWords ? report.filled() > child.filled() : itemised > booked;
 
         boolean unitemised = report.filled() > itemised;
         boolean mayRest = report.state() == ChildState.WORKING

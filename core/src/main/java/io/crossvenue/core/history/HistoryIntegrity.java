@@ -1,12 +1,12 @@
-package io.crossvenue.core.ledger;
+package io.crossvenue.core.history;
 
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.desk.Revision;
-import io.crossvenue.core.ledger.HistoryState.Checkpoint;
-import io.crossvenue.core.ledger.HistoryState.Restart;
+import io.crossvenue.core.history.HistoryState.Checkpoint;
+import io.crossvenue.core.history.HistoryState.Restart;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.GrowingList;
 import io.crossvenue.core.order.Note;
@@ -21,17 +21,14 @@ import org.jspecify.annotations.Nullable;
  * The part of a ledger that tells whether its log is whole. Children and cancels commit before they leave, so any that a
  * venue knows and the log does not were forgotten. A loss stops trading until the desk's kill switch is turned off.
  */
-public final class HistoryIntegrity {
-    /** With an operator's name, the author of the revision that follows their pull. No trader's name has a space. */
-    public static final String PULL_BY = "pull by ";
-
+public final class HistoryIntegrity implements History {
     /** A shard may find a pull's cancel after the pull's revision was made, and before it has copied that. */
     private static final long COPY_LAG_MICROS = 10_000_000;
 
     /** A cancel that an earlier release sent may still be on its way during the first list. */
     private static final int LISTS_TO_TRUST_CANCELS = 2;
 
-    private final Ledger ledger;
+    private final Owner ledger;
     private final Map<String, Checkpoint> checkpoints = new TreeMap<>();
 
     /** Children's ids, by their order's id. */
@@ -47,7 +44,25 @@ public final class HistoryIntegrity {
     private @Nullable Note loss;
     private boolean mayBePull;
 
-    HistoryIntegrity(Ledger ledger, HistoryState state) {
+    /** The rest of the ledger. */
+    public interface Owner {
+        int shard();
+
+        Desk desk();
+
+        long lastNumber();
+
+        /** No order or version gets a number up to this one. */
+        void skipTo(long count);
+
+        void stopOpenOrders(String by, long atMicros);
+
+        void alert(Note alert);
+
+        void rulesChanged();
+    }
+
+    public HistoryIntegrity(Owner ledger, HistoryState state) {
         this.ledger = ledger;
         beganMicros = state.beganMicros();
         earlierReleaseThrough = state.earlierReleaseThrough();
@@ -62,7 +77,7 @@ public final class HistoryIntegrity {
         state.cancels().forEach(this::remember);
     }
 
-    HistoryState state() {
+    public HistoryState state() {
         return new HistoryState(
                 beganMicros,
                 earlierReleaseThrough,
@@ -77,38 +92,42 @@ public final class HistoryIntegrity {
                 mayBePull);
     }
 
+    @Override
     public long beganMicros() {
         return beganMicros;
     }
 
+    @Override
     public @Nullable Checkpoint checkpoint(String venue) {
         return checkpoints.get(venue);
     }
 
+    @Override
     public Restart restart() {
         return restart;
     }
 
+    @Override
     public long lostThrough() {
         return lostThrough;
     }
 
-    /** When a loss was last declared, or 0. */
+    @Override
     public long lastLossMicros() {
         return loss != null && mayBePull ? loss.atMicros() : lastLossMicros;
     }
 
-    /** What was lost, what may be missing and how to go on. Empty unless that has stopped trading. */
+    @Override
     public String loss() {
         return loss == null ? "" : loss.text();
     }
 
-    /** Whether the order is from before a restart, and may have a past at this venue that the log lacks. */
+    @Override
     public boolean awaits(Order order, String venue) {
         return order.number() <= restart.ordersThrough() && restart.unchecked().contains(venue);
     }
 
-    /** Whether the order may send nothing yet, because the shard is closed or a venue that it could have used is awaited. */
+    @Override
     public boolean holds(Order order) {
         if (order.number() > restart.ordersThrough()
                 || (!restart.closed() && restart.unchecked().isEmpty())) {
@@ -121,41 +140,20 @@ public final class HistoryIntegrity {
                                 && (contract == null || contract.on(venue) != null));
     }
 
-    /** An order's stop stands for the cancels of all its children. */
+    @Override
     public boolean cancelLogged(Order order, String childId) {
         return order.stop() != null
                 || order.isFinal()
                 || cancels.getOrDefault(order.id(), List.of()).contains(childId);
     }
 
-    /** Whether the release that placed the order could have cancelled its child there without an entry. */
+    @Override
     public boolean cancelMayBeUnlogged(Order order, String venue) {
         return order.number() <= earlierReleaseThrough && lists(venue) < LISTS_TO_TRUST_CANCELS;
     }
 
-    boolean apply(Command.OfHistory command, long atMicros) {
-        if (command instanceof Command.CancelChild cancel) {
-            return cancel(cancel);
-        } else if (command instanceof Command.BeginChecks begin) {
-            return begin(begin);
-        } else if (command instanceof Command.Restarted restarted) {
-            return restarted(restarted, atMicros);
-        } else if (command instanceof Command.ArchiveLost archive) {
-            return archiveLost(archive.through(), atMicros);
-        } else if (command instanceof Command.Listed listed) {
-            return listed(listed);
-        } else if (command instanceof Command.Reopened) {
-            return restart.closed() && moveOn(restart.reopened());
-        } else if (command instanceof Command.Waive waive) {
-            return waive(waive, atMicros);
-        } else if (command instanceof Command.UnloggedCancel cancel) {
-            return unlogged(cancel, atMicros);
-        }
-        return lost((Command.HistoryLost) command, atMicros);
-    }
-
     /** A cancel is remembered only until its child has ended. */
-    void changed(Order order) {
+    public void changed(Order order) {
         if (cancels.isEmpty()) {
             return;
         }
@@ -167,7 +165,7 @@ public final class HistoryIntegrity {
     }
 
     /** A shard that was restored alone copies old revisions, and those are no answer to this loss. */
-    void revised(Desk before, Revision revision) {
+    public void revised(Desk before, Revision revision) {
         if (loss == null) {
             return;
         }
@@ -193,12 +191,11 @@ public final class HistoryIntegrity {
         mayBePull = false;
     }
 
-    private boolean cancel(Command.CancelChild cancel) {
-        Order order = ledger.orders().byNumber(cancel.order());
-        if (order == null || cancelLogged(order, cancel.childId()) || !isLive(order, cancel.childId())) {
+    public boolean cancel(@Nullable Order order, String childId) {
+        if (order == null || cancelLogged(order, childId) || !isLive(order, childId)) {
             return false;
         }
-        remember(cancel.childId());
+        remember(childId);
         return true;
     }
 
@@ -211,35 +208,35 @@ public final class HistoryIntegrity {
         return child != null && !child.state().ended();
     }
 
-    private boolean begin(Command.BeginChecks begin) {
+    public boolean begin(long sinceMicros) {
         if (beganMicros != 0) {
             return false;
         }
-        beganMicros = Math.max(1, begin.sinceMicros());
+        beganMicros = Math.max(1, sinceMicros);
         earlierReleaseThrough = ledger.lastNumber();
         return true;
     }
 
-    private boolean restarted(Command.Restarted restarted, long atMicros) {
-        if (restarted.serial() <= restart.serial()) {
+    public boolean restarted(
+            long serial, long endedMicros, List<String> venues, boolean closed, boolean copied, long atMicros) {
+        if (serial <= restart.serial()) {
             return false;
         }
-        long lastEntryMicros = restart.unchecked().isEmpty() ? restarted.lastEntryMicros() : restart.lastEntryMicros();
+        long lastEntryMicros = restart.unchecked().isEmpty() ? endedMicros : restart.lastEntryMicros();
         restart = new Restart(
-                restarted.serial(),
+                serial,
                 atMicros,
                 lastEntryMicros,
                 ledger.lastNumber(),
-                restarted.venues(),
+                venues,
                 List.of(),
-                restarted.closed(),
-                restarted.copied() || restart.copied());
+                closed,
+                copied || restart.copied());
         return true;
     }
 
-    private boolean listed(Command.Listed listed) {
-        String venue = listed.venue();
-        checkpoints.put(venue, new Checkpoint(venue, listed.throughMicros(), lists(venue) + 1));
+    public boolean listed(String venue, long throughMicros) {
+        checkpoints.put(venue, new Checkpoint(venue, throughMicros, lists(venue) + 1));
         if (restart.unchecked().contains(venue)) {
             moveOn(restart.listedBy(venue));
         }
@@ -247,15 +244,19 @@ public final class HistoryIntegrity {
     }
 
     /** The venue stays unchecked, so its list is still read first when it is back. */
-    private boolean waive(Command.Waive waive, long atMicros) {
-        if (!restart.awaited().contains(waive.venue())) {
+    public boolean waive(String venue, String by, long atMicros) {
+        if (!restart.awaited().contains(venue)) {
             return false;
         }
         ledger.alert(new Note(
                 atMicros,
-                waive.by(),
-                "orders no longer wait for " + waive.venue() + " to list its children. It may hold a forgotten one"));
-        return moveOn(restart.waiving(waive.venue()));
+                by,
+                "orders no longer wait for " + venue + " to list its children. It may hold a forgotten one"));
+        return moveOn(restart.waiving(venue));
+    }
+
+    public boolean reopened() {
+        return restart.closed() && moveOn(restart.reopened());
     }
 
     private boolean moveOn(Restart next) {
@@ -265,32 +266,32 @@ public final class HistoryIntegrity {
     }
 
     /** No open order can be trusted, since its cancel or amendment may be among what was lost. */
-    private boolean lost(Command.HistoryLost lost, long atMicros) {
-        if (lost.serial() != 0 && lost.serial() <= lossSerial) {
+    public boolean lost(long serial, long order, String evidence, long atMicros) {
+        if (serial != 0 && serial <= lossSerial) {
             return false;
         }
-        lossSerial = Math.max(lossSerial, lost.serial());
-        ledger.skipTo(lost.order());
+        lossSerial = Math.max(lossSerial, serial);
+        ledger.skipTo(order);
         lostThrough = ledger.lastNumber();
         lastLossMicros = atMicros;
         if (loss == null || mayBePull) {
             mayBePull = false;
             stopTrading(
-                    "history was lost, so trading has stopped and open orders are cancelled: " + lost.evidence() + ". ",
+                    "history was lost, so trading has stopped and open orders are cancelled: " + evidence + ". ",
                     atMicros);
         }
         return true;
     }
 
     /** It leaves {@code lostThrough} as it is, so that a forgotten child is still declared as a loss. */
-    private boolean unlogged(Command.UnloggedCancel cancel, long atMicros) {
+    public boolean unlogged(String venue, String childId, long atMicros) {
         if (loss != null) {
             return false;
         }
         mayBePull = true;
         stopTrading(
-                "trading has stopped and open orders are cancelled: " + cancel.venue() + " cancelled "
-                        + cancel.childId()
+                "trading has stopped and open orders are cancelled: " + venue + " cancelled "
+                        + childId
                         + " at the desk's request, and the log has no such cancel. After an admin pull that is expected,"
                         + " and this clears once that router is back. Otherwise a backup was restored. ",
                 atMicros);
@@ -298,20 +299,20 @@ public final class HistoryIntegrity {
     }
 
     private void stopTrading(String why, long atMicros) {
-        loss = new Note(atMicros, "shard " + ledger.ids().shard(), why + whatMayBeMissing());
+        loss = new Note(atMicros, "shard " + ledger.shard(), why + whatMayBeMissing());
         ledger.alert(loss);
-        ledger.sweeper().lost(loss.by(), atMicros);
+        ledger.stopOpenOrders(loss.by(), atMicros);
         ledger.rulesChanged();
     }
 
-    private boolean archiveLost(long through, long atMicros) {
+    public boolean archiveLost(long through, long atMicros) {
         if (through <= archiveLostThrough) {
             return false;
         }
         archiveLostThrough = through;
         String evidence = "some finished orders are in no archive, so repeating their submits would trade again,"
                 + " and position limits do not count them";
-        return lost(new Command.HistoryLost(0, 0, evidence), atMicros);
+        return lost(0, 0, evidence, atMicros);
     }
 
     private String whatMayBeMissing() {

@@ -1,0 +1,39 @@
+package io.crossvenue.core.history;
+
+import io.crossvenue.core.history.HistoryState.Checkpoint;
+import io.crossvenue.core.history.HistoryState.Restart;
+import io.crossvenue.core.order.Order;
+import org.jspecify.annotations.Nullable;
+
+/** What may be read of a ledger's {@link HistoryIntegrity}. Only commands change it. */
+public interface History {
+    /** With an operator's name, the author of the revision that follows their pull. No trader's name has a space. */
+    String PULL_BY = "pull by ";
+
+    long beganMicros();
+
+    @Nullable
+    Checkpoint checkpoint(String venue);
+
+    Restart restart();
+
+    long lostThrough();
+
+    /** When a loss was last declared, or 0. */
+    long lastLossMicros();
+
+    /** What was lost, what may be missing and how to go on. Empty unless that has stopped trading. */
+    String loss();
+
+    /** Whether the order is from before a restart, and may have a past at this venue that the log lacks. */
+    boolean awaits(Order order, String venue);
+
+    /** Whether the order may send nothing yet, because the shard is closed or a venue that it could have used is awaited. */
+    boolean holds(Order order);
+
+    /** An order's stop stands for the cancels of all its children. */
+    boolean cancelLogged(Order order, String childId);
+
+    /** Whether the release that placed the order could have cancelled its child there without an entry. */
+    boolean cancelMayBeUnlogged(Order order, String venue);
+}
