@@ -1,6 +1,5 @@
 package io.crossvenue.core.gateway;
 
-import io.crossvenue.core.Time;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Order;
@@ -10,13 +9,11 @@ import io.crossvenue.core.venue.VenueReport;
 import org.jspecify.annotations.Nullable;
 
 /** What one leader knows of one unsettled child, beyond what the ledger holds. */
-final class ChildWatch extends WatchList.Link {
+final class ChildWatch extends Inquiry {
     static final long NEVER = Long.MIN_VALUE;
 
     final long order;
     final long orderExpiresMicros;
-    final VenueOrder venueOrder;
-    final FillCursor fills = new FillCursor();
 
     /** How old its parent was when it was made, if that is an immediate order; else negative. */
     final long parentAgeNs;
@@ -56,20 +53,13 @@ final class ChildWatch extends WatchList.Link {
     /** When a list last showed nothing new of it. */
     long listedNs = NEVER;
 
-    /** Queries from this id on were sent after the child, or on a later connection. */
-    long firstQueryId = Long.MAX_VALUE;
-
-    long lastQueryId;
     long lastQueryNs;
     int asked;
 
-    /** For its next query. A quiet child has none, even if it is waiting. */
-    Time.@Nullable Alarm alarm;
-
     ChildWatch(Order order, Child child, long nowNs) {
+        super(VenueOrder.of(order.terms(), child));
         this.order = order.number();
         orderExpiresMicros = order.terms().expireAtMicros();
-        venueOrder = VenueOrder.of(order.terms(), child);
         parentAgeNs =
                 order.terms().immediate() ? Math.abs(child.createdAtMicros() - order.createdAtMicros()) * 1_000 : -1;
         proposedNs = nowNs;
@@ -83,16 +73,9 @@ final class ChildWatch extends WatchList.Link {
         ended = child.state().ended();
     }
 
-    /** Resting, as far as we know, with nothing outstanding. */
+    /** Resting, as far as we know, with nothing outstanding. It has no alarm then, even if it is waiting. */
     boolean quiet() {
         return acknowledged && !ended && !venueOrder.immediate() && !cancelWanted && !suspect;
-    }
-
-    void cancelAlarm() {
-        if (alarm != null) {
-            alarm.cancel();
-            alarm = null;
-        }
     }
 
     long waitedNs(long nowNs) {

@@ -13,11 +13,14 @@ import io.crossvenue.core.venue.CorrectionPage;
 import io.crossvenue.core.venue.ListedChild;
 import io.crossvenue.core.venue.StatusPage;
 import io.crossvenue.core.venue.VenueConnection;
+import io.crossvenue.core.venue.VenueOrder;
 import io.crossvenue.core.venue.VenueReport;
 import io.crossvenue.core.venue.VenueReport.About;
 import io.crossvenue.core.venue.VenueReport.Trouble;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,8 +43,6 @@ public final class Gateway {
     private final VenueTiming timing;
     private final VenueExpiry expiry;
     private final MassStatus massStatus;
-    private final StrayPoller strays;
-    private final LiveCheck liveCheck;
     private final CorrectionPoller corrections;
     private VenueTerms venue;
 
@@ -78,8 +79,6 @@ public final class Gateway {
         poller = new StatusPoller(venue, shards, term, time, queryTiming, pace, listener);
         timing = poller.timing;
         expiry = new VenueExpiry(time, timing);
-        strays = new StrayPoller(time, poller);
-        liveCheck = new LiveCheck(time, poller);
         corrections = new CorrectionPoller(time, poller);
         massStatus = new MassStatus(time, poller);
     }
@@ -96,12 +95,14 @@ public final class Gateway {
         return massStatus;
     }
 
-    public StrayPoller strays() {
-        return strays;
+    /** Cancels a stray, and asks about it for as long as its owner wants. */
+    public void chase(VenueOrder stray, StrayInquiry.Owner owner) {
+        poller.open(new StrayInquiry(time, poller, stray, owner));
     }
 
-    public LiveCheck liveCheck() {
-        return liveCheck;
+    /** {@code held} gives the child as the ledger holds it at the time, or null once its order has left memory. */
+    public void askIfLive(VenueOrder child, Supplier<@Nullable Child> held, Consumer<LiveInquiry.Obstacle> then) {
+        poller.open(new LiveInquiry(time, poller, child, held, then));
     }
 
     public CorrectionPoller corrections() {
@@ -331,7 +332,6 @@ public final class Gateway {
     public void connected(VenueConnection connection, long venueMicros) {
         clock(venueMicros);
         boolean listWanted = poller.connected(connection, venueMicros);
-        strays.connected();
         massStatus.connected(venueMicros, listWanted);
     }
 
@@ -341,7 +341,7 @@ public final class Gateway {
 
     public void clock(long venueMicros) {
         timing.stamped(venueMicros, time.nowNs());
-        liveCheck.contact();
+        poller.contactNs = time.nowNs();
     }
 
     public void received(StatusPage page) {
@@ -387,8 +387,7 @@ public final class Gateway {
         } else if (watch != null) {
             notFound(watch, (VenueReport.NotFound) report);
         }
-        strays.heard(report, venue.finality());
-        liveCheck.heard(report);
+        poller.heardAside(report, venue.finality());
     }
 
     /** A venue that has stopped reading goes on reporting resting children's fills, which shows nothing. */
@@ -439,7 +438,7 @@ public final class Gateway {
 
     private void notFound(ChildWatch watch, VenueReport.NotFound answer) {
         answered(watch, answer.queryId(), answer.atMicros(), answer.asOfMicros());
-        boolean ours = answer.queryId() >= watch.firstQueryId && answer.queryId() <= watch.lastQueryId;
+        boolean ours = watch.covers(answer.queryId());
         boolean cannotArrive =
                 watch.venueOrder.cannotArrive(answer.asOfMicros(), venue.finality(), poller.guarantees());
         if (ours && cannotArrive && !watch.acknowledged) {

@@ -14,18 +14,18 @@ import io.crossvenue.core.venue.VenueConnection;
 import io.crossvenue.core.venue.VenueOrder;
 import io.crossvenue.core.venue.VenueReport;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Goes after one venue's unsettled children with cancels and queries, until each has been settled. Both may repeat, and
- * nothing here concludes anything from an answer or from the lack of one.
+ * Goes after one venue's children with cancels and queries: each unsettled one until it has been settled, and any other
+ * while a {@link SideInquiry} wants it. Both may repeat, and nothing here concludes anything from an answer or its lack.
  */
 final class StatusPoller {
     private static final long SUSPECT_AGE_NS = 500 * Time.MILLIS;
@@ -39,6 +39,9 @@ final class StatusPoller {
     final MessageScheduler scheduler;
     final RestingChildren resting;
 
+    /** When the venue last sent anything, if only a heartbeat. */
+    long contactNs;
+
     private final Time time;
     private final QueryTiming queryTiming;
     private final QueryPace pace;
@@ -51,6 +54,9 @@ final class StatusPoller {
 
     /** Those of the watches that need an answer. */
     private final Set<ChildWatch> waiting = new LinkedHashSet<>();
+
+    /** By child id. The lists are immutable, since an inquiry may open or close another as it hears a report. */
+    private final Map<String, List<SideInquiry>> asides = new LinkedHashMap<>();
 
     private @Nullable VenueConnection session;
     private long nextQueryId;
@@ -74,6 +80,7 @@ final class StatusPoller {
         outcomes = new ChildOutcomes(time, timing);
         scheduler = new MessageScheduler(time, venue, shards, health, this::sendCancel, this::sendQuery);
         resting = new RestingChildren(time, this::askInTurn, this::stuckSince);
+        contactNs = time.nowNs(); // An earlier leader may have heard from the venue a moment ago.
         // An answer to an earlier leader's query can then never pass for an answer to ours.
         nextQueryId = (term << 36) + 1;
     }
@@ -268,7 +275,9 @@ final class StatusPoller {
         List<ChildWatch> written = written();
         written.stream().filter(watch -> watch.cancelCommitted && !watch.ended).forEach(scheduler::cancel);
         written.forEach(this::askNow);
-        return resting.connected(connection.guarantees().listsOrders());
+        boolean listWanted = resting.connected(connection.guarantees().listsOrders());
+        asides.values().stream().flatMap(List::stream).toList().forEach(SideInquiry::connected);
+        return listWanted;
     }
 
     void disconnected() {
@@ -319,15 +328,55 @@ final class StatusPoller {
         return nextQueryId++;
     }
 
-    /** Sends one query that no watch waits for, once there is room, and learns from its id where its fills start. With no connection it does nothing. */
-    void askAside(VenueOrder child, LongUnaryOperator afterSize) {
-        VenueConnection current = session;
-        if (current != null) {
-            scheduler.askAside(child, () -> {
-                long queryId = newQueryId();
-                current.query(child, queryId, afterSize.applyAsLong(queryId));
-            });
+    /** A child has one stray inquiry at most, and a live one for each operator who asks. */
+    void open(SideInquiry inquiry) {
+        String childId = inquiry.venueOrder.childId();
+        List<SideInquiry> others = asides.getOrDefault(childId, List.of());
+        if (!inquiry.cancels() || others.stream().noneMatch(SideInquiry::cancels)) {
+            asides.put(
+                    childId, Stream.concat(others.stream(), Stream.of(inquiry)).toList());
+            askAfresh(inquiry);
         }
+    }
+
+    void close(SideInquiry inquiry) {
+        inquiry.cancelAlarm();
+        asides.computeIfPresent(inquiry.venueOrder.childId(), (childId, all) -> {
+            List<SideInquiry> others =
+                    all.stream().filter(each -> !each.equals(inquiry)).toList();
+            return others.isEmpty() ? null : others;
+        });
+    }
+
+    void heardAside(VenueReport report, Finality finality) {
+        List<SideInquiry> inquiries = asides.get(report.childId());
+        if (inquiries != null) {
+            inquiries.forEach(inquiry -> inquiry.heard(report, finality));
+        }
+    }
+
+    void askAfresh(SideInquiry inquiry) {
+        inquiry.cancelAlarm();
+        askAside(inquiry, true);
+    }
+
+    /** Cancels go first and could take all of a venue's messages, so none is repeated while the last query waits to leave. */
+    private void askAside(SideInquiry inquiry, boolean afresh) {
+        if (!inquiry.goesOn()) {
+            return;
+        }
+        VenueOrder child = inquiry.venueOrder;
+        VenueConnection current = session;
+        ChildWatch watch = watches.get(child.childId());
+        boolean written = watch == null || watch.boundTo == null;
+        boolean tooSoon = inquiry.cancels() && !afresh && scheduler.waitsToAskAside(child);
+        if (current != null && written && !tooSoon) {
+            if (inquiry.cancels()) {
+                scheduler.cancelStray(child.childId(), () -> current.cancel(child));
+            }
+            scheduler.askAside(child, () -> inquiry.query(current, newQueryId()));
+        }
+        inquiry.alarm = time.after(inquiry.delayNs(), () -> askAside(inquiry, false));
     }
 
     /** The child still works. Our cancel overtook it, or was refused or lost, unless this news is simply older. */
@@ -352,15 +401,14 @@ final class StatusPoller {
 
     private void sendQuery(ChildWatch watch) {
         Invariant.check(watch.boundTo == null, "a query would overtake its child");
-        watch.lastQueryId = newQueryId();
+        long queryId = newQueryId();
         watch.lastQueryNs = time.nowNs();
-        watch.firstQueryId = Math.min(watch.firstQueryId, watch.lastQueryId);
         watch.asked++;
         if (watch.parentAgeNs >= 0) {
             pace.asked();
         }
         health.sent();
-        Objects.requireNonNull(session).query(watch.venueOrder, watch.lastQueryId, watch.fills.ask(watch.lastQueryId));
+        watch.query(Objects.requireNonNull(session), queryId);
         if (watch.alarm == null) {
             watch.suspect = true;
             active.add(watch);

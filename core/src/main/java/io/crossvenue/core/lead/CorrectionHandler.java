@@ -6,7 +6,7 @@ import io.crossvenue.core.correction.OrderSlices;
 import io.crossvenue.core.correction.Stray;
 import io.crossvenue.core.gateway.CorrectionPoller;
 import io.crossvenue.core.gateway.Gateway;
-import io.crossvenue.core.gateway.StrayPoller;
+import io.crossvenue.core.gateway.StrayInquiry;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.ledger.LateNews;
 import io.crossvenue.core.ledger.Ledger;
@@ -82,7 +82,7 @@ final class CorrectionHandler {
             Order held = ledger().orders().byNumber(order.number());
             return held == null ? null : held.child(child.id());
         };
-        gateway.liveCheck().ask(VenueOrder.of(order.terms(), child), current, obstacle -> {
+        gateway.askIfLive(VenueOrder.of(order.terms(), child), current, obstacle -> {
             Refusal refusal = switch (obstacle) {
                 case NONE -> propose(command);
                 case LIVE -> conflict(child, "%s still reports %s as live; cancel its order instead");
@@ -106,8 +106,7 @@ final class CorrectionHandler {
     void chase(Stray stray) {
         String childId = stray.child().id();
         gateways.apply(stray.child().venue())
-                .strays()
-                .poll(VenueOrder.of(stray.terms(), stray.child()), new StrayPoller.Owner() {
+                .chase(VenueOrder.of(stray.terms(), stray.child()), new StrayInquiry.Owner() {
                     @Override
                     public boolean stillWanted() {
                         if (time.wallMicros() - stray.sinceMicros() > STRAY_LIFE_MICROS) {

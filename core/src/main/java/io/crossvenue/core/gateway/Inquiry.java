@@ -1,0 +1,42 @@
+package io.crossvenue.core.gateway;
+
+import io.crossvenue.core.Time;
+import io.crossvenue.core.venue.VenueConnection;
+import io.crossvenue.core.venue.VenueOrder;
+import org.jspecify.annotations.Nullable;
+
+/** One reason for a {@link StatusPoller} to ask about one child, with the queries that it has sent for that reason. */
+abstract class Inquiry extends WatchList.Link {
+    final VenueOrder venueOrder;
+    final FillCursor fills = new FillCursor();
+    long lastQueryId;
+
+    /** For its next query, if one is due. */
+    Time.@Nullable Alarm alarm;
+
+    /** Queries from this id on were sent after the child, or on a later connection. */
+    private long firstQueryId = Long.MAX_VALUE;
+
+    Inquiry(VenueOrder venueOrder) {
+        this.venueOrder = venueOrder;
+    }
+
+    /** This is the only place where a query about one child is written. */
+    final void query(VenueConnection session, long queryId) {
+        lastQueryId = queryId;
+        firstQueryId = Math.min(firstQueryId, queryId);
+        session.query(venueOrder, queryId, fills.ask(queryId));
+    }
+
+    /** Whether the query left since this inquiry's first. An earlier one's "not found" proves nothing. */
+    final boolean covers(long queryId) {
+        return queryId >= firstQueryId && queryId <= lastQueryId;
+    }
+
+    final void cancelAlarm() {
+        if (alarm != null) {
+            alarm.cancel();
+            alarm = null;
+        }
+    }
+}

@@ -1,0 +1,25 @@
+package io.crossvenue.core.gateway;
+
+import io.crossvenue.core.desk.Finality;
+import io.crossvenue.core.venue.VenueOrder;
+import io.crossvenue.core.venue.VenueReport;
+
+/** An inquiry that no order waits for. It says when to ask and what an answer proves, and the poller does the rest. */
+abstract class SideInquiry extends Inquiry {
+    SideInquiry(VenueOrder venueOrder) {
+        super(venueOrder);
+    }
+
+    /** Called before each query. If it says no, it has {@linkplain StatusPoller#close closed} itself. */
+    abstract boolean goesOn();
+
+    /** Whether a cancel goes ahead of each query. */
+    abstract boolean cancels();
+
+    /** From this query to the next. */
+    abstract long delayNs();
+
+    abstract void heard(VenueReport report, Finality finality);
+
+    void connected() {}
+}
