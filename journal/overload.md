@@ -73,7 +73,9 @@ orders already waiting.
 - **The load was not open loop.** With four connections for each trader, the busiest queued their orders in the client, and
   9,000 a second showed a p99 of 6 s on routers that were keeping up.
 
-## What is left
+## What was left
+[floods.md](floods.md) takes this up.
+
 Traders who never drop an order still outlast a flood. With `orders.dropAfterMs=null`, 300,000 orders made 970,000 repeats for "no answer", an acknowledgement took 24 / 50 s,
 and the audit found 10,318 orders that ended over 30 s after the traffic (`late-final`), and some that had not ended (`not-final`). The rule by age did no better: 27 / 52 s, and 16,610. A trader has four connections, and a repeat queues behind the attempt that it repeats.
 A 503 says only that one attempt saved nothing, so an order in doubt is repeated until it is taken, unless it has an `enterBy`.
