@@ -38,6 +38,9 @@ public final class OrderQueue<T> {
     /** Slower, for the cancels' sake, but above a desk's peak, or short slices would keep the queue full by themselves. */
     private static final long FLOOD_PACE_NS = 1_000_000;
 
+    /** A new leader's backlog has one line. It is everyone's, and taking turns would only time out the busiest traders' orders. */
+    private static final String EVERYONE = "";
+
     private final Time time;
     private final QueueLimits limits;
     private final LongSupplier reportsBehindNs;
@@ -82,7 +85,9 @@ public final class OrderQueue<T> {
             admittedLastPeriod = admitted;
             admitted = 0;
         }
-        offered++;
+        if (++offered == limits.backlog() + 1) {
+            beginTurns();
+        }
         if (waiting.size() <= limits.inFlood()) {
             backlogBeganNs = nowNs;
             offeredBeforeBacklog = offered - waiting.size();
@@ -94,8 +99,17 @@ public final class OrderQueue<T> {
             floodUntilNs = nowNs + CALM_NS;
             outcomes.shed(order);
         } else {
-            waiting.add(trader, new Waiting<>(trader, order, nowNs));
+            waiting.add(offered <= limits.backlog() ? EVERYONE : trader, new Waiting<>(trader, order, nowNs));
             drain();
+        }
+    }
+
+    private void beginTurns() {
+        RoundRobin<Waiting<T>> inherited = waiting;
+        waiting = new RoundRobin<>();
+        while (inherited.size() > 0) {
+            Waiting<T> next = inherited.remove();
+            waiting.add(next.trader, next);
         }
     }
 

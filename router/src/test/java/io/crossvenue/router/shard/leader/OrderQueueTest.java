@@ -95,6 +95,14 @@ class OrderQueueTest implements Time, OrderQueue.Outcomes<Integer> {
     }
 
     @Test
+    void aNewLeadersBacklogGoesInAsItCame() {
+        IntStream.range(0, 1_000).forEach(order -> offerFrom(order % 10 == 0 ? "quiet" : "busy"));
+        run(40, 10, 0);
+
+        assertThat(admitted).hasSize(1_000).isSorted();
+    }
+
+    @Test
     void aNewLeaderKeepsNoStandingQueue() {
         offer(3_000);
         run(400, 10, OrderQueue.SLICE);
