@@ -46,7 +46,30 @@ gets a 503, and throttles nobody.
 
 ## Measured
 
-RESULTS
+At `5805d33e`, one run a row, with a clean audit in all but the last. "Separate" is three routers of 4 cores with TLS, and 8 cores each for the venues and the load. "Steady" leaves out
+the flood's first 3 s. "Normal" is the seconds from its end.
+
+| Machines | Clients | Offered; taken | Each refusal | Steady | Cancel | Steady | Normal |
+|---|---|--:|--:|--:|--:|--:|--:|
+| Separate | Drop | 20,000; 4,493 | 3 / 288 | 2 / 25 | 46 / 1,116 | 48 / 101 | 0 |
+| Separate | Drop | 20,000; 2,775 | 4 / 453 | 3 / 40 | 63 / 1,564 | 65 / 184 | 0 |
+| Separate, routers on 2 cores | Drop | 20,000; 2,664 | 32 / 1,377 | 24 / 1,392 | 133 / 3,298 | 172 / 3,438 | 2 |
+| Separate | Drop | 45,000; 2,257 | 105 / 2,982 | 185 / 3,829 | 789 / 8,688 | 1,316 / 9,219 | 8 |
+| Separate | Queue | 20,000; 3,956 | 16 / 2,095 | 10 / 1,684 | 84 / 2,334 | 73 / 2,437 | 0 |
+| One of 8 cores | Queue | 20,000; 3,489 | 3 / 168 | 2 / 52 | 49 / 242 | 53 / 142 | 0 |
+| One of 8 cores | Queue | 20,000; 3,396 | 7 / 839 | 4 / 433 | 50 / 1,986 | 55 / 531 | 0 |
+| One of 8 cores, built to answer 503 | Queue | 20,000; 2,858 | 121 / 3,129 | 121 / 3,198 | 224 / 2,453 | 290 / 2,552 | 2 |
+| Separate, built to answer 503 | Queue | 20,000 | 3,616 / 14,631 | | 1,177 / 11,615 | | Never |
+
+The last row **failed the audit**, with 991 `late-final` and 3,595 `not-final`. An earlier try of it had nearly drained 8 s after the traffic, and was not audited. So clients that try
+every router after a 429, against the docs, can still outlast a flood.
+
+The aims of 50 ms for a refusal and 250 for a cancel are missed over the whole flood. With clients that drop, at four to seven times capacity on 4-core routers, they are met once it is steady. In its first seconds the
+clients open thousands of connections, and the load itself sent up to 0.6 s late. At 45,000 it was 1.9 s late, so that row measures the load too.
+
+On one machine of 8 cores, `desk-peak` from cold, `failover` and `minority` refused nothing. `outage` got slower: normal came 4 to 6 s later than without these changes, in two pairs of runs,
+with 112 and 871 refused against 60 and 1,709. Taking turns made the busiest traders' orders wait for the whole backlog and time out, so a leader's first 10,000 orders now go in as they came.
+Whether that mends it is not known: the machines slowed down by too much to compare, and every variant then refused 5,000 to 7,000.
 
 ## Left
 
