@@ -50,7 +50,7 @@
  *
  * @typedef {{childId: string, execId: string, venue: string, price: string, size: number, at: string}} Fill
  * @typedef {Fill & {kind: "bust" | "late-fill" | "price", fee: string}} Correction
- * @typedef {{venue: string, price: string, netPrice: string, size: number}} Level
+ * @typedef {{venue: string, price: string, netPrice: string, size: number, own?: number}} Level
  * @typedef {{bids: Level[], asks: Level[]}} Book
  * @typedef {{name: string, title: string}} Contract
  * @typedef {{venue: string, price: string, size: number, why: string}} PassedOver

@@ -70,7 +70,7 @@ function rows(levels, taker, largest, ticket) {
     const cells = [
       element("td.number.net", { title: level.netPrice }, price(level.netPrice)),
       tag("td.number.faint", price(level.price)),
-      tag("td.number", bar, count(level.size)),
+      tag("td.number", bar, count(level.size) + (level.own ? ` (${count(level.own)} own)` : "")),
       tag("td.number.faint.total", count(total)),
       tag("td", venueLabel(level.venue)),
     ];

@@ -8,6 +8,7 @@ import io.crossvenue.client.trade.ExportCommand;
 import io.crossvenue.client.trade.ListCommand;
 import io.crossvenue.client.trade.MarketCommands;
 import io.crossvenue.client.trade.OrderCommands;
+import io.crossvenue.client.trade.RequoteCommand;
 import io.crossvenue.client.trade.WatchCommand;
 import io.crossvenue.core.Refusal;
 import java.io.IOException;
@@ -46,6 +47,7 @@ public final class Crossvenue implements Supplier<CommandLine> {
             OrderCommands.Buy.class,
             OrderCommands.Sell.class,
             OrderCommands.Amend.class,
+            RequoteCommand.class,
             OrderCommands.Cancel.class,
             ListCommand.class,
             WatchCommand.class,

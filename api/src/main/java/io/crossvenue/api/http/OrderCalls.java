@@ -3,6 +3,7 @@ package io.crossvenue.api.http;
 import io.crossvenue.api.json.Explanation;
 import io.crossvenue.api.json.JsonFields;
 import io.crossvenue.api.json.OrderJson;
+import io.crossvenue.api.json.OrderParts;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Execution;
@@ -13,7 +14,6 @@ import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TimeInForce;
 import io.crossvenue.router.front.Front;
 import java.util.List;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -31,12 +31,12 @@ final class OrderCalls {
     @SuppressWarnings("FutureReturnValueIgnored")
     CompletableFuture<HttpAnswer> submit(HttpCall call) {
         JsonFields body = call.body(OrderJson.ORDER_FIELDS);
-        OrderKey key = new OrderKey(call.trader().name(), body.text("contract"), body.text("clientOrderId")).checked();
+        OrderKey key = OrderJson.key(call.trader().name(), body);
         Terms terms = OrderJson.terms(body, body.choice("timeInForce", TimeInForce.class));
         return front.submit(key, terms)
                 // A failure that passed through a stage would be given a stack trace, and a flood is mostly refusals.
                 .handle((accepted, failure) -> failure == null
-                        ? answer(call, accepted.changed() ? 201 : 200, accepted.order())
+                        ? answer(call, submitStatus(accepted), accepted.order())
                         : Problem.of(failure).answer().now())
                 .thenCompose(answer -> answer);
     }
@@ -52,22 +52,13 @@ final class OrderCalls {
 
     CompletableFuture<HttpAnswer> cancel(HttpCall call) {
         return front.cancel(call.trader(), named(call))
-                .thenCompose(accepted ->
-                        answer(call, accepted.changed() || !accepted.order().isFinal() ? 202 : 200, accepted.order()));
+                .thenCompose(accepted -> answer(call, cancelStatus(accepted), accepted.order()));
     }
 
     CompletableFuture<HttpAnswer> amend(HttpCall call) {
-        JsonFields body = call.body("amendId", "size", "limit");
-        Amendment amendment = new Amendment(
-                        body.has("amendId")
-                                ? body.text("amendId")
-                                : UUID.randomUUID().toString(),
-                        body.has("size") ? body.size("size") : 0,
-                        body.has("limit") ? body.limit("limit") : 0,
-                        body.has("limit"))
-                .checked();
+        Amendment amendment = OrderJson.amendment(call.body("amendId", "size", "limit"));
         return front.amend(call.trader(), named(call), amendment)
-                .thenCompose(accepted -> answer(call, accepted.changed() ? 202 : 200, accepted.order()));
+                .thenCompose(accepted -> answer(call, amendStatus(accepted), accepted.order()));
     }
 
     CompletableFuture<HttpAnswer> list(HttpCall call) {
@@ -103,6 +94,18 @@ final class OrderCalls {
                 .thenCompose(order -> answer(call, 200, order));
     }
 
+    static int submitStatus(Front.Accepted accepted) {
+        return accepted.changed() ? 201 : 200;
+    }
+
+    static int cancelStatus(Front.Accepted accepted) {
+        return accepted.changed() || !accepted.order().isFinal() ? 202 : 200;
+    }
+
+    static int amendStatus(Front.Accepted accepted) {
+        return accepted.changed() ? 202 : 200;
+    }
+
     private static Execution execution(JsonFields fill) {
         OrderKey.checkId("execId", fill.text("execId"));
         return new Execution(fill.text("execId"), fill.price("price"), fill.size("size"), fill.micros("fee"));
@@ -122,7 +125,7 @@ final class OrderCalls {
 
     private static CompletableFuture<HttpAnswer> written(
             HttpCall call, List<Order> orders, Supplier<HttpAnswer> writer) {
-        return OrderJson.heavy(orders)
+        return OrderParts.heavy(orders)
                 ? call.offLoop(writer::get)
                 : writer.get().now();
     }

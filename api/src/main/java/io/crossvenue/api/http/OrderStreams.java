@@ -27,7 +27,7 @@ final class OrderStreams {
 
     /** Completes when the stream has ended. */
     CompletableFuture<HttpAnswer> open(HttpCall call) {
-        Query query = call.query("cursor", "live", "heartbeat");
+        Query query = call.query("cursor", "live", "heartbeat", "small");
         Refusal.require(
                 call.request().canUpgradeToWebSocket(),
                 "/v1/stream is a WebSocket, and this request is no upgrade to one");

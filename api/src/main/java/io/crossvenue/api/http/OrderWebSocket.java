@@ -8,6 +8,7 @@ import io.crossvenue.platform.real.PendingConnections;
 import io.crossvenue.router.front.Cursor;
 import io.crossvenue.router.front.Front;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
 import io.netty.handler.flush.FlushConsolidationHandler;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.ServerWebSocket;
@@ -33,6 +34,9 @@ final class OrderWebSocket implements Front.StreamListener, StreamOutbox.Socket 
     private static final short SILENT = 4408;
     private static final short TOO_SLOW = 4429;
     private static final int SOCKET_BYTES_MAX = 256 << 10;
+    /** The kernel's own choice grows to megabytes, behind which a slow reader seems to have stopped and gets no ping. */
+    private static final int KERNEL_BYTES = 128 << 10;
+
     private static final int FLUSHES_JOINED_MAX = 256;
     private static final int WAITING_MAX = 20_000;
     private static final int WAITING_PONGS_MAX = 1_000;
@@ -63,7 +67,7 @@ final class OrderWebSocket implements Front.StreamListener, StreamOutbox.Socket 
         this.call = call;
         this.wantsLive = query.flag("live");
         this.wantsHeartbeat = query.flag("heartbeat");
-        this.outbox = new StreamOutbox(apiThread.loop(), this, text -> call.offLoop(text::get));
+        this.outbox = new StreamOutbox(apiThread.loop(), this, text -> call.offLoop(text::get), query.flag("small"));
         this.subscription = apiThread.front().stream(call.trader().name(), query.cursor(), this);
     }
 
@@ -77,6 +81,7 @@ final class OrderWebSocket implements Front.StreamListener, StreamOutbox.Socket 
             end(HttpAnswer.empty(OrderStreams.UPGRADED));
             return;
         }
+        channel.config().setOption(ChannelOption.SO_SNDBUF, KERNEL_BYTES);
         // Vert.x flushes each frame. This goes just below it, and so above TLS, which would make a record of each.
         channel.pipeline()
                 .addBefore(
@@ -86,6 +91,7 @@ final class OrderWebSocket implements Front.StreamListener, StreamOutbox.Socket 
         opened.setWriteQueueMaxSize(SOCKET_BYTES_MAX)
                 .drainHandler(unused -> {
                     stalledSeconds = 0;
+                    unansweredPings = 0; // The client reads, and has yet to come to them.
                     waitingPongs = 0;
                     outbox.writeSoon();
                 })

@@ -45,16 +45,13 @@ final class Problem extends RuntimeException {
     }
 
     HttpAnswer answer() {
-        return new HttpAnswer(
-                status,
-                "application/problem+json",
-                JsonOut.render(
-                        this,
-                        (out, problem) -> out.text("type", "about:blank")
-                                .text(
-                                        "title",
-                                        HttpResponseStatus.valueOf(status).reasonPhrase())
-                                .number("status", status)
-                                .text("detail", getMessage())));
+        return new HttpAnswer(status, "application/problem+json", JsonOut.render(this, (out, problem) -> write(out)));
+    }
+
+    void write(JsonOut out) {
+        out.text("type", "about:blank")
+                .text("title", HttpResponseStatus.valueOf(status).reasonPhrase())
+                .number("status", status)
+                .text("detail", getMessage());
     }
 }

@@ -79,6 +79,7 @@ final class Routes {
                 "/v1/orders/:orderId",
                 new Operation("cancelOrder", Access.TRADER, null, BODY_BYTES_MAX, orders::cancel));
         trader(PATCH, "/v1/orders/:orderId", "amendOrder", orders::amend);
+        trader(POST, "/v1/batch", "sendBatch", new OrderBatch(apiThread.front())::send);
         trader(GET, "/v1/orders/:orderId/explanation", "explainOrder", orders::explain);
         trader(GET, "/v1/books/:contract", "getBook", market::book);
         trader(POST, "/v1/quotes", "quoteOrder", market::quote);

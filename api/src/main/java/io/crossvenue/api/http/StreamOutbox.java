@@ -2,13 +2,13 @@ package io.crossvenue.api.http;
 
 import io.crossvenue.api.json.JsonOut;
 import io.crossvenue.api.json.OrderJson;
+import io.crossvenue.api.json.OrderParts;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.router.front.Cursor;
 import io.vertx.core.buffer.Buffer;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -27,7 +27,10 @@ final class StreamOutbox {
     private final Loop loop;
     private final Socket socket;
     private final Function<Supplier<Buffer>, CompletableFuture<Buffer>> offLoop;
-    private final Map<String, Message> waiting = new LinkedHashMap<>();
+    private final @Nullable SmallUpdates small;
+    /** A message is made at its turn, since a small one depends on those that were written before it. */
+    private final Map<String, Supplier<Message>> waiting = new LinkedHashMap<>();
+
     /** The message that is being written, from {@link #written} on. Nothing else may come between its frames. */
     private @Nullable Buffer current;
 
@@ -46,7 +49,9 @@ final class StreamOutbox {
 
     private record Message(Supplier<Buffer> text, boolean heavy) {}
 
-    StreamOutbox(Loop loop, Socket socket, Function<Supplier<Buffer>, CompletableFuture<Buffer>> offLoop) {
+    StreamOutbox(
+            Loop loop, Socket socket, Function<Supplier<Buffer>, CompletableFuture<Buffer>> offLoop, boolean small) {
+        this.small = small ? new SmallUpdates() : null;
         this.loop = loop;
         this.socket = socket;
         this.offLoop = offLoop;
@@ -57,11 +62,7 @@ final class StreamOutbox {
     }
 
     void add(Order order, Cursor after) {
-        Supplier<Buffer> text = () -> JsonOut.render(order, (out, state) -> {
-            OrderJson.order(out, state);
-            out.text("cursor", after.text());
-        });
-        put(order.id(), new Message(text, OrderJson.heavy(List.of(order))));
+        put(order.id(), () -> messageOf(order, after));
         if (waiting.size() >= BATCH_MAX) {
             write();
         } else {
@@ -71,7 +72,7 @@ final class StreamOutbox {
 
     /** A message that is no order. It replaces any that waits under this name. */
     void add(String name, Supplier<Buffer> text) {
-        put(name, new Message(text, false));
+        put(name, () -> new Message(text, false));
         writeSoon();
     }
 
@@ -87,7 +88,17 @@ final class StreamOutbox {
         }
     }
 
-    private void put(String name, Message message) {
+    private Message messageOf(Order order, Cursor after) {
+        OrderParts parts = small == null ? OrderParts.all(order) : small.next(order);
+        return new Message(
+                () -> JsonOut.render(parts, (out, shown) -> {
+                    OrderJson.write(out, shown);
+                    out.text("cursor", after.text());
+                }),
+                parts.heavy());
+    }
+
+    private void put(String name, Supplier<Message> message) {
         waiting.remove(name);
         waiting.put(name, message);
     }
@@ -111,8 +122,8 @@ final class StreamOutbox {
 
     @SuppressWarnings("FutureReturnValueIgnored")
     private void renderOldest() {
-        Iterator<Message> oldest = waiting.values().iterator();
-        Message message = oldest.next();
+        Iterator<Supplier<Message>> oldest = waiting.values().iterator();
+        Message message = oldest.next().get();
         oldest.remove();
         written = 0;
         if (!message.heavy()) {

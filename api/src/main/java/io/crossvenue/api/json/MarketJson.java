@@ -16,8 +16,8 @@ public final class MarketJson {
     public static JsonOut.Shape<MergedBook> book(String contract, Outcome outcome) {
         return (out, book) -> out.text("contract", contract)
                 .word("outcome", outcome)
-                .list("bids", book.bids(), MarketJson::level)
-                .list("asks", book.asks(), MarketJson::level)
+                .list("bids", book.bids(), MarketJson::row)
+                .list("asks", book.asks(), MarketJson::row)
                 .list(
                         "listings",
                         book.listings(),
@@ -54,6 +54,11 @@ public final class MarketJson {
                                     .money("netPrice", average(net(terms.side(), leg), leg.size())));
             comparison(out, quote.arrival(), surplus - quote.arrival().bestSurplusMicros());
         };
+    }
+
+    private static void row(JsonOut out, MergedBook.Row row) {
+        level(out, row.level());
+        out.number("own", row.own());
     }
 
     static void level(JsonOut out, Level level) {

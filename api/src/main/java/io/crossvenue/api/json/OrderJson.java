@@ -1,10 +1,12 @@
 package io.crossvenue.api.json;
 
+import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.Correction;
 import io.crossvenue.core.order.Fill;
 import io.crossvenue.core.order.LiquidityFlag;
 import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.OrderOptions;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
@@ -16,6 +18,7 @@ import io.crossvenue.core.order.Traded;
 import io.crossvenue.router.front.Cursor;
 import io.crossvenue.router.front.Front;
 import java.util.List;
+import java.util.UUID;
 
 /** Orders, as traders send and see them. */
 public final class OrderJson {
@@ -34,9 +37,23 @@ public final class OrderJson {
             "postOnly",
             "account");
 
-    private static final int LIGHT_OBJECTS_MAX = 600;
-
     private OrderJson() {}
+
+    /** An amendment with no id of the trader's gets one that no repeat will have. */
+    public static Amendment amendment(JsonFields body) {
+        return new Amendment(
+                        body.has("amendId")
+                                ? body.text("amendId")
+                                : UUID.randomUUID().toString(),
+                        body.has("size") ? body.size("size") : 0,
+                        body.has("limit") ? body.limit("limit") : 0,
+                        body.has("limit"))
+                .checked();
+    }
+
+    public static OrderKey key(String trader, JsonFields body) {
+        return new OrderKey(trader, body.text("contract"), body.text("clientOrderId")).checked();
+    }
 
     public static Terms terms(JsonFields body, TimeInForce timeInForce) {
         return new Terms(
@@ -68,6 +85,11 @@ public final class OrderJson {
     }
 
     public static void order(JsonOut out, Order order) {
+        write(out, OrderParts.all(order));
+    }
+
+    public static void write(JsonOut out, OrderParts parts) {
+        Order order = parts.order();
         out.text("orderId", order.id())
                 .text("clientOrderId", order.key().clientOrderId())
                 .text("trader", order.key().trader());
@@ -96,21 +118,15 @@ public final class OrderJson {
                 .number("version", order.version())
                 .time("createdAt", order.createdAtMicros())
                 .time("updatedAt", order.updatedAtMicros())
-                .list("children", order.children(), OrderJson::child)
-                .list("fills", order.fills(), OrderJson::fill)
-                .list("corrections", order.corrections(), OrderJson::correction);
-    }
-
-    /** Whether writing these would keep a loop from its sockets for more than a fraction of a millisecond. */
-    public static boolean heavy(List<Order> orders) {
-        int objects = 0;
-        for (Order order : orders) {
-            objects += 2
-                    + order.children().size()
-                    + order.fills().size()
-                    + order.corrections().size();
+                .list("children", parts.children(), OrderJson::child)
+                .list("fills", parts.fills(), OrderJson::fill)
+                .list("corrections", parts.corrections(), OrderJson::correction);
+        if (parts.small()) {
+            out.number("fillsBefore", order.fills().size() - parts.fills().size())
+                    .number(
+                            "correctionsBefore",
+                            order.corrections().size() - parts.corrections().size());
         }
-        return objects > LIGHT_OBJECTS_MAX;
     }
 
     public static void page(JsonOut out, Front.Page page) {

@@ -56,6 +56,25 @@ class OrderWebSocketTest {
     }
 
     @Test
+    void smallUpdatesHaveEachFillOnceThoughStatesAreSkipped() throws Exception {
+        open(server, "?small=true", builder -> builder.header("Authorization", "Bearer " + ALICE))
+                .request(Long.MAX_VALUE);
+        Front.StreamListener stream = server.front.streams.take();
+        server.onLoop(() -> stream.changed(order(7, "a", 2), cursor(1)));
+        JsonNode first = TestServer.JSON.readTree(heard.take());
+        server.onLoop(() -> {
+            stream.changed(order(7, "a", 3), cursor(2));
+            stream.changed(order(7, "a", 5), cursor(3));
+        });
+        JsonNode second = TestServer.JSON.readTree(heard.take());
+
+        assertThat(List.of(first, second))
+                .extracting(update ->
+                        update.path("fillsBefore") + "+" + update.path("fills").size())
+                .containsExactly("0+2", "2+3");
+    }
+
+    @Test
     void anOrderOfManyFramesArrivesWhole() throws Exception {
         open(server, "", builder -> builder.header("Authorization", "Bearer " + ALICE))
                 .request(Long.MAX_VALUE);

@@ -20,7 +20,7 @@ class StreamOutboxTest implements StreamOutbox.Socket {
     private final Deque<Runnable> offLoop = new ArrayDeque<>();
     private final List<String> cursors = new ArrayList<>();
     private final StreamOutbox outbox =
-            new StreamOutbox(new HandLoop(), this, text -> CompletableFuture.supplyAsync(text, offLoop::add));
+            new StreamOutbox(new HandLoop(), this, text -> CompletableFuture.supplyAsync(text, offLoop::add), false);
     private Buffer message = Buffer.buffer();
     private int bytes;
 

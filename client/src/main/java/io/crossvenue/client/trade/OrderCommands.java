@@ -172,7 +172,7 @@ public final class OrderCommands {
                 .isFinal();
     }
 
-    private static String freshId() {
+    static String freshId() {
         return Long.toUnsignedString(UUID.randomUUID().getLeastSignificantBits(), Character.MAX_RADIX);
     }
 }

@@ -47,7 +47,10 @@ public final class OrderView {
     static String progress(JsonNode order) {
         return ", filled {filled} of {size}"
                 + (order.path("filled").asLong() > 0 ? " at {averageNetPrice} net, fees {fees}" : "")
-                + (order.path("corrections").isEmpty() ? "" : afterCorrections(order))
+                + (order.path("corrections").isEmpty()
+                                && order.path("correctionsBefore").asInt() == 0
+                        ? ""
+                        : afterCorrections(order))
                 + (order.has("amending") ? ", amending to {amending/size} at {amending/limit}" : "");
     }
 

@@ -27,6 +27,9 @@ public final class WatchCommand extends ApiCommand {
     @Option(names = "--cursor", description = "Resume after the update that had this cursor.")
     String cursor = "";
 
+    @Option(names = "--small", description = "Ask for small updates, without ended children and earlier fills.")
+    boolean small;
+
     @Override
     protected void run(ApiClient api) throws IOException, InterruptedException {
         api.get("/v1/me");
@@ -34,7 +37,9 @@ public final class WatchCommand extends ApiCommand {
             Inbox inbox = new Inbox();
             try {
                 WebSocket socket = api.openSocket(
-                                "/v1/stream?live=true&heartbeat=true&cursor=" + ApiClient.escape(cursor), inbox)
+                                "/v1/stream?live=true&heartbeat=true&small=" + small + "&cursor="
+                                        + ApiClient.escape(cursor),
+                                inbox)
                         .get();
                 try {
                     follow(socket, inbox);

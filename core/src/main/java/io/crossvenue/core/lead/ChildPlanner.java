@@ -96,8 +96,11 @@ final class ChildPlanner {
     /** Whether an immediate order that sees no free size should look again before it gives up. */
     boolean worthAnotherLook(Order order, long wallMicros) {
         long ageNs = ageNs(order, wallMicros);
+        if (!liquidity.shifting()) {
+            // In a quiet market it is most likely our own children that have made a level smaller.
+            return ageNs < Time.MILLIS * WAIT_MILLIS_MAX && liquidity.mayHideFreeSize(order);
+        }
         return ageNs < Time.MILLIS * Math.min(WAIT_MILLIS_MAX, order.free() / CONTRACTS_PER_MILLISECOND)
-                && liquidity.shifting()
                 // An order in a hurry stops while a quick venue could still fill it by the horizon.
                 && (!OrderWork.hurried(order.terms(), order.free())
                         || ageNs < horizonNs(order.key().contract(), order.terms()) * 2 / 3)

@@ -24,6 +24,7 @@ import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.plan.ListingState;
+import io.crossvenue.core.plan.OwnSizes;
 import io.crossvenue.core.plan.Quote;
 import io.crossvenue.core.venue.VenueReport;
 import java.util.ArrayList;
@@ -312,6 +313,11 @@ public final class Leader {
     public Quote quote(String contract, Terms terms) {
         admission.booksOf(contract, terms);
         return routing.survey.quote(contract, terms);
+    }
+
+    /** The desk's part in the contract's books. A standby knows it too. */
+    public OwnSizes ownSizes(String contract, long wallMicros) {
+        return liquidity.restingSizes.of(contract, wallMicros);
     }
 
     /** Listings whose venues do not know their symbols, where that looks like a mistake. */

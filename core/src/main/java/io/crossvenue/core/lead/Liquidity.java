@@ -37,6 +37,8 @@ final class Liquidity {
     /** Other firms' size changes a little all the time. On a level that we take whole, that is not new size. */
     private static final int WHOLE_LEVEL_MARGIN_DIVISOR = 2;
 
+    final RestingSizes restingSizes = new RestingSizes(this);
+
     private final Market market;
     private final Shortfalls shortfalls;
     private final RefusedTerms refusedTerms;
@@ -252,6 +254,38 @@ final class Liquidity {
         return false;
     }
 
+    /** Whether claims may hide more of the size within the order's limit than the desk's children will take. */
+    boolean mayHideFreeSize(Order order) {
+        Side taker = order.terms().yesSide();
+        for (Book book : books(order)) {
+            if (showsWithinLimit(book, order.terms())
+                    && (own(book).mayCountTwice(taker, book.side(taker.opposite())) || mayBeOvertaken(order, book))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** A bolder child of the desk's that overtakes this order's takes its size, and leaves the size that it has claimed. */
+    private boolean mayBeOvertaken(Order order, Book book) {
+        Side taker = order.terms().yesSide();
+        Ladder ladder = book.side(taker.opposite());
+        for (Child child : order.children()) {
+            if (child.state() == ChildState.CANCELLED && child.venue().equals(book.venue())) {
+                int reached = ownChild(order, child).price();
+                for (int rank = 0;
+                        rank < ladder.depth() && mayBeWithinLimit(book, order.terms(), ladder.price(rank));
+                        rank++) {
+                    if (taker.cost(ladder.price(rank) - reached) > 0
+                            && own(book).unclaimed(taker, ladder.price(rank), 1) == 0) {
+                        return true;
+                    }
+                }
+            }
+        }
+        return false;
+    }
+
     /** The boldest price, up to that price of YES, at which a child of this size is safe for the limit; else 0. */
     int boldestPrice(Terms terms, Book book, int reach, boolean resting, long size) {
         Side side = terms.yesSide();
@@ -268,10 +302,15 @@ final class Liquidity {
             boolean shifting = shifting();
             for (Level level : taken.levels()) {
                 int price = terms.outcome().price(level.price(), Outcome.YES);
-                long shown = taken.book().side(terms.yesSide().opposite()).sizeAt(price);
+                Ladder ladder = taken.book().side(terms.yesSide().opposite());
+                long shown = ladder.sizeAt(price);
                 boolean whole = shifting && ours.unclaimed(terms.yesSide(), price, shown) <= level.size();
                 ours.claim(
-                        owner, terms.yesSide(), price, level.size() + (whole ? shown / WHOLE_LEVEL_MARGIN_DIVISOR : 0));
+                        owner,
+                        terms.yesSide(),
+                        price,
+                        level.size() + (whole ? shown / WHOLE_LEVEL_MARGIN_DIVISOR : 0),
+                        ladder.sizeThrough(price));
             }
         }
     }
@@ -307,6 +346,7 @@ final class Liquidity {
         Own ours = ownChild(order, child);
         OwnOrders onContract = own(order.key().contract());
         onContract.remove(ours);
+        restingSizes.ended(order, child);
         OwnBook onVenue = onContract.on(child.venue());
         // Claims are otherwise dropped only when an order could take from the book, which may be never.
         onVenue.expireClaims(market.feed(child.venue()));

@@ -56,7 +56,11 @@ final class Standby {
     void follow(Order order) {
         Long number = order.number();
         if (OrderWork.patient(order.terms())) {
-            unindex(number);
+            Order before = unindex(number);
+            if (before != null) {
+                liquidity.restingSizes.changed(before, order);
+            }
+            liquidity.restingSizes.indexed(order, order.isFinal() || onlyRests(order));
             restingOrders.follow(order);
         }
         if (order.isFinal()) {
@@ -71,6 +75,7 @@ final class Standby {
 
     /** Ends the standby. Returns the open orders that it has not inherited, oldest first. */
     List<Order> rest() {
+        liquidity.restingSizes.leading();
         // Logging a child's cancel changes no order.
         for (String childId :
                 Objects.requireNonNull(committed.smallParts().history()).cancels()) {
@@ -113,12 +118,13 @@ final class Standby {
         }
     }
 
-    private void unindex(Long number) {
+    private @Nullable Order unindex(Long number) {
         Order order = indexed.remove(number);
         for (Child child : order == null ? List.<Child>of() : order.unsettledChildren()) {
             liquidity.closed(Objects.requireNonNull(order), child);
             Objects.requireNonNull(quietByVenue.get(child.venue())).remove(child.id());
         }
+        return order;
     }
 
     /** All its open size is at venues, which have confirmed it, and it is not short of a price that it may be keeping. */

@@ -35,6 +35,9 @@ final class Claims {
 
         long untilMicros;
 
+        /** What the book showed through its price when an owner made it. A child takes better levels first. */
+        long shown;
+
         Claim(Totals totals, long cost, long size) {
             this.totals = totals;
             this.cost = cost;
@@ -61,8 +64,9 @@ final class Claims {
         int claims;
     }
 
-    void claim(String owner, Side taker, int price, long size) {
+    void claim(String owner, Side taker, int price, long size, long shown) {
         Claim claim = new Claim(totals(taker), taker.cost(price), size);
+        claim.shown = shown;
         claim.earlier = byOwner.put(owner, claim);
     }
 
@@ -90,6 +94,21 @@ final class Claims {
         while (!ending.isEmpty() && ending.element().untilMicros <= caughtUpMicros) {
             ending.remove().count(-1);
         }
+    }
+
+    /** Whether the book has shrunk under a claim whose owner has not been answered, and whose level still shows size. */
+    boolean shrunk(Side taker, Ladder ladder) {
+        for (Claim newest : byOwner.values()) {
+            for (Claim claim = newest; claim != null; claim = claim.earlier) {
+                int price = (int) taker.cost(claim.cost);
+                if (claim.totals == totals(taker)
+                        && ladder.sizeAt(price) > 0
+                        && ladder.sizeThrough(price) < claim.shown) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     boolean any(Side taker) {

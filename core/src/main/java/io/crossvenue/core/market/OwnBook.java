@@ -116,9 +116,14 @@ public final class OwnBook {
         return level == null ? displayed : Math.max(0, displayed - level.total());
     }
 
-    /** Size that {@code owner} will take or has taken. */
-    public void claim(String owner, Side taker, int price, long size) {
-        claims().claim(owner, taker, price, size);
+    /** Size that {@code owner} will take or has taken, of a book that shows so much through that price. */
+    public void claim(String owner, Side taker, int price, long size, long shown) {
+        claims().claim(owner, taker, price, size, shown);
+    }
+
+    /** Whether the feed may be ahead of the reports, so that size which the desk has taken is both gone and claimed. */
+    public boolean mayCountTwice(Side taker, Ladder ladder) {
+        return claims != null && claims.shrunk(taker, ladder);
     }
 
     /** The owner took nothing, and learned nothing of the book. */

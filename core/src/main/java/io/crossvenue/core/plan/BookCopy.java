@@ -9,6 +9,7 @@ import io.crossvenue.core.order.Level;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 
@@ -19,9 +20,20 @@ public final class BookCopy {
     private final List<OnVenue> venues = new ArrayList<>();
 
     /** Only the book's listing is read later, and that never changes. */
-    private record OnVenue(Book book, ListingRules rules, ListingState state, Ladder bids, Ladder asks) {}
+    private record OnVenue(Book book, ListingRules rules, ListingState state, Half bids, Half asks) {}
 
-    public BookCopy(List<Book> books, Desk desk, long wallMicros) {
+    /** One side of a book, with the desk's size at each rank. */
+    @SuppressWarnings("ArrayRecordComponent") // Nothing else has the array.
+    private record Half(Ladder ladder, long[] own) {
+        static Half of(Book book, Side maker, OwnSizes desk) {
+            Ladder ladder = book.side(maker).copy(DEPTH);
+            long[] own = new long[ladder.depth()];
+            Arrays.setAll(own, rank -> Math.min(ladder.size(rank), desk.at(book, maker, ladder.price(rank))));
+            return new Half(ladder, own);
+        }
+    }
+
+    public BookCopy(List<Book> books, OwnSizes own, Desk desk, long wallMicros) {
         for (Book book : books) {
             Contract contract = desk.contract(book.contract());
             ListingRules rules = book.rulesUnder(desk, wallMicros);
@@ -29,8 +41,8 @@ public final class BookCopy {
                     book,
                     rules,
                     ListingState.of(book, books, contract, rules),
-                    book.side(Side.BUY).copy(DEPTH),
-                    book.side(Side.SELL).copy(DEPTH)));
+                    Half.of(book, Side.BUY, own),
+                    Half.of(book, Side.SELL, own)));
         }
     }
 
@@ -42,15 +54,18 @@ public final class BookCopy {
     }
 
     /** The levels that a taker on this side would meet, best net price first. */
-    private List<Level> levels(Outcome outcome, Side taker) {
-        List<Level> levels = new ArrayList<>();
+    private List<MergedBook.Row> levels(Outcome outcome, Side taker) {
+        List<MergedBook.Row> levels = new ArrayList<>();
         for (OnVenue venue : venues) {
-            Ladder ladder = outcome.side(taker, Outcome.YES) == Side.BUY ? venue.asks : venue.bids;
+            Half half = outcome.side(taker, Outcome.YES) == Side.BUY ? venue.asks : venue.bids;
+            Ladder ladder = half.ladder;
             for (int rank = 0; rank < ladder.depth(); rank++) {
-                levels.add(Offer.level(venue.book, venue.rules, outcome, taker, ladder.price(rank), ladder.size(rank)));
+                Level level =
+                        Offer.level(venue.book, venue.rules, outcome, taker, ladder.price(rank), ladder.size(rank));
+                levels.add(new MergedBook.Row(level, half.own[rank]));
             }
         }
-        levels.sort(Comparator.comparingLong(level -> taker.cost(level.netMicros())));
+        levels.sort(Comparator.comparingLong(row -> taker.cost(row.level().netMicros())));
         return levels;
     }
 }

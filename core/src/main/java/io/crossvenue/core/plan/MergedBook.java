@@ -4,4 +4,7 @@ import io.crossvenue.core.order.Level;
 import java.util.List;
 
 /** Every usable venue's levels for one outcome of a contract, best net price first. */
-public record MergedBook(List<Level> bids, List<Level> asks, List<ListingState> listings) {}
+public record MergedBook(List<Row> bids, List<Row> asks, List<ListingState> listings) {
+    /** A level, and how much of it is the desk's own. */
+    public record Row(Level level, long own) {}
+}

@@ -54,7 +54,7 @@ final class TestShard implements Leader.Listener, Ledger.Listener {
     final List<RoutingEvent> events = new ArrayList<>();
     Leader leader;
     /** It has books of its own in a router. Here it watches none until it leads, so it can share them. */
-    private Leader standby = new Leader(ledger, market, 1, time, Tactics.STANDARD, this);
+    Leader standby = new Leader(ledger, market, 1, time, Tactics.STANDARD, this);
 
     /** While set, entries wait in the log uncommitted. */
     boolean logStalled;

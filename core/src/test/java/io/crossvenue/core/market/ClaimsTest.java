@@ -41,7 +41,7 @@ class ClaimsTest {
                     }
                     case 4, 5 -> book.feed().caughtUp(now);
                     default -> {
-                        fast.claim(owner, side, price, size);
+                        fast.claim(owner, side, price, size, size);
                         plain.claim("A", owner, side, price, size);
                     }
                 }

@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.core.Time;
 import io.crossvenue.core.order.Amendment;
-import io.crossvenue.core.order.Level;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.OrderRef;
@@ -93,7 +92,7 @@ class OwnReplicaTest {
         Routers routers = Routers.trading(1);
         Routers.Node follower = routers.follower();
         MergedBook leaders = book(routers, routers.leader());
-        assertThat(leaders.bids()).extracting(Level::price).containsExactly(5_000);
+        assertThat(leaders.bids()).extracting(row -> row.level().price()).containsExactly(5_000);
 
         assertThat(book(routers, follower)).isEqualTo(leaders);
 

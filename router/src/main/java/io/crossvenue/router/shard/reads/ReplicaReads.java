@@ -4,7 +4,6 @@ import io.crossvenue.core.Invariant;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.Refusal.Kind;
 import io.crossvenue.core.desk.Desk;
-import io.crossvenue.core.market.Market;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.plan.BookCopy;
 import io.crossvenue.platform.Host;
@@ -22,7 +21,6 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,8 +30,7 @@ public final class ReplicaReads {
 
     private final Host host;
     private final CommittedLedger committed;
-    private final Market market;
-    private final LongSupplier clockMicros;
+    private final Function<String, BookCopy> books;
     private final Executor sliced;
     private final ArchiveReader archive;
     private final StreamFollowers followers = new StreamFollowers();
@@ -48,13 +45,11 @@ public final class ReplicaReads {
             Executor sliced,
             CommittedLedger committed,
             Archive archive,
-            Market market,
-            LongSupplier clockMicros) {
+            Function<String, BookCopy> books) {
         this.host = host;
         this.sliced = sliced;
         this.committed = committed;
-        this.market = market;
-        this.clockMicros = clockMicros;
+        this.books = books;
         this.archive =
                 new ArchiveReader(host, archive, Archive.Urgency.BACKGROUND, committed::evictedThrough, loop::schedule);
         lists = new OrderLists(host, committed, followers, this::readArchive);
@@ -126,7 +121,7 @@ public final class ReplicaReads {
 
     private void answer(Caller caller, Call query) {
         if (query instanceof Call.ShowBook show) {
-            BookCopy copy = new BookCopy(market.books(show.contract()), committed.desk(), clockMicros.getAsLong());
+            BookCopy copy = books.apply(show.contract());
             caller.tellLazily(() -> new Notice.BookIs(caller.id(), copy.merged(show.outcome())));
         } else if (query instanceof Call.Get get) {
             lists.get(caller, get);

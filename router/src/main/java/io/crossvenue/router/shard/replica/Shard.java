@@ -15,6 +15,7 @@ import io.crossvenue.core.order.Note;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.core.order.PackedOrder;
+import io.crossvenue.core.plan.BookCopy;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.replication.Replica;
 import io.crossvenue.replication.StateMachine;
@@ -76,6 +77,9 @@ public final class Shard implements StateMachine {
     /** The term that this replica will lead in next. Null from its election until it stops leading. */
     private @Nullable LeaderTerm standby;
 
+    /** The standby, or the term that it has become. */
+    private LeaderTerm latest;
+
     private long lastEntryMicros;
     /** Gives up a term that has not begun to serve. */
     private Runnable abandonStart = () -> {};
@@ -109,13 +113,7 @@ public final class Shard implements StateMachine {
         reach.start(replication.peers(), ids.shard());
         Executor sliced = new SlicedTasks(loop);
         reads = new ReplicaReads(
-                context.host(),
-                loop,
-                sliced,
-                new CommittedLedger(() -> ledger),
-                archive,
-                market,
-                () -> context.clock().ofShard(ids.shard()).micros());
+                context.host(), loop, sliced, new CommittedLedger(() -> ledger), archive, this::copyBooks);
         fronts = new FrontLinks(loop, sliced, this::role, () -> service, reads);
         replica = replication.join(ids.shard(), loop, this);
         check = new StateCheck(context, loop, replica, replication.peers(), ledger);
@@ -302,6 +300,12 @@ public final class Shard implements StateMachine {
             standby.end();
         }
         standby = new LeaderTerm(context, loop, replica, ledger, market);
+        latest = standby;
+    }
+
+    private BookCopy copyBooks(String contract) {
+        long now = context.clock().ofShard(ids.shard()).micros();
+        return new BookCopy(market.books(contract), latest.leader.ownSizes(contract, now), ledger.desk(), now);
     }
 
     /**

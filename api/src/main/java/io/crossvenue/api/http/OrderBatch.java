@@ -1,0 +1,99 @@
+package io.crossvenue.api.http;
+
+import io.crossvenue.api.json.JsonFields;
+import io.crossvenue.api.json.JsonOut;
+import io.crossvenue.api.json.OrderJson;
+import io.crossvenue.api.json.OrderParts;
+import io.crossvenue.core.Refusal;
+import io.crossvenue.core.desk.Trader;
+import io.crossvenue.core.order.Amendment;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderKey;
+import io.crossvenue.core.order.OrderRef;
+import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.order.TimeInForce;
+import io.crossvenue.router.front.Front;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
+
+/** Several cancels, amendments and new orders in one request. Each goes its own way, and has its own outcome. */
+final class OrderBatch {
+    private static final int CHANGES_MAX = 100;
+
+    private final Front front;
+
+    /** A change that has been read, and not yet sent. */
+    private record Change(Supplier<CompletableFuture<Front.Accepted>> send, ToIntFunction<Front.Accepted> status) {}
+
+    OrderBatch(Front front) {
+        this.front = front;
+    }
+
+    /** All of the body is read first, so that bad input changes nothing. */
+    CompletableFuture<HttpAnswer> send(HttpCall call) {
+        JsonFields body = call.body("cancel", "amend", "submit");
+        Trader trader = call.trader();
+        Map<String, List<Change>> changes = new LinkedHashMap<>();
+        changes.put("cancel", read(body, "cancel", List.of("orderId"), item -> cancel(trader, item)));
+        changes.put(
+                "amend",
+                read(body, "amend", List.of("orderId", "amendId", "size", "limit"), item -> amend(trader, item)));
+        changes.put("submit", read(body, "submit", OrderJson.ORDER_FIELDS, item -> submit(trader, item)));
+        int count = changes.values().stream().mapToInt(List::size).sum();
+        Refusal.require(
+                count >= 1 && count <= CHANGES_MAX,
+                "give from 1 to " + CHANGES_MAX + " changes in cancel, amend and submit");
+        Map<String, List<CompletableFuture<Consumer<JsonOut>>>> outcomes = new LinkedHashMap<>();
+        changes.forEach((name, list) ->
+                outcomes.put(name, list.stream().map(OrderBatch::start).toList()));
+        return CompletableFuture.allOf(
+                        outcomes.values().stream().flatMap(List::stream).toArray(CompletableFuture[]::new))
+                .thenApply(done -> HttpAnswer.ok(
+                        outcomes,
+                        (out, all) -> all.forEach((name, list) -> out.list(
+                                name, list, (one, outcome) -> outcome.join().accept(one)))));
+    }
+
+    private static List<Change> read(
+            JsonFields body, String name, List<String> fields, Function<JsonFields, Change> reader) {
+        return body.has(name) ? body.objects(name, fields).stream().map(reader).toList() : List.of();
+    }
+
+    private Change cancel(Trader trader, JsonFields item) {
+        OrderRef order = new OrderRef.ById(item.text("orderId"));
+        return new Change(() -> front.cancel(trader, order), OrderCalls::cancelStatus);
+    }
+
+    private Change amend(Trader trader, JsonFields item) {
+        OrderRef order = new OrderRef.ById(item.text("orderId"));
+        Amendment amendment = OrderJson.amendment(item);
+        return new Change(() -> front.amend(trader, order, amendment), OrderCalls::amendStatus);
+    }
+
+    private Change submit(Trader trader, JsonFields item) {
+        OrderKey key = OrderJson.key(trader.name(), item);
+        Terms terms = OrderJson.terms(item, item.choice("timeInForce", TimeInForce.class));
+        return new Change(() -> front.submit(key, terms), OrderCalls::submitStatus);
+    }
+
+    /** Whatever becomes of one change, even at once, the others' outcomes must still be told. */
+    private static CompletableFuture<Consumer<JsonOut>> start(Change change) {
+        return CompletableFuture.completedFuture(change)
+                .thenCompose(read -> read.send.get())
+                .handle((accepted, failure) -> failure == null
+                        ? saved(change.status.applyAsInt(accepted), accepted.order())
+                        : Problem.of(failure)::write);
+    }
+
+    private static Consumer<JsonOut> saved(int status, Order order) {
+        OrderParts parts = OrderParts.small(
+                order, order.fills().size(), order.corrections().size());
+        return out -> out.number("status", status).object("order", parts, OrderJson::write);
+    }
+}

@@ -1,0 +1,40 @@
+package io.crossvenue.api.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class OrderBatchTest {
+    @AutoClose
+    private final TestServer server = new TestServer();
+
+    @Test
+    void eachChangeHasItsOwnOutcome() throws Exception {
+        String batch =
+                "{\"cancel\": [{\"orderId\": \"K1\"}], \"amend\": [{\"orderId\": \"K2\", \"size\": 5}], \"submit\": ["
+                        + TestServer.ORDER + "]}";
+
+        JsonNode answer = TestServer.JSON.readTree(
+                server.call("POST", "/v1/batch", ScriptedFront.ALICE, batch).body());
+
+        assertThat(answer.valueStream().map(list -> list.get(0).path("status").asInt()))
+                .containsExactly(202, 503, 201);
+        assertThat(answer.at("/cancel/0/order/orderId").asText()).isEqualTo("K1");
+    }
+
+    @Test
+    void badInputAnywhereRefusesTheWholeBatchAndNamesItsPlace() throws Exception {
+        var answer = server.call(
+                "POST",
+                "/v1/batch",
+                ScriptedFront.ALICE,
+                "{\"amend\": [{\"orderId\": \"K1\", \"size\": 5}, {\"orderId\": \"K2\", \"size\": 0}]}");
+
+        assertThat(answer.statusCode()).isEqualTo(400);
+        assertThat(answer.body()).contains("amend[1].size");
+    }
+}

@@ -1,0 +1,57 @@
+package io.crossvenue.client.trade;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.crossvenue.client.ApiClient;
+import io.crossvenue.client.ApiCommand;
+import java.io.IOException;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+/** Amends several orders in one request. */
+@Command(name = "requote", description = "Change the sizes or limits of several orders in one request.")
+public final class RequoteCommand extends ApiCommand {
+    private static final Pattern CHANGE = Pattern.compile("([^=]+)=(?=.)([0-9]{1,9})?(?:@(.+))?");
+
+    @Parameters(
+            arity = "1..*",
+            paramLabel = "ORDER=SIZE@LIMIT",
+            description = "An orderId with its new total, its new limit or both.")
+    List<String> changes = List.of();
+
+    @Override
+    protected void run(ApiClient api) throws IOException, InterruptedException {
+        ObjectNode batch = body();
+        ArrayNode amendments = batch.putArray("amend");
+        for (String change : changes) {
+            Matcher parts = CHANGE.matcher(change);
+            if (!parts.matches()) {
+                throw new IllegalArgumentException(
+                        "'" + change + "' is none of ORDER=SIZE, ORDER=@LIMIT and ORDER=SIZE@LIMIT");
+            }
+            amendments
+                    .addObject()
+                    .put("orderId", parts.group(1))
+                    .put("amendId", OrderCommands.freshId())
+                    .put("size", parts.group(2) == null ? null : Long.valueOf(parts.group(2)))
+                    .put("limit", parts.group(3));
+        }
+        JsonNode answer = api.call("POST", "/v1/batch", batch);
+        JsonNode outcomes = answer.path("amend");
+        show(answer, (out, all) -> {
+            for (int i = 0; i < outcomes.size(); i++) {
+                ObjectNode row = outcomes.get(i).<ObjectNode>deepCopy().put("change", changes.get(i));
+                out.line(row, row.has("order") ? "{change}: saved" : "{change}: {detail}");
+            }
+        });
+        long failed =
+                outcomes.valueStream().filter(outcome -> !outcome.has("order")).count();
+        if (failed > 0) {
+            throw new IllegalStateException(failed + " of " + changes.size() + " changes were not confirmed");
+        }
+    }
+}
