@@ -18,5 +18,10 @@
       <groupId>org.agrona</groupId>
       <artifactId>agrona</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.crossvenue</groupId>
+      <artifactId>crossvenue-virtual</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

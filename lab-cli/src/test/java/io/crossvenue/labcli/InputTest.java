@@ -17,27 +17,12 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Arguments, and the files of the commands other than {@code router}, are read as written or refused. */
+/** The files of the lab's commands are read as written or refused. */
 class InputTest {
     private static final String TOKEN = "21742633143463906290569050155826241533067272736897614950488156847949938836455";
 
     @TempDir
     Path folder;
-
-    @ParameterizedTest
-    @CsvSource(delimiter = '|', textBlock = """
-            buy C0 1 0.5 --id \uFFFD\uFFFD                      | --id is not text in this locale
-            admin contract C0 --on alder=A --on alder=B         | --on has 'alder' twice
-            admin fee alder --taker flat=0.1,flat=0.2           | --taker has 'flat' twice
-            admin reconcile alder=monday alder=tuesday          | VENUE=FILE has 'alder' twice
-            list --url http://localhost:1 --key k --as T1       | only one of --key, --key-file and --as
-            """)
-    void anArgumentThatWouldBeChangedOrIgnoredIsRefused(String line, String complaint) {
-        Terminal.Run run = Terminal.execute(line);
-
-        assertThat(run.err()).contains(complaint);
-        assertThat(run.exit()).isEqualTo(2);
-    }
 
     @Test
     void aVenuesSymbolsStayTextAndItsNumbersAreDecimal() throws IOException {

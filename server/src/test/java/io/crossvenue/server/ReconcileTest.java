@@ -1,4 +1,4 @@
-package io.crossvenue.labcli;
+package io.crossvenue.server;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -58,7 +58,7 @@ class ReconcileTest {
     @Test
     void eachFillAndCorrectionCountsOnceOnTheVenuesDay() throws IOException {
         assertThat(reconcile(RECORD, "--to 2030-01-31").out()).contains("1 agree, 0 differ");
-        Terminal.Run next = reconcile(RECORD, "--from 2030-01-31 --to 2030-02-01");
+        CommandRun next = reconcile(RECORD, "--from 2030-01-31 --to 2030-02-01");
         assertThat(next.out()).contains("3 agree, 0 differ").doesNotContain("not checked");
         assertThat(next.exit()).isZero();
     }
@@ -76,7 +76,7 @@ class ReconcileTest {
             "0.21"}          | "0.21"}{}           | 2 | line 5 is not one JSON object
             """)
     void aRecordThatIsWrongNeverPasses(String right, String wrong, int exit, String complaint) throws IOException {
-        Terminal.Run run = reconcile(RECORD.replace(right, wrong), "--to 2030-02-01");
+        CommandRun run = reconcile(RECORD.replace(right, wrong), "--to 2030-02-01");
 
         assertThat(run.out() + run.err()).contains(complaint);
         assertThat(run.exit()).isEqualTo(exit);
@@ -84,7 +84,7 @@ class ReconcileTest {
 
     @Test
     void anEmptyRecordProvesNothing() throws IOException {
-        Terminal.Run run = reconcile("\n", "--to 2030-01-01");
+        CommandRun run = reconcile("\n", "--to 2030-01-01");
 
         assertThat(run.err()).contains("is empty");
         assertThat(run.exit()).isEqualTo(2);
@@ -92,7 +92,7 @@ class ReconcileTest {
 
     @Test
     void aVenueWithFillsNeedsARecordUnlessTheCheckIsPartial() throws IOException {
-        Terminal.Run run = reconcile(RECORD, "--to 2030-02-02");
+        CommandRun run = reconcile(RECORD, "--to 2030-02-02");
 
         assertThat(run.out()).contains("4 agree, 0 differ", "for want of a record: birch");
         assertThat(run.exit()).isEqualTo(1);
@@ -117,8 +117,8 @@ class ReconcileTest {
                 """);
         String record = RECORD.replace("correct", "note");
 
-        Terminal.Run right = reconcile(record, "--to 2030-02-01");
-        Terminal.Run wrong = reconcile(record.replace("\"size\":8", "\"size\":7"), "--to 2030-02-01");
+        CommandRun right = reconcile(record, "--to 2030-02-01");
+        CommandRun wrong = reconcile(record.replace("\"size\":8", "\"size\":7"), "--to 2030-02-01");
 
         assertThat(right.out()).contains("1 agree, 0 differ");
         assertThat(right.exit()).isZero();
@@ -126,8 +126,8 @@ class ReconcileTest {
         assertThat(wrong.exit()).isEqualTo(1);
     }
 
-    private Terminal.Run reconcile(String record, String options) throws IOException {
-        return Terminal.execute(
+    private CommandRun reconcile(String record, String options) throws IOException {
+        return CommandRun.of(
                 "admin reconcile --key k --url http://localhost:"
                         + router.getAddress().getPort() + " " + options,
                 "alder=" + Files.writeString(folder.resolve("alder.jsonl"), record));

@@ -1,4 +1,4 @@
-package io.crossvenue.labcli;
+package io.crossvenue.server;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -33,7 +33,7 @@ class FlakyRouterTest {
 
     @Test
     void everyAttemptToIssueAKeyCarriesTheKeyThatIsPrinted() throws IOException {
-        Terminal.Run run = run("admin issue-key ann", savingAKey(504), savingAKey(201));
+        CommandRun run = run("admin issue-key ann", savingAKey(504), savingAKey(201));
 
         assertThat(run.exit()).isZero();
         assertThat(hashes).hasSize(2).containsOnly(Keys.hash(run.out().strip()));
@@ -41,7 +41,7 @@ class FlakyRouterTest {
 
     @Test
     void aKeyThatMayHaveBeenSavedIsPrintedToo() throws IOException {
-        Terminal.Run run = run("admin issue-key ann", savingAKey(504), savingAKey(401));
+        CommandRun run = run("admin issue-key ann", savingAKey(504), savingAKey(401));
 
         assertThat(run.exit()).isEqualTo(1);
         assertThat(run.err()).contains("This key may have been saved");
@@ -57,17 +57,17 @@ class FlakyRouterTest {
         };
 
         assertThat(run("export", freezes, exchange -> answer(exchange, 200, "whole")))
-                .isEqualTo(new Terminal.Run(0, "whole", ""));
+                .isEqualTo(new CommandRun(0, "whole", ""));
     }
 
     @Test
     @Timeout(60)
     void aRouterThatIsTooBusyToShakeHandsIsTriedAgain() throws Exception {
-        CompletableFuture<Terminal.Run> pull;
+        CompletableFuture<CommandRun> pull;
         try (ServerSocket busy = new ServerSocket(0, 10, InetAddress.getLoopbackAddress())) {
             busy.setSoTimeout(30_000);
             pull = CompletableFuture.supplyAsync(
-                    () -> Terminal.execute("admin pull 0 --key k --url https://localhost:" + busy.getLocalPort()));
+                    () -> CommandRun.of("admin pull 0 --key k --url https://localhost:" + busy.getLocalPort()));
 
             try (Socket ignored = busy.accept();
                     Socket second = busy.accept()) {
@@ -94,7 +94,7 @@ class FlakyRouterTest {
         exchange.close();
     }
 
-    private Terminal.Run run(String command, HttpHandler... handlers) throws IOException {
+    private CommandRun run(String command, HttpHandler... handlers) throws IOException {
         List<String> urls = new ArrayList<>();
         for (HttpHandler handler : handlers) {
             HttpServer router = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
@@ -103,6 +103,6 @@ class FlakyRouterTest {
             routers.add(router);
             urls.add("http://localhost:" + router.getAddress().getPort());
         }
-        return Terminal.execute(command + " --key k --url " + String.join(",", urls));
+        return CommandRun.of(command + " --key k --url " + String.join(",", urls));
     }
 }

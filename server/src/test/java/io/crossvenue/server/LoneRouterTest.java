@@ -1,4 +1,4 @@
-package io.crossvenue.labcli;
+package io.crossvenue.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -87,13 +87,12 @@ class LoneRouterTest {
         Path rescueKey = config.dataDir(0).resolve("rescue.key");
 
         assertThat(config.httpUrl(0)).startsWith("https://");
-        assertThat(Terminal.execute(vouch + " --key " + operatorKey).err()).contains("TLS", "--ca");
+        assertThat(CommandRun.of(vouch + " --key " + operatorKey).err()).contains("TLS", "--ca");
         assertThat(rescueKey).doesNotExist();
-        assertThat(Terminal.execute(trusting + " --key " + operatorKey).err()).contains("rescue.key");
+        assertThat(CommandRun.of(trusting + " --key " + operatorKey).err()).contains("rescue.key");
         assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(rescueKey)))
                 .isEqualTo("rw-------");
-        assertThat(Terminal.execute(trusting + " --key-file " + rescueKey).out())
-                .contains("no longer waits for router 1");
+        assertThat(CommandRun.of(trusting + " --key-file " + rescueKey).out()).contains("no longer waits for router 1");
     }
 
     @Test
@@ -102,11 +101,10 @@ class LoneRouterTest {
                 + config.credentials().authority();
         Path killRequest = config.dataDir(0).resolve("pull/kill-request");
 
-        assertThat(Terminal.execute(pull + " --key " + operatorKey).err()).contains("rescue.key");
+        assertThat(CommandRun.of(pull + " --key " + operatorKey).err()).contains("rescue.key");
         assertThat(killRequest).doesNotExist();
 
-        Terminal.Run run =
-                Terminal.execute(pull + " --key-file " + config.dataDir(0).resolve("rescue.key"));
+        CommandRun run = CommandRun.of(pull + " --key-file " + config.dataDir(0).resolve("rescue.key"));
         assertThat(run.exit()).isEqualTo(1);
         assertThat(run.out()).contains("alder", "cannot be reached", "may still be live");
         assertThat(killRequest).exists();
