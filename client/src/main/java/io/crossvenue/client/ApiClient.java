@@ -48,7 +48,7 @@ public final class ApiClient {
     private static final String CSV = "text/csv";
     private static final Duration PATIENCE = Duration.ofSeconds(15);
     private static final long DELAY_MILLIS = 200;
-    private static final String DOUBT =
+    private static final String IN_DOUBT =
             ". An attempt may have been saved: check before you do otherwise, or repeat it unchanged";
 
     private final List<String> routers;
@@ -63,7 +63,7 @@ public final class ApiClient {
         private final String trouble;
 
         OutcomeUnknown(String trouble) {
-            super(trouble + DOUBT);
+            super(trouble + IN_DOUBT);
             this.trouble = trouble;
         }
 
@@ -156,7 +156,7 @@ public final class ApiClient {
             LongSupplier received)
             throws IOException, InterruptedException {
         long deadlineNs = System.nanoTime() + PATIENCE.toNanos();
-        boolean doubt = false;
+        boolean inDoubt = false;
         String reached = "";
         int attempts = 0;
         int lastTimedOut = -routers.size();
@@ -180,7 +180,7 @@ public final class ApiClient {
                     return answer.body();
                 }
                 trouble = detail(answer);
-                if (answer.statusCode() < 500 && doubt) {
+                if (answer.statusCode() < 500 && inDoubt) {
                     throw new OutcomeUnknown(trouble);
                 } else if (answer.statusCode() == 400) {
                     throw new IllegalArgumentException(trouble);
@@ -204,7 +204,7 @@ public final class ApiClient {
                 trouble = router + " did not answer: " + e.getMessage();
                 unknown = true;
             }
-            doubt |= unknown && !method.equals("GET");
+            inDoubt |= unknown && !method.equals("GET");
             // What a live router said tells more than that another is down.
             reached = unreached == 0 || unknown ? trouble : reached;
             // A download that stalled has used up the patience, and each other router still gets its turn.
@@ -213,7 +213,7 @@ public final class ApiClient {
             boolean allRefuse = unreached >= routers.size() && attempts - lastTimedOut > routers.size();
             if (allRefuse || (mayGiveUp && System.nanoTime() - deadlineNs > 0)) {
                 String why = (unreached >= routers.size() || reached.isEmpty()) ? trouble : reached;
-                throw doubt ? new OutcomeUnknown(why) : new IOException(why);
+                throw inDoubt ? new OutcomeUnknown(why) : new IOException(why);
             }
             Thread.sleep(unreached > 0 ? 0 : DELAY_MILLIS);
         }

@@ -28,10 +28,6 @@ final class NettyLoop implements Loop {
         naps = new Naps((SingleThreadEventLoop) eventLoop);
     }
 
-    RealHost host() {
-        return host;
-    }
-
     EventLoop eventLoop() {
         return eventLoop;
     }

@@ -92,11 +92,6 @@ final class FramedLink implements Link, Connection.Handler {
     }
 
     @Override
-    public long backlogBytes() {
-        return connection == null ? 0 : connection.backlogBytes();
-    }
-
-    @Override
     public void close() {
         Connection open = connection;
         connection = null;

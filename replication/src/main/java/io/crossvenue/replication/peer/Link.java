@@ -16,8 +16,6 @@ public interface Link {
     /** Makes what was sent leave now, and not at the end of this turn of the loop. */
     void flush();
 
-    long backlogBytes();
-
     void close();
 
     /** What happens on a link. */

@@ -50,11 +50,6 @@ final class LocalLink implements Link {
     public void flush() {}
 
     @Override
-    public long backlogBytes() {
-        return other.unreadBytes.get();
-    }
-
-    @Override
     public void close() {
         Link.Handler closing = handler;
         handler = null;

@@ -1,8 +1,8 @@
 package io.crossvenue.router.node;
 
-import io.crossvenue.core.Time;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.platform.Loop;
+import io.crossvenue.router.LoopTime;
 import io.crossvenue.router.RouterSettings;
 import io.crossvenue.router.front.Front;
 import io.crossvenue.router.shard.leader.RouterContext;
@@ -11,13 +11,12 @@ import io.crossvenue.router.venues.ReportBacklog;
 import io.crossvenue.router.venues.SessionPull;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** An operator's way to cancel all of the desk's children from this one router, when no leader can. */
-final class Pull implements Time {
+final class Pull {
     private final RouterContext context;
     private final Loop loop;
     private final Supplier<Front> front;
@@ -52,32 +51,12 @@ final class Pull implements Time {
         return new PullReport(sessions.stream().map(SessionPull::report).toList(), unsaved);
     }
 
-    @Override
-    public long nowNs() {
-        return loop.nowNs();
-    }
-
-    @Override
-    public long wallMicros() {
-        return loop.wallMicros();
-    }
-
-    @Override
-    public Alarm after(long delayNs, Runnable task) {
-        return loop.schedule(delayNs, task)::cancel;
-    }
-
-    @Override
-    public void inSlices(BooleanSupplier step) {
-        loop.inSlices(step);
-    }
-
     private SessionPull logOn(String cluster, int shard, RouterSettings.VenueEndpoint venue) {
         VenueTerms terms = Objects.requireNonNullElse(
                 front.get().desk().venue(venue.terms().name()), venue.terms());
         return new SessionPull(
                 context.host(),
-                this,
+                new LoopTime(loop),
                 terms,
                 cluster,
                 shard,

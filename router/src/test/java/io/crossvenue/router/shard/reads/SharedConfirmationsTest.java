@@ -2,21 +2,20 @@ package io.crossvenue.router.shard.reads;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crossvenue.core.Time;
 import io.crossvenue.platform.Loop;
+import io.crossvenue.router.LoopTime;
 import io.crossvenue.virtual.World;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 
-class SharedConfirmationsTest implements Time {
+class SharedConfirmationsTest {
     private final World world = new World(1);
     private final Loop loop = world.machine("router").start().newLoop("shard");
     private final List<Runnable> rounds = new ArrayList<>();
     private final List<String> confirmed = new ArrayList<>();
-    private final SharedConfirmations confirmations = new SharedConfirmations(this, rounds::add);
+    private final SharedConfirmations confirmations = new SharedConfirmations(new LoopTime(loop), rounds::add);
 
     @Test
     void aRoundConfirmsOnlyThoseWhoAskedBeforeItBegan() {
@@ -47,25 +46,5 @@ class SharedConfirmationsTest implements Time {
 
         assertThat(rounds).hasSizeBetween(SharedConfirmations.BURST + 99, SharedConfirmations.BURST + 101);
         assertThat(confirmed).hasSizeGreaterThan(985);
-    }
-
-    @Override
-    public long nowNs() {
-        return loop.nowNs();
-    }
-
-    @Override
-    public long wallMicros() {
-        return loop.wallMicros();
-    }
-
-    @Override
-    public Alarm after(long delayNs, Runnable task) {
-        return loop.schedule(delayNs, task)::cancel;
-    }
-
-    @Override
-    public void inSlices(BooleanSupplier step) {
-        loop.inSlices(step);
     }
 }
