@@ -46,8 +46,7 @@ it knows to be live, and only while each report adds exactly its own fills. `Joi
 ## Feeds
 
 Each venue sends a packet at least every millisecond, and each woke every replica. A follower now leaves them in the socket, and reads
-all its feeds together every 10 ms. A turn reads at most 64 KiB of a socket, so after a large read it goes on without a rest. A thread for all shards' feeds was not built: shards subscribe to different contracts, so it would decode
-no less, and add a hand-over.
+all its feeds together every 10 ms. A turn reads at most 64 KiB of a socket, so after a large read it goes on without a rest. A router with several shards later got [one connection for all](shared-feeds.md).
 
 With 200,000 updates and 30 orders a second, a follower's shard thread went from 0.24 and 0.25 of a core to 0.15 and 0.15 (one run each).
 
