@@ -94,8 +94,7 @@ public final class SetupGenerator {
                 quietPerSec,
                 quietPerSec + pick(1, 30, 100),
                 1_000L * pick(0, 500, 2_000, 5_000),
-                1_000L * pick(0, 400, 1_000),
- Batching.DEFAULT.usualCommitNs() / (quietPerSec == 0 ? 8 : 1), Batching.DEFAULT.stretchMax());
+                1_000L * pick(0, 400, 1_000));
         int unindexedMax = pick(1, 7, 60, archive.unindexedMax());
         boolean closelyPaced = random.nextDouble() < 0.3 && policy.equals(Policy.STANDARD);
         base.venueNames().forEach(name -> perhaps(0.6, "venues." + name + ".expiry", pick("exact", "seconds")));

@@ -259,8 +259,6 @@ public final class LeaderTerm implements Leader.Listener, Time {
         List<Runnable> tasks = waiting;
         waiting = new ArrayList<>();
         if (entry != null) {
-            long proposedNs = nowNs();
-            tasks.add(() -> context.load().committed(nowNs() - proposedNs));
             List<byte[]> slices = EntrySlices.encode(entry);
             for (int i = 0; i < slices.size(); i++) {
                 inFlight.add(i == slices.size() - 1 ? tasks : new ArrayList<>());

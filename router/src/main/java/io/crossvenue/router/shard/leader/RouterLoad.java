@@ -8,26 +8,20 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.LongAdder;
 
 /**
- * Measures the rate of orders on a router and the time that its leaders' entries take to commit, and sets its {@link
- * Batching} by them. Any thread may call it.
+ * Measures the rate of orders on a router, and sets its {@link Batching} by it. The rate is the signal, and not the
+ * threads' CPU, because batching lowers that and the two would chase each other. Any thread may call it.
  */
 public final class RouterLoad {
     private static final long SAMPLE_NS = 50 * Time.MILLIS;
     /** The newest sample's weight. A quiet desk's burst of a hundred orders starts no batching. */
     private static final double WEIGHT = 0.2;
 
-    /** Lower, so that one pause of the collector stretches nothing. */
-    private static final double COMMIT_WEIGHT = 0.1;
-
     private final Loop control;
     private final Batching batching;
     private final LongAdder orders = new LongAdder();
-    private final LongAdder commits = new LongAdder();
-    private final LongAdder commitsNs = new LongAdder();
     private final List<Loop> napping = new CopyOnWriteArrayList<>();
     private volatile long gapNs;
     private double perSec;
-    private double commitNs;
 
     public RouterLoad(Loop control, Batching batching) {
         this.control = control;
@@ -38,12 +32,6 @@ public final class RouterLoad {
     /** A replica has applied an entry that makes this many orders. */
     public void count(int newOrders) {
         orders.add(newOrders);
-    }
-
-    /** An entry that this router proposed has taken so long to commit. */
-    void committed(long afterNs) {
-        commitsNs.add(Math.min(afterNs, batching.slowestCommitNs()));
-        commits.increment();
     }
 
     /** From now on the loop naps while the router is busy. */
@@ -61,9 +49,8 @@ public final class RouterLoad {
             double sample = orders.sumThenReset() * 1e9 / (control.nowNs() - sinceNs);
             // A replay of the log is far faster than any load, and must not be remembered for long.
             perSec += WEIGHT * (Math.min(sample, 2.0 * batching.busyPerSec()) - perSec);
-            commitNs += COMMIT_WEIGHT * (commitsNs.sumThenReset() / Math.max(1.0, commits.sumThenReset()) - commitNs);
-            gapNs = batching.gapNs(perSec, commitNs);
-            napping.forEach(loop -> loop.napBetweenTurns(batching.napNs(perSec, commitNs)));
+            gapNs = batching.gapNs(perSec);
+            napping.forEach(loop -> loop.napBetweenTurns(batching.napNs(perSec)));
             sampleLater();
         });
     }

@@ -41,30 +41,6 @@ class BatchingTest implements Time {
     }
 
     @Test
-    void slowCommitsStretchABusyRoutersWaitsWithinABoundAndOnlyWhileTheyLast() {
-        long gapNs = Batching.DEFAULT.gapMaxNs();
-        long usualNs = Batching.DEFAULT.usualCommitNs();
-
-        trade(2_000, 4_000, 2 * usualNs);
-        assertThat(load.gapNs()).isBetween(19 * gapNs / 10, 2 * gapNs);
-        trade(20_000, 4_000, 1_000 * usualNs);
-        assertThat(load.gapNs()).isBetween(3 * gapNs, Batching.DEFAULT.stretchMax() * gapNs);
-        trade(20_000, 2_000, usualNs / 2);
-        assertThat(load.gapNs()).isEqualTo(gapNs);
-    }
-
-    @Test
-    void neitherOneStallNorAQuietDesksSlowDiskStretchesAnything() {
-        trade(700, 2_000, 100 * Time.MILLIS);
-        assertThat(load.gapNs()).isZero();
-
-        trade(20_000, 3_000, Time.MILLIS);
-        trade(20_000, 10, 500 * Time.MILLIS);
-        trade(20_000, 50, Time.MILLIS);
-        assertThat(load.gapNs()).isEqualTo(Batching.DEFAULT.gapMaxNs());
-    }
-
-    @Test
     void underLoadOrdersShareAnEntryButACancelLeavesAtOnce() {
         trade(20_000, 1_000);
 
@@ -97,12 +73,7 @@ class BatchingTest implements Time {
     }
 
     private void trade(int perSec, int millis) {
-        trade(perSec, millis, 0);
-    }
-
-    private void trade(int perSec, int millis, long commitNs) {
         for (int passed = 0; passed < millis; passed += 10) {
-            load.committed(commitNs);
             load.count(perSec / 100);
             world.runFor(Duration.ofMillis(10));
         }
