@@ -29,7 +29,7 @@ At 20,000 a second on 12 cores, the routers' 367 µs were the shards 149, the AP
 
 The profile is flat. On a shard's thread, applying commands is 28%, sockets 9%, feeds 4%, and no Java method has over 6%: that one is `HashMap.getNode`, from twenty
 callers. A quarter of the API's time is the kernel's sends, and a third of the load's is its sockets. A router allocates about 30 KB a parent, and no site has over 5%.
-Halving the cost would take a different layout of the data, and we did not try one.
+A [different layout of the data](data-layout.md) later shortened the pauses, but did not halve the cost.
 
 Below saturation two things make the tail: the collector's pauses, and the archive's flushes.
 
