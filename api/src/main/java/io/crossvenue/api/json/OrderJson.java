@@ -121,6 +121,9 @@ public final class OrderJson {
                 .list("children", parts.children(), OrderJson::child)
                 .list("fills", parts.fills(), OrderJson::fill)
                 .list("corrections", parts.corrections(), OrderJson::correction);
+        if (order.trimmed().children() > 0) {
+            out.number("trimmedChildren", order.trimmed().children());
+        }
         if (parts.small()) {
             out.number("fillsBefore", order.fills().size() - parts.fills().size())
                     .number(

@@ -59,6 +59,25 @@ class ChangeTest {
     }
 
     @Test
+    void aSessionGoesOnThroughATrimAndOneThatMissedItGetsOneReplacedForAllThatWasDropped() {
+        String before = alice.cursor;
+        for (int n = 1; n <= 5; n++) {
+            alice.send(
+                    "G",
+                    "11=r" + n + "|41=" + (n == 1 ? "a" : "r" + (n - 1)) + "|"
+                            + BUY_100.replace("38=100", "38=10" + n));
+            cluster.trim("a");
+            assertThat(alice.heard(11, 150, 38)).containsExactly("11=r" + n + " 150=5 38=10" + n);
+        }
+
+        RawTrader later = bench.logOn("alice", before);
+
+        assertThat(later.heard(11, 41, 150, 38))
+                .endsWith("11=r5 41=a 150=5 38=105")
+                .noneMatch(report -> report.startsWith("11=r4"));
+    }
+
+    @Test
     void aCancelTakesNoClOrdIdFromAnOrder() {
         alice.send("F", CANCEL);
         alice.send("D", "11=c|" + BUY_100);

@@ -167,6 +167,11 @@ final class LedgerFront implements Front {
         report(clientOrderId, ChildState.FILLED, size, feeMicros);
     }
 
+    /** The order keeps as little of its past as it can. */
+    void trim(String clientOrderId) {
+        apply(new Command.Trim(named(clientOrderId).number(), 1, 1));
+    }
+
     void stop(String clientOrderId, Stop why) {
         apply(new Command.StopOrder(named(clientOrderId).number(), why, ""));
     }

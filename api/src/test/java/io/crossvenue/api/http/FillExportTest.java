@@ -16,6 +16,7 @@ import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Status;
 import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.Timeline;
+import io.crossvenue.core.order.Trimmed;
 import io.crossvenue.router.front.Cursor;
 import io.crossvenue.router.front.Front;
 import java.io.IOException;
@@ -220,6 +221,7 @@ class FillExportTest {
                 null,
                 corrections.length == 0 ? null : new End(2, 10),
                 Timeline.NONE,
-                List.of());
+                List.of(),
+                Trimmed.NONE);
     }
 }

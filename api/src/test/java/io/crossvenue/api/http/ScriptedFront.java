@@ -27,6 +27,7 @@ import io.crossvenue.core.order.Status;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TimeInForce;
 import io.crossvenue.core.order.Timeline;
+import io.crossvenue.core.order.Trimmed;
 import io.crossvenue.core.plan.MergedBook;
 import io.crossvenue.core.plan.Quote;
 import io.crossvenue.core.session.FixSession;
@@ -112,7 +113,8 @@ final class ScriptedFront implements Front {
                 null,
                 null,
                 Timeline.NONE,
-                List.of());
+                List.of(),
+                Trimmed.NONE);
     }
 
     static CompletableFuture<Page> page(Long next, Order... orders) {

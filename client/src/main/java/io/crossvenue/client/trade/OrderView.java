@@ -25,7 +25,10 @@ public final class OrderView {
                 order,
                 "Order {orderId} ({clientOrderId}): {side} {size} {contract} {outcome}, limit {limit}, {timeInForce}"
                         + options(order) + ", for {trader}");
-        return out.line(order, "Status {status}" + (order.has("reason") ? " ({reason})" : "") + progress(order));
+        out.line(order, "Status {status}" + (order.has("reason") ? " ({reason})" : "") + progress(order));
+        return order.has("trimmedChildren")
+                ? out.line(order, "{trimmedChildren} old children that filled nothing are not listed.")
+                : out;
     }
 
     private static String options(JsonNode order) {

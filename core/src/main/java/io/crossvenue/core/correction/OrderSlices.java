@@ -78,6 +78,7 @@ public final class OrderSlices {
                 order.hold(),
                 order.end(),
                 order.timeline(),
-                words);
+                words,
+                order.trimmed());
     }
 }

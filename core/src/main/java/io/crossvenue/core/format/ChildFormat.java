@@ -21,8 +21,7 @@ public final class ChildFormat {
     private ChildFormat() {}
 
     public static void intent(ByteWriter out, Intent intent, long baseMicros) {
-        Listing listing = intent.listing();
-        out.text(listing.venue()).text(listing.symbol()).code(StoredCodes.OUTCOME.of(listing.outcome()));
+        listing(out, intent.listing());
         boolean expires = intent.expireMicros() != 0;
         out.number(intent.price())
                 .number(intent.size())
@@ -34,7 +33,7 @@ public final class ChildFormat {
     }
 
     public static Intent intent(ByteReader in, long baseMicros) {
-        Listing listing = in.shared(new Listing(in.name(), in.name(), StoredCodes.OUTCOME.read(in)));
+        Listing listing = listing(in);
         int price = in.intNumber();
         long size = in.number();
         int flags = in.code();
@@ -49,6 +48,14 @@ public final class ChildFormat {
                 in.name(),
                 (flags & EXPIRES) == 0 ? 0 : in.time(baseMicros),
                 (flags & LATE) != 0);
+    }
+
+    static void listing(ByteWriter out, Listing listing) {
+        out.text(listing.venue()).text(listing.symbol()).code(StoredCodes.OUTCOME.of(listing.outcome()));
+    }
+
+    static Listing listing(ByteReader in) {
+        return in.shared(new Listing(in.name(), in.name(), StoredCodes.OUTCOME.read(in)));
     }
 
     public static void execution(ByteWriter out, Execution execution, long baseMicros) {

@@ -1,20 +1,28 @@
 package io.crossvenue.core.format;
 
+import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.Correction;
 import io.crossvenue.core.order.End;
+import io.crossvenue.core.order.IdRange;
 import io.crossvenue.core.order.Note;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.OrderStep;
+import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.Timeline;
+import io.crossvenue.core.order.Trimmed;
 import java.util.List;
 
 /** The binary form of an order. It is stored, so once it is released a change needs a new {@link #VERSION}. */
 public final class OrderFormat {
     /** The first byte of everything in the binary formats. Version 1 is CBOR. */
     public static final int VERSION = 2;
+
+    // The bits of an order's flags.
+    private static final int UNANSWERED = 1;
+    private static final int TRIMMED = 2;
 
     private OrderFormat() {}
 
@@ -50,7 +58,10 @@ public final class OrderFormat {
         out.optional(order.terms().equals(order.submitted()) ? null : order.terms(), RequestFormat::terms);
         out.list(order.children(), (to, child) -> ChildFormat.child(to, child, order));
         out.list(order.amendments(), RequestFormat::amendment).optional(order.amending(), RequestFormat::terms);
-        out.code(StoredCodes.STOP.of(order.stop())).flag(order.unanswered()).number(order.childrenMax());
+        boolean trimmed = !order.trimmed().equals(Trimmed.NONE);
+        out.code(StoredCodes.STOP.of(order.stop()))
+                .code((order.unanswered() ? UNANSWERED : 0) | (trimmed ? TRIMMED : 0));
+        out.number(order.childrenMax());
         out.code(StoredCodes.STATUS.of(order.status()));
         out.list(order.fills(), (to, fill) -> ChildFormat.fill(to, fill, order));
         RequestFormat.arrival(out, order.arrival());
@@ -68,6 +79,9 @@ public final class OrderFormat {
         out.number(order.version() - timeline.firstVersion());
         out.list(timeline.steps(), (to, step) -> step(to, step, order)).text(timeline.cancelId());
         out.list(order.words(), ChildFormat::word);
+        if (trimmed) {
+            trimmed(out, order.trimmed());
+        }
     }
 
     public static Order read(ByteReader in) {
@@ -79,16 +93,21 @@ public final class OrderFormat {
         Terms submitted = RequestFormat.terms(in);
         Terms terms = in.flag() ? RequestFormat.terms(in) : submitted;
         List<Child> children = in.list(from -> ChildFormat.child(from, id, base));
+        List<Amendment> amendments = in.list(RequestFormat::amendment);
+        Terms amending = in.optional(RequestFormat::terms);
+        Stop stop = StoredCodes.STOP.readOptional(in);
+        int flags = in.code();
+        ByteReader.require(flags <= (UNANSWERED | TRIMMED), "an order has an unknown flag");
         return new Order(
                 id,
                 number,
                 key,
                 submitted,
                 terms,
-                in.list(RequestFormat::amendment),
-                in.optional(RequestFormat::terms),
-                StoredCodes.STOP.readOptional(in),
-                in.flag(),
+                amendments,
+                amending,
+                stop,
+                (flags & UNANSWERED) != 0,
                 in.intNumber(),
                 StoredCodes.STATUS.read(in),
                 children,
@@ -105,7 +124,26 @@ public final class OrderFormat {
                 StoredCodes.HOLD.readOptional(in),
                 in.optional(from -> new End(from.number(), from.number())),
                 new Timeline(version - in.number(), in.list(from -> step(from, base, version)), in.text()),
-                in.list(ChildFormat::word));
+                in.list(ChildFormat::word),
+                (flags & TRIMMED) == 0 ? Trimmed.NONE : trimmed(in));
+    }
+
+    private static void trimmed(ByteWriter out, Trimmed trimmed) {
+        out.number(trimmed.children()).number(trimmed.amendments()).list(trimmed.listings(), ChildFormat::listing);
+        out.list(
+                trimmed.ids(),
+                (to, ids) -> to.text(ids.prefix())
+                        .number(ids.from())
+                        .number(ids.to())
+                        .number(ids.count()));
+    }
+
+    private static Trimmed trimmed(ByteReader in) {
+        return new Trimmed(
+                in.intNumber(),
+                in.intNumber(),
+                in.list(ChildFormat::listing),
+                in.list(from -> new IdRange(from.text(), from.number(), from.number(), from.intNumber())));
     }
 
     private static void step(ByteWriter out, OrderStep step, Order order) {

@@ -88,7 +88,7 @@ final class Admission {
         if (order.children().size() > Limits.CHILDREN_MAX - CHILDREN_FOR_AN_AMENDMENT) {
             throw new Refusal(
                     Kind.CONFLICT,
-                    "the order has had nearly " + Limits.CHILDREN_MAX
+                    "the order holds nearly " + Limits.CHILDREN_MAX
                             + " children, which is all that it may; cancel it and send a new one");
         }
         if (amendment.setsLimit()) {

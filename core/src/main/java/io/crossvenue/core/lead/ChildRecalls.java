@@ -285,9 +285,9 @@ final class ChildRecalls {
 
     private void improve(Order order, OrderWork work, Child child) {
         RestingPlacement.Price price = resting.price(order, child, book -> scheduler.usable(order, work, book));
-        int children = order.children().size();
+
         boolean amended = child.createdAtMicros() <= work.amendedAtMicros && work.amendmentChildren > 0;
-        int ownDoing = Math.max(0, children - order.amendments().size());
+        int ownDoing = Math.max(0, order.childCount() - order.amendmentCount());
         if (price == RestingPlacement.Price.AT_LIMIT
                 || !RestingPlacement.hasChildToSpare(order)
                 || (!amended && ownDoing >= Limits.CHILDREN_MAX / 2)) {

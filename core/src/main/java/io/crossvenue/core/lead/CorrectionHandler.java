@@ -10,6 +10,7 @@ import io.crossvenue.core.gateway.StrayInquiry;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.ledger.LateNews;
 import io.crossvenue.core.ledger.Ledger;
+import io.crossvenue.core.ledger.Trimming;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderIds;
@@ -202,7 +203,10 @@ final class CorrectionHandler {
         BiConsumer<@Nullable Order, Long> read = (archived, through) -> {
             // An order that came back into memory during the read is newer there.
             Order held = ledger().orders().byNumber(number);
-            Order order = held == null ? archived : held;
+            Order stored = held == null ? archived : held;
+            Order order = stored == null || !report.tellsOfTrade()
+                    ? stored
+                    : Trimming.reinstated(stored, venue, report.childId());
             Child child = order == null ? null : order.child(report.childId());
             if (order == null || child == null || !child.venue().equals(venue)) {
                 unknown.run();
@@ -224,9 +228,9 @@ final class CorrectionHandler {
         if (!late(order, report.childId())) {
             openOrders.accept(venue, report);
         } else if (!found.archived || OrderSlices.fitsOneEntry(order)) {
-            proposals.propose(new Command.Correct(command, found.archived ? order : null, found.through));
+            proposals.propose(new Command.Correct(command, found.archived ? order : null, found.through, true, venue));
         } else if (staging.staged(order)) {
-            proposals.propose(new Command.Correct(command, null, found.through));
+            proposals.propose(new Command.Correct(command, null, found.through, true, venue));
         } else if (LateNews.isNews(ledger(), order, command)) {
             staging.stage(order, () -> bookAll(venue, List.of(report), done));
             return;

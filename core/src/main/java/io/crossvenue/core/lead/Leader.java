@@ -422,6 +422,10 @@ public final class Leader {
                 corrections.report(venue, report);
                 return null;
             }
+            if (report.tellsOfTrade() && order.hasTrimmed(venue, report.childId())) {
+                propose(new Command.Reinstate(number, venue, report.childId()));
+                order = proposals.order(number);
+            }
             Child before = order.child(report.childId());
             if (before == null || !before.venue().equals(venue)) {
                 return null;

@@ -18,7 +18,6 @@ import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.Terms;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
@@ -113,6 +112,11 @@ final class Routing {
             work.amendmentChildren = liquidity.books(order).size() + 1;
             if (order.atChildCap()) {
                 proposals.propose(new Command.Spare(order.number(), ""));
+            }
+            if (order.amendmentCount() % tactics.childrenKept() == 0
+                    && proposals.propose(
+                            new Command.Trim(order.number(), tactics.childrenKept(), tactics.amendmentsKept()))) {
+                events.accept(RoutingEvent.ORDER_TRIMMED);
             }
         }
     }
@@ -313,8 +317,8 @@ final class Routing {
     /** A new leader keeps showing the pause until the venue has answered it too. */
     private void markUnanswered(Order order, OrderWork work) {
         work.unanswered.removeIf(id -> {
-            Child child = Objects.requireNonNull(order.child(id));
-            return child.settled() || liquidity.gateway(child).waitedNs(id) < 0;
+            Child child = order.child(id);
+            return child == null || child.settled() || liquidity.gateway(child).waitedNs(id) < 0;
         });
         for (Child child : order.unsettledChildren()) {
             if (liquidity.gateway(child).waitedNs(child.id()) >= Gateway.STUCK_NS

@@ -27,6 +27,16 @@ public interface Tactics extends QueryTiming {
         return 128;
     }
 
+    /** How many children that ended unfilled an order keeps when it is trimmed, which it is at every so many amendments. */
+    default int childrenKept() {
+        return 32;
+    }
+
+    /** How many amendments it then keeps, so that a repeat of one is recognised. */
+    default int amendmentsKept() {
+        return 1_000;
+    }
+
     /** Whether a parent leaves alone the size that others' children are aimed at. */
     default boolean respectsClaims() {
         return true;

@@ -63,6 +63,12 @@ public sealed interface Command {
     /** The terms that an order is changing to take effect, if none of its unsettled children could break them. */
     record EnactAmendment(long order) implements Command {}
 
+    /** An open order drops all but so many of its amendments, and of its children that ended with nothing filled. */
+    record Trim(long order, int childrenKept, int amendmentsKept) implements Command {}
+
+    /** An open order takes back a child that it has trimmed, because its venue tells of a fill. */
+    record Reinstate(long order, String venue, String childId) implements Command {}
+
     /** Shows or stops showing an order as paused. */
     record MarkUnanswered(long order, boolean unanswered) implements Command {}
 
@@ -89,9 +95,19 @@ public sealed interface Command {
      *
      * @param archived the order, if it has left memory and has not been staged
      * @param through the archive's position when that was read
+     * @param venue whose report it is, in case the order has trimmed the child; null in older logs
      * @param keepsWords false only in the entries of release 0.2.0, which replay through {@code MergeBySize}
      */
-    record Correct(Report report, @Nullable Order archived, long through, boolean keepsWords) implements Command {
+    record Correct(
+            Report report,
+            @Nullable Order archived,
+            long through,
+            boolean keepsWords,
+            @Nullable String venue) implements Command {
+        public Correct(Report report, @Nullable Order archived, long through, boolean keepsWords) {
+            this(report, archived, through, keepsWords, null);
+        }
+
         public Correct(Report report, @Nullable Order archived, long through) {
             this(report, archived, through, true);
         }

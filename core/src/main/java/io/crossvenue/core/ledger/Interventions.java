@@ -19,9 +19,16 @@ import org.jspecify.annotations.Nullable;
 
 /** What traders and operators may do to an order that exists. Each changes a draft, or throws a {@link Refusal}. */
 final class Interventions {
-    private static final int AMENDMENTS_MAX = 1_000;
+    /** An order keeps each amendment until it has taken effect, so only this many may wait. */
+    private static final int WAITING_MAX = 1_000;
 
-    /** An order that has used up its amendments can still be made smaller or more timid this many times. */
+    /** Of amendments and of children. A child's id has room for nine digits, and then 32 characters at most. */
+    private static final int EVER_MAX = 900_000_000;
+
+    private static final String AMENDED = "amended to ";
+    private static final String ROUTER = "router";
+
+    /** With so many waiting, an order can still be made smaller or more timid this many times. */
     private static final int RETREATS_MAX = 100;
 
     private static final int ROUTER_NOTES_MAX = 100;
@@ -57,6 +64,9 @@ final class Interventions {
         Terms latest = draft.amending == null ? order.terms() : draft.amending;
         Terms wanted = amendment.applyTo(latest);
         conflictIf(ledger.orders().byKey(order.keyOf(amendment)) != null, "amendId is already in use");
+        conflictIf(
+                order.trimmed().ids().stream().anyMatch(ids -> ids.covers(amendment.id())),
+                "amendId is that of an old amendment, which later ones have replaced");
         conflictIf(order.terms().immediate(), "an ioc order cannot be amended");
         conflictIf(
                 order.isFinal() || order.stop() != null || ledger.kills().by(order) != null,
@@ -64,9 +74,12 @@ final class Interventions {
         conflictIf(wanted.size() < order.filled(), "size is below the " + order.filled() + " already filled");
         boolean retreats = wanted.size() <= latest.size() && !bolder(wanted, latest);
         conflictIf(
-                order.amendments().size() >= AMENDMENTS_MAX + (retreats ? RETREATS_MAX : 0),
-                "an order may be amended " + AMENDMENTS_MAX + " times, and " + RETREATS_MAX
-                        + " more to a smaller size or a more timid limit; cancel it and send a new one");
+                order.amendmentCount() - order.timeline().replaced() >= WAITING_MAX + (retreats ? RETREATS_MAX : 0),
+                WAITING_MAX + " amendments have yet to take effect, and only " + RETREATS_MAX
+                        + " more may follow, to a smaller size or a more timid limit; wait, or cancel it and send a new one");
+        conflictIf(
+                Math.max(order.amendmentCount(), order.childCount()) >= EVER_MAX,
+                "the order has had " + EVER_MAX + " amendments or children; cancel it and send a new one");
         // Only taking less of the same is sure to lower the risk.
         if (wanted.limit() != order.terms().limit()
                 || wanted.size() > order.terms().size()) {
@@ -74,7 +87,7 @@ final class Interventions {
         }
         draft.amendments = GrowingList.plus(draft.amendments, amendment);
         draft.amending = wanted;
-        draft.note(amend.by(), "amended to " + wanted.size() + " at " + Dollars.priceText(wanted.limit()));
+        draft.note(amend.by(), AMENDED + wanted.size() + " at " + Dollars.priceText(wanted.limit()));
     }
 
     /** Returns whether the terms that the order was changing to are now in force. */
@@ -142,7 +155,7 @@ final class Interventions {
         conflictIf(draft.childrenMax >= Limits.CHILDREN_MAX, "no order may have more children; cancel it");
         int more = desk.limitsOf(draft.old.key().trader()).childrenCap();
         draft.childrenMax = Math.min(draft.childrenMax + more, Limits.CHILDREN_MAX);
-        draft.note(by, "resumed, up to " + draft.childrenMax + " children");
+        draft.note(by, "resumed, up to " + (draft.trimmed.children() + draft.childrenMax) + " children");
     }
 
     /** Returns whether the order shows anything new. */
@@ -159,9 +172,14 @@ final class Interventions {
     /** Returns whether the order is still open. An order keeps only its first so many notes from the router. */
     static boolean annotate(OrderDraft draft, String note) {
         if (!note.isEmpty() && draft.notes.size() < ROUTER_NOTES_MAX) {
-            draft.note("router", note);
+            draft.note(ROUTER, note);
         }
         return !draft.old.isFinal();
+    }
+
+    /** Whether the note is the router's or an amendment's, and so may go with the children that it is about. */
+    static boolean isRoutine(Note note) {
+        return note.by().equals(ROUTER) || note.text().startsWith(AMENDED);
     }
 
     private static void conflictIf(boolean clash, String detail) {

@@ -51,9 +51,9 @@ public final class LateNews {
             // A newer version may have been evicted since the archive was read, and its corrections would be lost.
             ledger.requireFresh(new Command.Checked(command.through(), Holding.NONE));
         }
-        OrderDraft draft = archived == null
-                ? ledger.draft(report.order(), atMicros)
-                : new OrderDraft(archived, atMicros, ledger.version() + 1);
+        Order order = archived == null ? ledger.draft(report.order(), atMicros).old : archived;
+        OrderDraft draft = new OrderDraft(
+                Trimming.reinstated(order, command.venue(), report.childId()), atMicros, ledger.version() + 1);
         Child child = draft.child(report.childId());
         LateReport late = merge(draft, report, followUps.strays().get(child.id()), command.keepsWords());
         boolean stops = late.filledMore && !draft.old.isFinal() && draft.stop == null;

@@ -25,6 +25,7 @@ import io.crossvenue.core.order.Status;
 import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.Timeline;
+import io.crossvenue.core.order.Trimmed;
 import io.crossvenue.core.session.FixSession;
 import io.crossvenue.core.session.FixSessions;
 import java.util.LinkedHashMap;
@@ -258,6 +259,12 @@ public final class Ledger {
             return true;
         } else if (command instanceof Command.Amend amend) {
             return amend(draft(amend.order(), atMicros), amend);
+        } else if (command instanceof Command.Trim trim) {
+            OrderDraft draft = draft(trim.order(), atMicros);
+            return Trimming.trim(draft, trim) && save(draft);
+        } else if (command instanceof Command.Reinstate back) {
+            Order order = Trimming.reinstated(draft(back.order(), atMicros).old, back.venue(), back.childId());
+            return !order.isFinal() && save(new OrderDraft(order, atMicros, version + 1));
         } else if (command instanceof Command.EnactAmendment enact) {
             OrderDraft draft = draft(enact.order(), atMicros);
             return Interventions.enact(desk(), draft) && save(draft);
@@ -387,13 +394,14 @@ public final class Ledger {
                 null,
                 null,
                 submit.keepsTimeline() ? Timeline.from(version + 1) : Timeline.NONE,
-                List.of()));
+                List.of(),
+                Trimmed.NONE));
         return true;
     }
 
     private boolean route(OrderDraft draft, Intent intent) {
         RiskCheck.intent(this, draft.old, intent, draft.atMicros);
-        String id = OrderIds.child(draft.old.id(), draft.children.size() + 1);
+        String id = OrderIds.child(draft.old.id(), draft.old.childCount() + 1);
         Intent kept = intent.resting() ? SharedNames.of(desk(), draft.old.key().contract(), intent) : intent;
         draft.children = ChildList.plus(
                 draft.children, new Child(id, kept, ChildState.PENDING, 0, 0, draft.atMicros, 0, 0, 0, ""));

@@ -13,6 +13,7 @@ import io.crossvenue.core.order.Status;
 import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.Timeline;
+import io.crossvenue.core.order.Trimmed;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,7 @@ final class OrderDraft extends TradeDraft {
     List<Child> children;
     List<Note> notes;
     Timeline timeline;
+    Trimmed trimmed;
 
     OrderDraft(Order old, long atMicros, long version) {
         super(old, atMicros, version);
@@ -49,6 +51,7 @@ final class OrderDraft extends TradeDraft {
         children = old.children();
         notes = old.notes();
         timeline = old.timeline();
+        trimmed = old.trimmed();
     }
 
     void replace(Child child) {
@@ -92,7 +95,8 @@ final class OrderDraft extends TradeDraft {
                 hold,
                 old.isFinal() ? old.ended() : null,
                 timeline,
-                words()));
+                words(),
+                trimmed));
     }
 
     private Status status(boolean settled, long free) {

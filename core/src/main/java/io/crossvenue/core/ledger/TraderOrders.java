@@ -111,9 +111,8 @@ public final class TraderOrders {
         if (old == null) {
             byKey.add(KeyHashes.of(order.key()), number);
         }
-        List<Amendment> amendments = order.amendments();
-        for (int i = old == null ? 0 : old.amendments().size(); i < amendments.size(); i++) {
-            byKey.add(KeyHashes.of(order.keyOf(amendments.get(i))), number);
+        if (!order.amendments().isEmpty()) {
+            indexAmendments(old, order);
         }
         if (!order.timeline().cancelId().isEmpty()) {
             byCancel.merge(order.key().ofCancel(order.timeline().cancelId()), number, Math::max);
@@ -141,6 +140,15 @@ public final class TraderOrders {
         }
         if (exposures != null) {
             exposures.evict(OrderFormat.keyOf(ended.bytes(place)).contract(), ended.version(place));
+        }
+    }
+
+    private void indexAmendments(@Nullable Order old, Order order) {
+        for (Amendment added : order.amendmentsFrom(old == null ? 0 : old.amendmentCount())) {
+            byKey.add(KeyHashes.of(order.keyOf(added)), order.number());
+        }
+        for (Amendment dropped : old == null ? List.<Amendment>of() : old.amendmentsTrimmedIn(order)) {
+            byKey.remove(KeyHashes.of(order.keyOf(dropped)), order.number());
         }
     }
 

@@ -91,7 +91,7 @@ public final class ChildList extends AbstractList<Child> implements RandomAccess
         return found;
     }
 
-    /** From 0, or -1 if there is no such child. A ledger's children are where their ids say. */
+    /** From 0, or -1 if there is no such child. Until some are trimmed, a ledger's children are where their ids say. */
     static int placeOf(List<Child> children, String childId) {
         int named = OrderIds.placeOf(childId) - 1;
         if (named >= 0 && named < children.size() && children.get(named).id().equals(childId)) {

@@ -12,10 +12,10 @@ import org.jspecify.annotations.Nullable;
  * @param number rises with each of its shard's orders, and skips ahead under a new leader
  * @param submitted the terms that a repeated submit must match
  * @param terms the terms in force
- * @param amendments every amendment accepted, oldest first
+ * @param amendments those accepted and not {@code trimmed}, oldest first
  * @param amending the terms that take over once no open child could break them
  * @param unanswered a child has been unknown for so long that the trader should know
- * @param childrenMax it takes no more children than this until an operator resumes it
+ * @param childrenMax it takes no more children once it holds this many, until an operator resumes it
  * @param version counts changes to its shard's orders: each change to any of them takes a higher number
  * @param corrections oldest first. They never change {@code fills}, {@link #filled} or the status.
  * @param end null unless it has gained a correction or a word since it became final
@@ -45,13 +45,15 @@ public record Order(
         @Nullable Hold hold,
         @Nullable End end,
         Timeline timeline,
-        List<VenueWord> words) {
+        List<VenueWord> words,
+        Trimmed trimmed) {
 
     /** An order with this many fills is stopped. It keeps them all, and those that its children still get. */
     public static final int FILLS_CAP = 10_000;
 
     public Order {
         children = ChildList.of(children);
+        trimmed = Objects.requireNonNullElse(trimmed, Trimmed.NONE);
         fills = TradeList.of(fills);
         words = TradeList.of(Objects.requireNonNullElse(words, List.of()));
         timeline = Objects.requireNonNullElse(timeline, Timeline.NONE);
@@ -116,6 +118,43 @@ public record Order(
         return place < 0 ? null : children.get(place);
     }
 
+    /** How many it has had, and so the place of the newest. */
+    public int childCount() {
+        return trimmed.children() + children.size();
+    }
+
+    public int amendmentCount() {
+        return trimmed.amendments() + amendments.size();
+    }
+
+    /** By its place among all that the order has had, from 0. It must not have been trimmed. */
+    public Amendment amendment(int place) {
+        return amendments.get(place - trimmed.amendments());
+    }
+
+    /** Those that it still holds from this place on. */
+    public List<Amendment> amendmentsFrom(int place) {
+        return amendments.subList(
+                Math.min(amendments.size(), Math.max(0, place - trimmed.amendments())), amendments.size());
+    }
+
+    /** Those that it holds and a later state of it does not. */
+    public List<Amendment> amendmentsTrimmedIn(Order later) {
+        return amendments.subList(
+                0,
+                amendments.size() - amendmentsFrom(later.trimmed.amendments()).size());
+    }
+
+    /** Whether it has had this child, which may have been on this venue, and no longer holds it. */
+    public boolean hasTrimmed(String venue, String childId) {
+        int place = trimmed.children() == 0 ? 0 : OrderIds.placeOf(childId);
+        return place > 0
+                && place <= childCount()
+                && childId.equals(OrderIds.child(id, place))
+                && trimmed.listingOn(venue) != null
+                && child(childId) == null;
+    }
+
     /** Whether this is its own key, or that of one of its amendments. */
     public boolean answersTo(OrderKey other) {
         boolean found = key.equals(other);
@@ -140,6 +179,15 @@ public record Order(
     }
 
     Order with(Timeline other) {
+        return with(other, children, trimmed);
+    }
+
+    /** The same version, with other children. */
+    public Order with(List<Child> held, Trimmed rest) {
+        return with(timeline, held, rest);
+    }
+
+    private Order with(Timeline other, List<Child> held, Trimmed rest) {
         return new Order(
                 id,
                 number,
@@ -150,9 +198,9 @@ public record Order(
                 amending,
                 stop,
                 unanswered,
-                childrenMax,
+                childrenMax + held.size() - children.size(),
                 status,
-                children,
+                held,
                 fills,
                 arrival,
                 notes,
@@ -163,7 +211,8 @@ public record Order(
                 hold,
                 end,
                 other,
-                words);
+                words,
+                rest);
     }
 
     public OrderKey keyOf(Amendment amendment) {

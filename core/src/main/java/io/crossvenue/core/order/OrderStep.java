@@ -46,7 +46,7 @@ public record OrderStep(
         OrderStep next = new OrderStep(
                 atVersion,
                 order.ended().atMicros(),
-                order.amendments().size(),
+                order.amendmentCount(),
                 replacedIn(order),
                 order.terms().size(),
                 order.terms().limit(),
@@ -67,13 +67,13 @@ public record OrderStep(
 
     private int replacedIn(Order order) {
         if (order.amending() == null) {
-            return order.amendments().size();
+            return order.amendmentCount();
         }
         // Several may be waiting, so look for the one that led to the terms in force.
         int effective = replaced;
         Terms after = order.terms().with(size, limit);
-        for (int i = replaced; i < order.amendments().size() - 1; i++) {
-            after = order.amendments().get(i).applyTo(after);
+        for (int i = replaced; i < order.amendmentCount() - 1; i++) {
+            after = order.amendment(i).applyTo(after);
             effective = after.equals(order.terms()) ? i + 1 : effective;
         }
         return effective;

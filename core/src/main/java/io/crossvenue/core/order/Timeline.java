@@ -7,7 +7,7 @@ import java.util.List;
  * any later state shows what happened in which order. It is stored, so components are only ever added, at the end.
  *
  * @param firstVersion 0 for an order that was entered before timelines were kept, which has no steps
- * @param steps oldest first, without {@link OrderStep#first}
+ * @param steps oldest first, without {@link OrderStep#first} and those of amendments that were trimmed
  * @param cancelId the trader's id for its request to cancel; empty if it gave none
  */
 public record Timeline(long firstVersion, List<OrderStep> steps, String cancelId) {
@@ -19,6 +19,11 @@ public record Timeline(long firstVersion, List<OrderStep> steps, String cancelId
 
     public boolean kept() {
         return firstVersion != 0;
+    }
+
+    /** How many amendments are known to have taken effect. */
+    public int replaced() {
+        return steps.isEmpty() ? 0 : steps.get(steps.size() - 1).replaced();
     }
 
     public Timeline withCancelId(String id) {

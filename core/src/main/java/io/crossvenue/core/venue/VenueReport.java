@@ -32,6 +32,10 @@ public sealed interface VenueReport {
         /** The reason of a child that was cancelled because the desk asked. */
         public static final String REQUESTED = "requested";
 
+        public boolean tellsOfTrade() {
+            return filled > 0 || !executions.isEmpty();
+        }
+
         public boolean cancelledOnRequest() {
             return state == ChildState.CANCELLED && reason.equals(REQUESTED);
         }

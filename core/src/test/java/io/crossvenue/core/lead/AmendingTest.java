@@ -13,12 +13,19 @@ import static org.assertj.core.api.Assertions.tuple;
 import io.crossvenue.core.Fees;
 import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.desk.VenueTerms;
+import io.crossvenue.core.format.ByteWriter;
+import io.crossvenue.core.format.OrderFormat;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.order.Amendment;
+import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.Outcome;
+import io.crossvenue.core.order.Restatement;
 import io.crossvenue.core.order.Status;
 import io.crossvenue.core.venue.VenueOrder;
+import io.crossvenue.core.venue.VenueReport;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -94,22 +101,121 @@ class AmendingTest {
     }
 
     @Test
-    void amendmentsSpendNoneOfTheCapAndTheOneThatWouldPassTheirOwnBoundIsRefused() {
-        long number = shard.submit(on("A", terms(BUY, 100, 5_000, GTC)));
-        shard.a.reports(WORKING, 0);
-        for (int i = 1; i <= 1_000; i++) {
+    void aQuoteStaysAsSmallHoweverOftenItIsAmendedAndSpendsNoneOfItsCap() {
+        long number = quote(1_600);
+        int bytes = packedSize(number);
+        for (int i = 1_601; i <= 6_400; i++) {
             requote(number, "r" + i, 5_000 + i % 2 * 100);
+            if (i % 1_000 == 0) {
+                shard.newLeader();
+                shard.waitMillis(100);
+                shard.a.answers(WORKING, 0);
+            }
         }
+
         Order order = shard.order(number);
         assertThat(order.status()).isEqualTo(Status.WORKING);
-        assertThat(order.children()).hasSize(1_001);
+        assertThat(order.childCount()).isEqualTo(6_401);
+        assertThat(order.children()).hasSize(34);
         assertThat(order.childrenMax() - order.children().size()).isEqualTo(499);
+        assertThat(packedSize(number)).isLessThan(bytes * 11 / 10);
+        assertThat(shard.a.orders.stream().map(VenueOrder::childId).distinct()).hasSize(6_401);
+    }
 
-        assertThatThrownBy(() -> requote(number, "up", 5_100)).hasMessageContaining("may be amended 1000 times");
-        for (int i = 1; i <= 100; i++) {
-            shard.amend(number, new Amendment("down" + i, 0, 5_000 - i));
+    @Test
+    void aRepeatOfAnAmendmentChangesNothingEvenOnceItIsTrimmed() {
+        long number = quote(1_200);
+        Order before = shard.order(number);
+
+        shard.amend(number, new Amendment("r201", 0, 5_100));
+        assertThatThrownBy(() -> shard.amend(number, new Amendment("r7", 0, 5_100)))
+                .hasMessageContaining("old amendment");
+
+        assertThat(shard.order(number)).isEqualTo(before);
+        assertThat(shard.ledger.orders().byKey(new OrderKey("T", "C", "r7"))).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"open", "final", "archived"})
+    void aLateFillOfATrimmedChildIsBookedAndSoIsItsBust(String stage) {
+        long number = quote(100);
+        String old = shard.a.orders.get(2).childId();
+        if (!stage.equals("open")) {
+            shard.cancel(number);
+            shard.a.reports(CANCELLED, 0);
         }
-        assertThatThrownBy(() -> requote(number, "down", 4_000)).hasMessageContaining("cancel it and send a new one");
+        if (stage.equals("archived")) {
+            shard.archive();
+        }
+        shard.a.tells(old, WORKING);
+        assertThat(shard.order(number).child(old)).isNull();
+        Execution fill = ScriptedVenue.fill("x", 30);
+
+        tell(old, fill);
+        tell(old, fill);
+        assertThat(shard.order(number).netFilled()).isEqualTo(30);
+        assertThat(shard.order(number).childCount()).isEqualTo(101);
+        assertThat(shard.ledger.mayRouteTo("A")).isFalse();
+
+        tell(old, ScriptedVenue.restated(fill, new Restatement("b", true, 5)));
+        assertThat(shard.order(number).netFilled()).isZero();
+    }
+
+    @Test
+    void aChildThatHasFilledIsNeverTrimmed() {
+        long number = quote(1);
+        Execution fill = ScriptedVenue.fill("x", 30);
+        shard.amend(number, new Amendment("down", 0, 5_000));
+        String traded = shard.a.child().childId();
+        tell(traded, fill);
+        shard.a.reports(WORKING, 0);
+        for (int i = 3; i <= 200; i++) {
+            requote(number, "r" + i, 5_000 + i % 2 * 100);
+        }
+
+        tell(traded, ScriptedVenue.restated(fill, new Restatement("b", true, 5)));
+
+        assertThat(shard.order(number).netFilled()).isZero();
+        assertThat(shard.a.child().size()).isEqualTo(70);
+        assertThat(shard.ledger.mayRouteTo("A")).isTrue();
+    }
+
+    @Test
+    void onlySoManyAmendmentsMayWaitForAVenue() {
+        long number = quote(0);
+        for (int i = 1; i <= 1_000; i++) {
+            shard.amend(number, new Amendment("r" + i, 0, 4_000 + i % 2 * 100));
+            shard.waitMillis(1);
+        }
+
+        assertThatThrownBy(() -> requote(number, "up", 4_100)).hasMessageContaining("yet to take effect");
+        for (int i = 1; i <= 100; i++) {
+            shard.amend(number, new Amendment("down" + i, 0, 4_000 - i));
+        }
+        assertThatThrownBy(() -> requote(number, "down", 3_000)).hasMessageContaining("cancel it and send a new one");
+        shard.a.reports(CANCELLED, 0);
+        shard.amend(number, new Amendment("again", 0, 4_100));
+        assertThat(shard.order(number).terms().limit()).isEqualTo(4_100);
+    }
+
+    private long quote(int amendments) {
+        long number = shard.submit(on("A", terms(BUY, 100, 5_000, GTC)));
+        shard.a.reports(WORKING, 0);
+        for (int i = 1; i <= amendments; i++) {
+            requote(number, "r" + i, 5_000 + i % 2 * 100);
+        }
+        return number;
+    }
+
+    private int packedSize(long number) {
+        return OrderFormat.pack(shard.order(number), new ByteWriter(0)).size();
+    }
+
+    /** The child was cancelled, with this one fill. */
+    private void tell(String childId, Execution fill) {
+        long now = shard.a.now();
+        shard.a.says(new VenueReport.Found(
+                childId, now, 0, now, CANCELLED, fill.size(), List.of(fill), VenueReport.Trouble.NONE, ""));
     }
 
     private void requote(long order, String id, int limit) {

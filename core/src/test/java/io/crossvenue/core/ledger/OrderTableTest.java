@@ -15,6 +15,7 @@ import io.crossvenue.core.order.Status;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TimeInForce;
 import io.crossvenue.core.order.Timeline;
+import io.crossvenue.core.order.Trimmed;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -197,7 +198,8 @@ class OrderTableTest {
                 null,
                 null,
                 Timeline.NONE,
-                List.of());
+                List.of(),
+                Trimmed.NONE);
     }
 
     private void put(Order order) {

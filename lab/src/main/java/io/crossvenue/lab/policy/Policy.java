@@ -8,7 +8,7 @@ import io.crossvenue.venuefix.FixAdapter;
 public interface Policy {
     Policy STANDARD = new Policy() {};
 
-    /** The real router's, with large jobs paced so closely that a campaign's few orders have to wait their turn. */
+    /** The real router's, with large jobs paced so closely that a campaign's few orders have to wait their turn, and with each amendment trimming all that it can. */
     Policy CLOSELY_PACED = new Policy() {
         @Override
         public Tactics tactics() {
@@ -16,6 +16,16 @@ public interface Policy {
                 @Override
                 public int unfinishedMax() {
                     return 8;
+                }
+
+                @Override
+                public int childrenKept() {
+                    return 1;
+                }
+
+                @Override
+                public int amendmentsKept() {
+                    return 1;
                 }
             };
         }

@@ -241,7 +241,7 @@ final class InvariantChecker {
                     order.id() + " filled " + order.filled() + " of "
                             + order.terms().size());
         }
-        if (before == null || before.amending() != null || !before.amendments().equals(order.amendments())) {
+        if (before == null || before.amending() != null || before.amendmentCount() != order.amendmentCount()) {
             return;
         }
         for (Fill fill : order.fills()) {

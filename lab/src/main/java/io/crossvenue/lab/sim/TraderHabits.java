@@ -22,7 +22,7 @@ import java.util.random.RandomGenerator;
 
 /**
  * What a campaign's traders do beyond the scenario, in ways that leave the audit's view of an order true. Some send an
- * order as its mirror image in NO, which venues cannot tell apart. Some choose venues or a time, or only post. Some amend, always within the submitted terms.
+ * order as its mirror image in NO, which venues cannot tell apart. Some choose venues or a time, or only post. Some amend, a few of them ten times a second, always within the submitted terms.
  * Some submit an order again just after it has finished, when it may be leaving memory. Some look up
  * what they have just heard on any router, paused and cut-off ones included.
  */
@@ -36,12 +36,15 @@ final class TraderHabits implements FrontDialer.Habits {
         LATE_REPEAT,
         READ_ELSEWHERE,
         AMENDED,
+        QUOTED,
         AMENDMENT_REFUSED,
         SETTLED_BY_HAND,
         SETTLED_WITH_FILLS
     }
 
     private static final int CENT = 100;
+    private static final int QUOTE_EVERY = 16;
+    private static final int REQUOTES = 40;
     private static final long SOON_NS = 1_000_000_000;
 
     private final World world;
@@ -99,6 +102,9 @@ final class TraderHabits implements FrontDialer.Habits {
             for (int number = 1; random.nextDouble() < amendShare; number++) {
                 amendLater(order, order.key().clientOrderId() + "." + number);
             }
+            if (order.number() % QUOTE_EVERY == 0) {
+                requote(order);
+            }
         }
         while (order.isFinal() && random.nextDouble() < lateRepeatShare) {
             repeatLater(order);
@@ -152,6 +158,15 @@ final class TraderHabits implements FrontDialer.Habits {
                 front -> front.order(SimCluster.trader(heard.key().trader()), new OrderRef.ById(heard.id())),
                 read -> checker.read(heard, read),
                 refusal -> checker.denied("read-went-back", heard, refusal)));
+    }
+
+    /** Ten times a second. */
+    private void requote(Order order) {
+        world.count(Whim.QUOTED);
+        for (int number = 1; number <= REQUOTES; number++) {
+            String id = order.key().clientOrderId() + ".q" + number;
+            loop.schedule(number * SOON_NS / 10, () -> amendLater(order, id));
+        }
     }
 
     private void amendLater(Order order, String id) {

@@ -19,6 +19,7 @@ import io.crossvenue.core.order.Status;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TimeInForce;
 import io.crossvenue.core.order.Timeline;
+import io.crossvenue.core.order.Trimmed;
 import io.crossvenue.router.Codec;
 import java.util.ArrayList;
 import java.util.List;
@@ -85,7 +86,8 @@ public final class Finished {
                 null,
                 order.ended(),
                 order.timeline(),
-                List.of());
+                List.of(),
+                Trimmed.NONE);
     }
 
     /** What T0 holds after the first n. */
@@ -159,6 +161,7 @@ public final class Finished {
                 null,
                 null,
                 Timeline.NONE,
-                List.of());
+                List.of(),
+                Trimmed.NONE);
     }
 }

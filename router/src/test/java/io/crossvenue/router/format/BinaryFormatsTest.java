@@ -26,6 +26,7 @@ import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TimeInForce;
 import io.crossvenue.core.order.Timeline;
+import io.crossvenue.core.order.Trimmed;
 import io.crossvenue.router.Codec;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
@@ -77,7 +78,8 @@ class BinaryFormatsTest {
             null,
             null,
             Timeline.from(1),
-            List.of());
+            List.of(),
+            Trimmed.NONE);
 
     @Test
     void anyOrderComesBackAsCborWouldBringIt() {

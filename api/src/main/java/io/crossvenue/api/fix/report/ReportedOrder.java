@@ -1,5 +1,6 @@
 package io.crossvenue.api.fix.report;
 
+import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Fill;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderStep;
@@ -23,6 +24,10 @@ public final class ReportedOrder {
     private OrderStep step;
 
     private Terms terms;
+
+    /** Of the last amendment that has been told as done, which the order may have trimmed since. */
+    private String clOrdId;
+
     private int fills;
     private int corrections;
     /** CumQty, which is net of corrections. */
@@ -46,6 +51,7 @@ public final class ReportedOrder {
         this.order = order;
         this.step = OrderStep.first(order);
         this.terms = order.submitted();
+        this.clOrdId = order.key().clientOrderId();
     }
 
     /** Whether the later terms allow a fill that the earlier do not. */
@@ -108,7 +114,7 @@ public final class ReportedOrder {
     }
 
     String clOrdId() {
-        return clOrdId(replaced);
+        return clOrdId;
     }
 
     /** The ClOrdID of the cancel that the order has taken, or "". */
@@ -234,7 +240,12 @@ public final class ReportedOrder {
 
     private void tellTerms(List<ExecutionReport> reports, OrderStep next, boolean ends) {
         while (replaced < next.replaced()) {
-            Terms asked = order.amendments().get(replaced++).applyTo(terms);
+            // One report stands for all the amendments that were trimmed before they could be told.
+            replaced = Math.max(replaced, order.trimmed().amendments());
+            Amendment amendment = order.amendment(replaced++);
+            String origClOrdId = clOrdId;
+            clOrdId = amendment.id();
+            Terms asked = amendment.applyTo(terms);
             // Fills that beat a smaller size stand, so what is in force can be more than was asked for.
             terms = replaced == next.replaced()
                     ? terms.with(next.size(), next.limit())
@@ -242,12 +253,7 @@ public final class ReportedOrder {
             requested = Math.max(requested, replaced);
             endIfFilled(next, ends);
             reports.add(stepEvent(
-                    ExecType.REPLACED,
-                    "replaced:" + replaced,
-                    next.atMicros(),
-                    clOrdId(),
-                    clOrdId(replaced - 1),
-                    null));
+                    ExecType.REPLACED, "replaced:" + replaced, next.atMicros(), clOrdId(), origClOrdId, null));
         }
     }
 
@@ -263,7 +269,12 @@ public final class ReportedOrder {
         while (requested < next.requested()) {
             requested++;
             reports.add(stepEvent(
-                    ExecType.PENDING_REPLACE, "replacing:" + requested, at, clOrdId(requested), clOrdId(), null));
+                    ExecType.PENDING_REPLACE,
+                    "replacing:" + requested,
+                    at,
+                    order.amendment(requested - 1).id(),
+                    clOrdId(),
+                    null));
         }
         cancelling = next.cancelling();
         if (next.cancelNamed() && !step.cancelNamed()) {
@@ -321,13 +332,6 @@ public final class ReportedOrder {
 
     private long orderQty() {
         return Math.max(filled, terms.size() - declined);
-    }
-
-    /** The order's ClOrdID after this many amendments. */
-    private String clOrdId(int amendments) {
-        return amendments == 0
-                ? order.key().clientOrderId()
-                : order.amendments().get(amendments - 1).id();
     }
 
     /** With no timeline, a step's figures depend on the state in which it was seen, so its ExecID names that state. */

@@ -57,13 +57,16 @@ public final class ReportedOrders {
     /** Call it after each change to the order. {@code before} is its state at the last call, if there was one. */
     void put(ReportedOrder reported, @Nullable Order before) {
         Order order = reported.order();
+        if (before != null) {
+            before.amendmentsTrimmedIn(order)
+                    .forEach(old -> byRef.remove(new OrderRef.ByKey(order.keyOf(old)), reported));
+        }
         if (before == null
                 || !order.timeline().cancelId().equals(before.timeline().cancelId())) {
             refsOf(order).forEach(ref -> byRef.put(ref, reported));
         } else {
-            for (int i = before.amendments().size(); i < order.amendments().size(); i++) {
-                byRef.put(new OrderRef.ByKey(order.keyOf(order.amendments().get(i))), reported);
-            }
+            order.amendmentsFrom(before.amendmentCount())
+                    .forEach(added -> byRef.put(new OrderRef.ByKey(order.keyOf(added)), reported));
         }
         if (order.isFinal()) {
             finished.add(new Finished(order, calls));

@@ -62,6 +62,7 @@ final class VenueAudit implements MassStatus.Reader {
     /** What the archive says of a child whose order is not in the ledger. */
     private enum Finding {
         KNOWN,
+        TRIMMED,
         /** It was settled by hand, or its order has been removed for its age. Neither shows a loss. */
         LEFT_OVER,
         FORGOTTEN
@@ -149,7 +150,9 @@ final class VenueAudit implements MassStatus.Reader {
         long number = numberOf(listed);
         Order order = ahead().orders().byNumber(number);
         Child child = childOf(order, listed);
-        if (order != null && child == null) {
+        if (order != null && order.hasTrimmed(venue, listed.childId())) {
+            trimmed(listed);
+        } else if (order != null && child == null) {
             absent.add(listed);
         } else if (child != null && child.settledByHand()) {
             leftOver(listed);
@@ -229,6 +232,7 @@ final class VenueAudit implements MassStatus.Reader {
                 archive -> findAll(archive, ids, children),
                 (found, through) -> {
                     found.getOrDefault(Finding.LEFT_OVER, List.of()).forEach(this::leftOver);
+                    found.getOrDefault(Finding.TRIMMED, List.of()).forEach(this::trimmed);
                     forgotten(found.getOrDefault(Finding.FORGOTTEN, List.of()));
                     goOn.run();
                 },
@@ -250,6 +254,9 @@ final class VenueAudit implements MassStatus.Reader {
         if (child != null) {
             return child.settledByHand() ? Finding.LEFT_OVER : Finding.KNOWN;
         }
+        if (order != null && order.hasTrimmed(venue, listed.childId())) {
+            return Finding.TRIMMED;
+        }
         return order == null && number <= archive.highestRemoved() ? Finding.LEFT_OVER : Finding.FORGOTTEN;
     }
 
@@ -257,6 +264,13 @@ final class VenueAudit implements MassStatus.Reader {
     private void leftOver(ListedChild child) {
         if (child.open() && !ahead().followUps().strays().containsKey(child.childId())) {
             leftOver.add(child);
+            term.whenCommitted(() -> gateway.cancelListed(child));
+        }
+    }
+
+    /** It had ended, so the list is most likely just old. A cancel does no harm, and is needed if it is not. */
+    private void trimmed(ListedChild child) {
+        if (child.open()) {
             term.whenCommitted(() -> gateway.cancelListed(child));
         }
     }

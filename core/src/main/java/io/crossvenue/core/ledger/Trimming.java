@@ -1,0 +1,124 @@
+package io.crossvenue.core.ledger;
+
+import io.crossvenue.core.order.Amendment;
+import io.crossvenue.core.order.Child;
+import io.crossvenue.core.order.ChildState;
+import io.crossvenue.core.order.IdRange;
+import io.crossvenue.core.order.Intent;
+import io.crossvenue.core.order.Listing;
+import io.crossvenue.core.order.Note;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderIds;
+import io.crossvenue.core.order.OrderStep;
+import io.crossvenue.core.order.Timeline;
+import io.crossvenue.core.order.Trimmed;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a much amended order small. Only what can hold no size goes: children that ended with nothing filled, and amendments
+ * that later ones have replaced. The order counts what it drops, so no child's id comes round again.
+ */
+public final class Trimming {
+    /** A child that was never found is the likeliest to turn up, and should then count with its own size and price. */
+    private static final long LOST_KEPT_MICROS = 60_000_000;
+
+    private static final String REINSTATED = "trimmed, so the size and price shown are its order's";
+
+    private Trimming() {}
+
+    /**
+     * The order with a stand-in for a child that it has trimmed, or else as it is. The stand-in is one that was given up, so
+     * a fill counts as a contradiction, and the order's whole size is at risk again if the venue says that it still works.
+     */
+    public static Order reinstated(Order order, @Nullable String venue, String childId) {
+        if (venue == null || !order.hasTrimmed(venue, childId)) {
+            return order;
+        }
+        Listing listing = Objects.requireNonNull(order.trimmed().listingOn(venue));
+        Intent intent = new Intent(listing, order.terms().limit(), order.terms().size(), true, 0);
+        long at = order.updatedAtMicros();
+        List<Child> children = new ArrayList<>(order.children());
+        children.add(new Child(childId, intent, ChildState.LOST, 0, 0, at, 0, at, 0, REINSTATED));
+        children.sort(Comparator.comparingInt(child -> OrderIds.placeOf(child.id())));
+        return order.with(
+                List.copyOf(children),
+                order.trimmed().withChildren(order.trimmed().children() - 1));
+    }
+
+    /** Returns whether anything was dropped. */
+    static boolean trim(OrderDraft draft, Command.Trim trim) {
+        if (draft.old.isFinal()) {
+            return false;
+        }
+        trimChildren(draft, trim.childrenKept());
+        trimAmendments(draft, trim.amendmentsKept());
+        List<Note> notes = withoutOldest(draft.notes, Interventions::isRoutine, trim.childrenKept());
+        boolean changed = notes.size() < draft.notes.size() || !draft.trimmed.equals(draft.old.trimmed());
+        draft.notes = notes;
+        return changed;
+    }
+
+    private static void trimChildren(OrderDraft draft, int kept) {
+        Predicate<Child> spent = child -> child.settled()
+                && child.filled() == 0
+                && !child.settledByHand()
+                && (child.state() != ChildState.LOST || draft.atMicros - child.endedAtMicros() > LOST_KEPT_MICROS);
+        List<Child> left = withoutOldest(draft.children, spent, kept);
+        int dropped = draft.children.size() - left.size();
+        Trimmed before = draft.trimmed;
+        List<Listing> listings = Stream.concat(
+                        before.listings().stream(),
+                        draft.children.stream()
+                                .filter(spent)
+                                .limit(dropped)
+                                .map(child -> child.intent().listing()))
+                .distinct()
+                .toList();
+        draft.trimmed = new Trimmed(before.children() + dropped, before.amendments(), listings, before.ids());
+        draft.children = left;
+        draft.childrenMax -= dropped;
+    }
+
+    /** The oldest step that stays keeps the amendment that was in force at it, for a FIX session to start from. */
+    private static void trimAmendments(OrderDraft draft, int kept) {
+        Order order = draft.old;
+        List<OrderStep> steps = draft.timeline.steps();
+        int first = 0;
+        while (first + 1 < steps.size() && steps.get(first + 1).replaced() - 1 <= order.amendmentCount() - kept) {
+            first++;
+        }
+        Trimmed before = draft.trimmed;
+        int dropped = first == 0 ? 0 : steps.get(first).replaced() - 1 - before.amendments();
+        if (dropped <= 0) {
+            return;
+        }
+        List<IdRange> ids = before.ids();
+        for (Amendment amendment : draft.amendments.subList(0, dropped)) {
+            ids = IdRange.plus(ids, amendment.id());
+        }
+        draft.trimmed = new Trimmed(before.children(), before.amendments() + dropped, before.listings(), ids);
+        draft.amendments = List.copyOf(order.amendmentsFrom(draft.trimmed.amendments()));
+        draft.timeline = new Timeline(
+                draft.timeline.firstVersion(),
+                List.copyOf(steps.subList(first, steps.size())),
+                draft.timeline.cancelId());
+    }
+
+    /** Of the items that may go, only the newest so many stay. */
+    private static <T> List<T> withoutOldest(List<T> items, Predicate<T> mayGo, int kept) {
+        long surplus = items.stream().filter(mayGo).count() - kept;
+        List<T> left = new ArrayList<>();
+        for (T item : items) {
+            if (!mayGo.test(item) || surplus-- <= 0) {
+                left.add(item);
+            }
+        }
+        return List.copyOf(left);
+    }
+}

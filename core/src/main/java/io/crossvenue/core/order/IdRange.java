@@ -1,0 +1,58 @@
+package io.crossvenue.core.order;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Ids that have one prefix and end in a rising number, such as q-1 to q-864000. It is stored. */
+public record IdRange(String prefix, long from, long to, int count) {
+    /** Random numbers never rise so many times in a row. */
+    private static final int COUNTER_MIN = 20;
+
+    private static final int RANGES_MAX = 8;
+    private static final int DIGITS_MAX = 18;
+
+    /** The ranges with one more id. When there are too many, the shortest of the others goes. */
+    public static List<IdRange> plus(List<IdRange> ranges, String id) {
+        IdRange one = of(id);
+        if (one == null) {
+            return ranges;
+        }
+        List<IdRange> next = new ArrayList<>(ranges);
+        IdRange earlier = ranges.stream()
+                .filter(range -> range.prefix.equals(one.prefix))
+                .findFirst()
+                .orElse(null);
+        if (earlier != null) {
+            next.remove(earlier);
+        } else if (next.size() == RANGES_MAX) {
+            next.remove(Collections.min(next, Comparator.comparingInt(IdRange::count)));
+        }
+        next.add(
+                earlier == null || earlier.to >= one.to
+                        ? one
+                        : new IdRange(one.prefix, earlier.from, one.to, earlier.count + 1));
+        return List.copyOf(next);
+    }
+
+    public boolean covers(String id) {
+        IdRange one = count < COUNTER_MIN ? null : of(id);
+        return one != null && one.prefix.equals(prefix) && one.to >= from && one.to <= to;
+    }
+
+    private static @Nullable IdRange of(String id) {
+        int start = id.length();
+        while (start > Math.max(0, id.length() - DIGITS_MAX)
+                && id.charAt(start - 1) >= '0'
+                && id.charAt(start - 1) <= '9') {
+            start--;
+        }
+        if (start == id.length()) {
+            return null;
+        }
+        long number = Long.parseLong(id, start, id.length(), 10);
+        return new IdRange(id.substring(0, start), number, number, 1);
+    }
+}
