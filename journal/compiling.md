@@ -33,6 +33,7 @@ Two kills in 25 s, after a cold start. Venues and load run C1 alone, except in t
 | The same with the class archive, at 2^17 | middle | 110 | 0 | 1,461 |
 
 - **Keeping rare branches** does not add to C2's work, so it stays.
+- **Nicing both** was [later taken back](power-cut.md#starved-compilers) in routers.
 - **Nicing C2 alone** did about as well as nicing both compilers, and would need a program run from outside, with thread numbers.
 - **A rehearsal of 400 orders,** against 1,500, saved no compiling that we could see (1,870 against 1,654 µs), and its run was worse: 146 ms against 82. It stays as it was.
 - **Excluding cold packages from C2** was not run. An excluded method still passes through the profiling tier, and rare reports choose without a list to keep.

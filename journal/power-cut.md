@@ -1,0 +1,42 @@
+# Coming back from a power cut of all
+
+## The problem
+On three 4-core machines at the peak, with TLS, a 4 s cut was 12.7 s without an acknowledgement and 22 s from normal. With three shards
+trading was not normal within 31 s. Orders keep arriving, so each second of the start also adds most of a second of backlog.
+
+## Where the start went
+A lone router on four cores, from the launcher until it led. A profile of its threads gave the shares.
+
+| Cost | ms | What was done |
+|---|--:|---|
+| Netty loaded Bouncy Castle, from a signed jar that the class archive cannot hold, to read one key. Each TLS context also stretched an empty password. | 500 | The JDK reads PKCS #8 keys, and the store in memory is JKS. |
+| The shard loaded and linked Jackson, the ledger and Raft only after the main thread had finished. | 250 | The rehearsal begins with the process, on an idle core. It gives way before the replay: left running, it took 3 s of a starved router's time. |
+| The launcher started a JVM to check the archive. | 150 | The router's own JVM checks it. |
+| Each log looked at 16 MiB of preallocated zeros, byte by byte. | 130 | It compares blocks. |
+| RocksDB unpacks its library. | 160 | Nothing. It would have to be written before the data folder is locked. |
+| Touching the heap | 200 to 3,000 | Nothing: [not touching it failed](compiling.md#what-failed). The high figure is on a virtual machine whose host has taken the pages back. |
+
+The first three took the start from 2.1 to 2.6 s down to 1.3 to 1.6.
+
+## Starved compilers
+The larger fault was [our own](compiling.md). HotSpot has one priority for both compilers. At nice 10 on a full machine the quick one got a third of the time
+that it needed, so the routers went on interpreting, which kept the machine full. Shard threads then stalled for a second, and lost their terms.
+
+Three shards on separate machines: four cuts in one run, 40 s apart, in this order. The first also met a load whose own code was cold. Both audits passed.
+
+| Compilers | Ports open | First acknowledgement, s | Normal, s |
+|---|---|--:|--:|
+| One of each, not niced | Once orders can be taken | 9.3 | 16.4 |
+| **The same** | **After the replay** | 8.2 | 11.4 |
+| The quick one alone | Once orders can be taken | 8.7 | 14.4 |
+| Three, niced, as before | After the replay | 10.2 | 19.4, with two needless elections |
+
+With two cores a router on one machine, and three shards, niced compilers were not normal within 28 s in any of four variants; the quick one alone was in 23.
+On one shared 8-core machine the choice cost nothing that we could see: `failover.yaml` had a p99 of 238 ms against 308, and `order-path.yaml` at 4,000/s had 87 against 88, after more slow seconds in its ramp.
+
+## Handing shards back
+A shard's first choice asked for it after 10 s, which was mid-storm. It now also waits for the end of its rehearsal, or a minute. The rehearsal takes only spare
+time, so its end says both that the code is warm and that the machine is calm. This was on in all the runs above, and was not measured alone.
+
+## Not built
+Resuming TLS sessions across a restart. The load's traders keep no sessions, and answering hellos was a sixth of the API threads' time.
