@@ -93,6 +93,7 @@ public final class MassStatus {
         }
         stopAsking();
         asOfMicros = Math.min(asOfMicros, page.asOfMicros());
+        poller.resting.listGoesOn(reading.urgent());
         poller.listed(page);
         long turn = turns;
         reading.page(page.children(), () -> {
@@ -125,6 +126,9 @@ public final class MassStatus {
         } else if (reading != null && session != null) {
             sinceMicros = reading.sinceMicros(poller.timing.venueMicros(time.nowNs()));
             asOfMicros = Long.MAX_VALUE;
+            if (reading.urgent()) {
+                poller.resting.listGoesOn(true);
+            }
             request(reading, 0);
         }
     }

@@ -19,6 +19,9 @@ final class RestingChildren {
     /** A list that brings no page for this long is no longer waited for. */
     private static final long LIST_STALLED_NS = 500 * Time.MILLIS;
 
+    /** After a restart pages are slow because the leader is, and a query for every child would slow them further. */
+    private static final long URGENT_LIST_STALLED_NS = 3_000 * Time.MILLIS;
+
     private final Time time;
     private final Consumer<ChildWatch> ask;
     private final ObjLongConsumer<ChildWatch> stuckSince;
@@ -77,7 +80,7 @@ final class RestingChildren {
         sweep = time.after(SWEEP_EVERY_NS, this::sweep);
         enter(State.LISTING);
         if (venueLists && unconfirmed.copy(FEW + 1).size() > FEW) {
-            listGoesOn();
+            listGoesOn(false);
         } else {
             listEnded();
         }
@@ -88,10 +91,10 @@ final class RestingChildren {
         return unconfirmed.first() == null;
     }
 
-    void listGoesOn() {
+    void listGoesOn(boolean urgent) {
         if (state == State.LISTING) {
             alarm.cancel();
-            alarm = time.after(LIST_STALLED_NS, this::listEnded);
+            alarm = time.after(urgent ? URGENT_LIST_STALLED_NS : LIST_STALLED_NS, this::listEnded);
         }
     }
 

@@ -186,7 +186,6 @@ final class StatusPoller {
      * as the ledger has it. A page from before the logon could hide a fill that was reported on the old connection.
      */
     void listed(StatusPage page) {
-        resting.listGoesOn();
         for (ListedChild listed : page.children()) {
             ChildWatch watch = watches.get(listed.childId());
             if (watch == null || !watch.quiet() || watch.expired != null) {

@@ -95,6 +95,22 @@ class AfterLogonTest {
     }
 
     @Test
+    void anUrgentListIsWaitedForLongerPageByPage() {
+        rest(4);
+        venue.drop();
+        shard.leader.gateway("A").massStatus().read(new Collecting(new ArrayList<>(), true));
+        venue.logOn();
+
+        shard.waitMillis(1_000);
+        venue.lists(List.of(open(0, 0)), 0, 7);
+        shard.waitMillis(1_000);
+        assertThat(venue.queried).isEmpty();
+        shard.waitMillis(2_000);
+
+        assertThat(venue.queried).contains(id(1), id(2), id(3));
+    }
+
+    @Test
     void withNoListEveryChildIsAskedAboutAndACancelOrANewChildWaitsForNone() {
         rest(3_000);
         venue.guarantees = Guarantees.ALL.withoutLists();
@@ -152,7 +168,7 @@ class AfterLogonTest {
         rest(3);
         reconnect();
         List<ListedChild> read = new ArrayList<>();
-        shard.leader.gateway("A").massStatus().read(new Collecting(read));
+        shard.leader.gateway("A").massStatus().read(new Collecting(read, false));
         venue.lists(List.of(open(0, 0), open(1, 0), open(2, 0)), 0, 0);
         shard.waitMillis(5);
         assertThat(read).isEmpty();
@@ -167,7 +183,7 @@ class AfterLogonTest {
     void aChildThatListsKeepShowingIsAskedAboutOnlyOnceTheyStop() {
         rest(1);
         for (int second = 0; second < 5; second++) {
-            shard.leader.gateway("A").massStatus().read(new Collecting(new ArrayList<>()));
+            shard.leader.gateway("A").massStatus().read(new Collecting(new ArrayList<>(), false));
             venue.lists(List.of(open(0, 0)), 0, 0);
             shard.waitMillis(1_000);
         }
@@ -199,15 +215,10 @@ class AfterLogonTest {
         return new ListedChild(id(child), "C.A", Side.BUY, true, false, filled);
     }
 
-    private record Collecting(List<ListedChild> read) implements MassStatus.Reader {
+    private record Collecting(List<ListedChild> read, boolean urgent) implements MassStatus.Reader {
         @Override
         public long sinceMicros(long venueMicros) {
             return 0;
-        }
-
-        @Override
-        public boolean urgent() {
-            return false;
         }
 
         @Override

@@ -39,6 +39,9 @@ final class VenueAudit implements MassStatus.Reader {
 
     private static final int COMPARED_PER_STEP = 25;
 
+    /** All orders wait for such a list, so a page should not take turns with thousands of returning streams. */
+    private static final int COMPARED_PER_URGENT_STEP = 250;
+
     /** For the gap between the log's clock and the venue's, and for children that ended after their orders. */
     private static final long MARGIN_MICROS = 60_000_000;
 
@@ -129,8 +132,9 @@ final class VenueAudit implements MassStatus.Reader {
         List<ListedChild> absent = new ArrayList<>();
         List<ListedChild> evicted = new ArrayList<>();
         Iterator<ListedChild> rest = children.iterator();
+        int perStep = urgent() ? COMPARED_PER_URGENT_STEP : COMPARED_PER_STEP;
         term.inSlices(() -> {
-            for (int compared = 0; compared < COMPARED_PER_STEP && rest.hasNext(); compared++) {
+            for (int compared = 0; compared < perStep && rest.hasNext(); compared++) {
                 compare(rest.next(), absent, evicted);
             }
             if (rest.hasNext()) {
