@@ -2,9 +2,9 @@ package io.crossvenue.router.shard.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crossvenue.core.Time;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.router.Batching;
+import io.crossvenue.router.LoopTime;
 import io.crossvenue.router.shard.leader.EntryTimer.Urgency;
 import io.crossvenue.virtual.World;
 import java.time.Duration;
@@ -12,12 +12,12 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class BatchingTest implements Time {
+class BatchingTest {
     private final World world = new World(1);
     private final Loop loop = world.machine("router").start().newLoop("shard");
     private final RouterLoad load = new RouterLoad(loop, Batching.DEFAULT);
     private final List<Long> entriesNs = new ArrayList<>();
-    private final EntryTimer timer = new EntryTimer(this, load::gapNs, () -> entriesNs.add(nowNs()));
+    private final EntryTimer timer = new EntryTimer(new LoopTime(loop), load::gapNs, () -> entriesNs.add(loop.nowNs()));
 
     @Test
     void theDesksPeakAndItsBurstsWaitForNothing() {
@@ -63,7 +63,7 @@ class BatchingTest implements Time {
         List<Long> turnsNs = new ArrayList<>();
 
         for (int i = 0; i < 100; i++) {
-            loop.execute(() -> turnsNs.add(nowNs()));
+            loop.execute(() -> turnsNs.add(loop.nowNs()));
             world.runFor(Duration.ofNanos(Batching.DEFAULT.napMaxNs() / 10));
         }
         world.runFor(Duration.ofMillis(1));
@@ -82,20 +82,5 @@ class BatchingTest implements Time {
     private void want(Urgency... urgencies) {
         loop.execute(() -> List.of(urgencies).forEach(timer::want));
         world.runFor(Duration.ofNanos(1));
-    }
-
-    @Override
-    public long nowNs() {
-        return loop.nowNs();
-    }
-
-    @Override
-    public long wallMicros() {
-        return loop.wallMicros();
-    }
-
-    @Override
-    public Alarm after(long delayNs, Runnable task) {
-        return loop.schedule(delayNs, task)::cancel;
     }
 }
