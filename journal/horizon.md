@@ -76,6 +76,9 @@ p99.9. The median rose by 0.3 ms, since small remainders now wait a little too. 
 two later changes alone, the stepping aside or a slack that stops growing at the horizon, left -0.1 ± 0.2% in the fast market. With the
 second, `late-acks` lost 0.09%.
 
+One `slow-venues` run in each 2,400 failed its audit with `fill-after-expiry`. A `deadline` venue's window followed its round trips past three seconds, and
+a child that was held up used it. The window now closes a second after the order's expiry. Only 60 of those seeds were run again.
+
 ## Were fills lower than 0.2.0's?
 
 No. Over 24 seeds, 0.2.0 had a `fillShare` 0.05 ± 0.08% above `c728f146`'s, and a surplus 0.03 ± 0.06% above. Six real pairs had suggested up to 1.4%,

@@ -35,6 +35,9 @@ public final class Gateway {
     /** A sick venue's answers are still to come, so its measured round trips understate the wait. */
     private static final long SICK_DELAY_NS = 250 * Time.MILLIS;
 
+    /** However slow its venue, a child that is held up on its way may not enter later than this after its order's expiry. */
+    private static final long ENTRY_AFTER_EXPIRY_MICROS = 1_000_000;
+
     private final Time time;
     private final QueryTiming queryTiming;
     private final Listener listener;
@@ -174,10 +177,16 @@ public final class Gateway {
     }
 
     /** For a child proposed now, whose commit may take this long. It comes from the venue's clock, never from ours. */
-    public long lastEntryMicros(long commitNs) {
-        return venue.finality() == Finality.DEADLINE
-                ? timing.venueMicros(time.nowNs()) + (commitNs + queryTiming.entryWindowNs(timing)) / 1_000
-                : 0;
+    public long lastEntryMicros(Order order, long commitNs) {
+        if (venue.finality() != Finality.DEADLINE) {
+            return 0;
+        }
+        long windowMicros = (commitNs + queryTiming.entryWindowNs(timing)) / 1_000;
+        long expireAtMicros = order.terms().expireAtMicros();
+        if (expireAtMicros != 0) {
+            windowMicros = Math.min(windowMicros, expireAtMicros - time.wallMicros() + ENTRY_AFTER_EXPIRY_MICROS);
+        }
+        return timing.venueMicros(time.nowNs()) + windowMicros;
     }
 
     /** For a resting child of the order that is proposed now. */

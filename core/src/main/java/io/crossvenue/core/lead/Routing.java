@@ -340,7 +340,7 @@ final class Routing {
             return null;
         }
         Gateway gateway = liquidity.gateway(book);
-        long lastEntry = gateway.lastEntryMicros(2 * commits.at(0.99));
+        long lastEntry = gateway.lastEntryMicros(order, 2 * commits.at(0.99));
         int tick = liquidity.rules(book).tick();
         Expiry expiry = rests ? gateway.expiryFor(order) : Expiry.NONE;
         try {

@@ -9,7 +9,11 @@ import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Note;
 import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.Outcome;
+import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Status;
+import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.order.TimeInForce;
 import io.crossvenue.core.venue.VenueOrder;
 import io.crossvenue.core.venue.VenueReport;
 import java.util.List;
@@ -79,6 +83,22 @@ class SendOnceTest {
         shard.buy(IOC);
 
         assertThat(shard.a.child().lastEntryMicros() - shard.a.now()).isBetween(1L, 1_000_000L);
+    }
+
+    @Test
+    void aSlowVenuesDeadlineEndsASecondAfterTheOrdersExpiry() {
+        TestShard shard = new TestShard(Finality.DEADLINE);
+        shard.a.asks(5_000, 100_000);
+        for (int i = 0; i < 4; i++) {
+            shard.buy(IOC);
+            shard.waitMillis(4_000);
+            shard.a.reports(ChildState.FILLED, 100, ScriptedVenue.fill("x" + i, 100));
+        }
+        long expireAt = shard.a.now() + 300_000;
+
+        shard.submit(new Terms(Side.BUY, Outcome.YES, 100, 5_200, TimeInForce.GTD, expireAt));
+
+        assertThat(shard.a.child().lastEntryMicros()).isEqualTo(expireAt + 1_000_000);
     }
 
     @Test
