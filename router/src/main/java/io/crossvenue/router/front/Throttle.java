@@ -12,7 +12,10 @@ final class Throttle {
     static final long CALM_NS = 1_000 * Time.MILLIS;
 
     /** A desk at its peak has fewer on one front, so a flood's window does not outlive it. */
-    static final int WINDOW_MIN = 16;
+    static final int WINDOW_MIN = 32;
+
+    /** Much delay is the network's or the disk's, which a narrower window than this does not shorten. */
+    static final int WINDOW_MIN_FOR_DELAY = 64;
 
     /** So the window levels off where the leader sheds about one order in ten. */
     private static final double GROWTH = 0.1;
@@ -76,7 +79,7 @@ final class Throttle {
         }
         quickestNs = Math.min(quickestNs, tookNs);
         boolean queued = refusedShare > MOSTLY && tookNs > Math.min(quickestNs, quickestBeforeNs) + QUEUEING_NS;
-        window = queued ? Math.max(WINDOW_MIN, window - GROWTH) : window + GROWTH;
+        window += queued && window > WINDOW_MIN_FOR_DELAY ? -GROWTH : GROWTH;
     }
 
     private boolean calm(long nowNs) {

@@ -34,11 +34,11 @@ class ThrottleTest {
     void slowAnswersNarrowTheWindowUntilTheyAreTheNorm() {
         long slowNs = 2 * Throttle.QUEUEING_NS;
         throttle.taken(Time.MILLIS, 0);
-        throttle.shed(100, 0);
-        IntStream.range(0, 500).forEach(each -> throttle.admits("ann", 100, 0));
+        throttle.shed(200, 0);
+        IntStream.range(0, 500).forEach(each -> throttle.admits("ann", 200, 0));
         IntStream.range(0, 500).forEach(each -> throttle.taken(slowNs, 0));
-        assertThat(throttle.admits("ann", 45, 0)).isTrue();
-        assertThat(throttle.admits("ann", 55, 0)).isFalse();
+        assertThat(throttle.admits("ann", 145, 0)).isTrue();
+        assertThat(throttle.admits("ann", 155, 0)).isFalse();
 
         throttle.taken(slowNs, Throttle.PERIOD_NS);
         long laterNs = 2 * Throttle.PERIOD_NS;
@@ -47,6 +47,17 @@ class ThrottleTest {
 
         assertThat(throttle.admits("ann", 95, laterNs)).isTrue();
         assertThat(throttle.admits("ann", 105, laterNs)).isFalse();
+    }
+
+    @Test
+    void aFarLeaderThatShedsNoMoreIsKeptBusy() {
+        throttle.taken(Time.MILLIS, 0);
+        throttle.shed(0, 0);
+        IntStream.range(0, 500).forEach(each -> throttle.admits("ann", 200, 0));
+        IntStream.range(0, 1_000).forEach(each -> throttle.taken(2 * Throttle.QUEUEING_NS, 0));
+
+        assertThat(throttle.admits("ann", Throttle.WINDOW_MIN_FOR_DELAY - 1, 0)).isTrue();
+        assertThat(throttle.admits("ann", Throttle.WINDOW_MIN_FOR_DELAY + 1, 0)).isFalse();
     }
 
     @Test

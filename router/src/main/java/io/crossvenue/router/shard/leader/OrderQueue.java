@@ -49,7 +49,8 @@ public final class OrderQueue<T> {
     private int sliceLeft = SLICE;
     private long floodUntilNs;
     private long backlogBeganNs;
-    private long offeredBeforeBacklog;
+    private long countBeganNs;
+    private long offeredBeforeCount;
     private long periodBeganNs;
     private long offered;
     private int admitted;
@@ -84,13 +85,19 @@ public final class OrderQueue<T> {
             periodBeganNs = nowNs;
             admittedLastPeriod = admitted;
             admitted = 0;
+            if (offered < limits.backlog()) {
+                // What a new leader inherits came over a whole outage, and says nothing of the pace.
+                countBeganNs = nowNs;
+                offeredBeforeCount = offered;
+            }
         }
         if (++offered == limits.backlog() + 1) {
             beginTurns();
         }
         if (waiting.size() <= limits.inFlood()) {
             backlogBeganNs = nowNs;
-            offeredBeforeBacklog = offered - waiting.size();
+            countBeganNs = nowNs;
+            offeredBeforeCount = offered - waiting.size();
         } else if (backlogIsFlood(nowNs)) {
             floodUntilNs = nowNs + CALM_NS;
             cut();
@@ -114,11 +121,10 @@ public final class OrderQueue<T> {
     }
 
     private boolean backlogIsFlood(long nowNs) {
-        long lastedNs = nowNs - backlogBeganNs;
         long atOnce = offered <= limits.backlog() ? limits.backlog() : Math.max(limits.burst(), admittedLastPeriod);
-        long atUsualPace = limits.usualPerSec() * (lastedNs / Time.MILLIS) / 1_000;
+        long atUsualPace = limits.usualPerSec() * ((nowNs - countBeganNs) / Time.MILLIS) / 1_000;
         return waiting.size() >= atOnce
-                && (offered - offeredBeforeBacklog >= atOnce + atUsualPace || lastedNs > BACKLOG_MAX_NS);
+                && (offered - offeredBeforeCount >= atOnce + atUsualPace || nowNs - backlogBeganNs > BACKLOG_MAX_NS);
     }
 
     /** Those who have orders waiting share half of the room, so the other half is there for those who have none. */
@@ -166,7 +172,7 @@ public final class OrderQueue<T> {
         long turnNs = nowNs - lastEndedNs;
         long behindNs = reportsBehindNs.getAsLong();
         if (flooded(nowNs)) {
-            sliceLeft = behindNs >= 0 ? 1 : slice(SLICE, turnNs / FLOOD_PACE_NS);
+            sliceLeft = slice(behindNs >= 0 ? 1 : SLICE, turnNs / FLOOD_PACE_NS);
         } else {
             sliceLeft = slice(behindNs >= BEHIND_NS ? SLICE_BEHIND : SLICE, turnNs / PACE_NS);
         }

@@ -95,6 +95,14 @@ class OrderQueueTest implements Time, OrderQueue.Outcomes<Integer> {
     }
 
     @Test
+    void aNewLeadersBacklogIsNoFloodOnceOrdersComeAtTheUsualPace() {
+        offer(LIMITS.backlog() - 1_000);
+        run(300, 10, 10);
+
+        assertThat(shed).isEmpty();
+    }
+
+    @Test
     void aNewLeadersBacklogGoesInAsItCame() {
         IntStream.range(0, 1_000).forEach(order -> offerFrom(order % 10 == 0 ? "quiet" : "busy"));
         run(40, 10, 0);
@@ -189,9 +197,23 @@ class OrderQueueTest implements Time, OrderQueue.Outcomes<Integer> {
         admitted.clear();
 
         reportsBehindNs = 0;
-        run(10, 10, 10 * OrderQueue.SLICE);
+        run(10, 1, 10 * OrderQueue.SLICE);
 
         assertThat(admitted).hasSize(10);
+    }
+
+    @Test
+    void aColdLeaderWhoseReportsAreAlwaysBehindGetsOutOfAFlood() {
+        settleIn();
+        run(20, 10, 10 * OrderQueue.SLICE);
+        reportsBehindNs = OrderQueue.BEHIND_NS;
+        run(20, 10, 7);
+        int shedInFlood = shed.size();
+
+        run(200, 10, 7);
+
+        assertThat(shed).hasSize(shedInFlood);
+        assertThat(waiting()).isZero();
     }
 
     @Test
