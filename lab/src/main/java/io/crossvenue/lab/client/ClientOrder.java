@@ -240,6 +240,11 @@ final class ClientOrder {
             turnedAway(reason, 1);
         }
 
+        @Override
+        public void flooded(String reason) {
+            turnedAway(reason, floor.repeatsInFlood() ? floor.routers() : 1);
+        }
+
         /** It is recorded even after an acknowledgement, for the audit to condemn. */
         @Override
         public void neverEntered(String reason) {

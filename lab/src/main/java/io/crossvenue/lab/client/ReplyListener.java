@@ -21,6 +21,11 @@ public interface ReplyListener {
         refused(reason);
     }
 
+    /** This request saved nothing, because its shard has more new orders than it can take. */
+    default void flooded(String reason) {
+        tooFast(reason);
+    }
+
     /** This request saved nothing, because its router could not serve it. */
     void unavailable(String reason);
 

@@ -226,6 +226,10 @@ public final class TradingFloor {
         return dropAfterMs == null ? 0 : Math.round(dropAfterMs * 1000);
     }
 
+    boolean repeatsInFlood() {
+        return scenario.orders().repeatsInFlood();
+    }
+
     int routers() {
         return scenario.cluster().routers();
     }

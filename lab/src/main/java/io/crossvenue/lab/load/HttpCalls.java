@@ -16,6 +16,9 @@ import java.util.function.Consumer;
 final class HttpCalls {
     private static final String ORDERS = "/v1/orders";
 
+    /** The words by which the runbook tells a flooded shard from other causes of a 429. */
+    private static final String FLOODED = "more new orders than it can take";
+
     private final HttpSockets sockets;
     private final HttpPool pool;
 
@@ -90,6 +93,8 @@ final class HttpCalls {
             answer.neverEntered(reason);
         } else if (status == 503) {
             answer.unavailable(reason);
+        } else if (status == 429 && reason.contains(FLOODED)) {
+            answer.flooded(reason);
         } else if (status == 429) {
             answer.tooFast(reason);
         } else if (status / 100 == 4) {

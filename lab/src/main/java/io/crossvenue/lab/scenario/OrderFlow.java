@@ -23,6 +23,7 @@ public record OrderFlow(
         @Nullable Double enterWithinMs,
         double rampSec,
         @Nullable Double dropAfterMs,
+        @Nullable Boolean repeatInFlood,
         @Nullable Integer workForMs) {
 
     static final double PER_SEC_MAX = 1e6;
@@ -45,6 +46,11 @@ public record OrderFlow(
         Bounds.within("workForMs", workForMs, 0, OrderOptions.WORK_FOR_MILLIS_MAX);
     }
 
+    /** Whether a flooded shard's refusal is tried on the other routers, although they have the same leader. */
+    public boolean repeatsInFlood() {
+        return Objects.requireNonNullElse(repeatInFlood, dropAfterMs == null);
+    }
+
     /** How a burst's orders behave: like these, except where the burst says. */
     public OrderFlow during(ScenarioEvent.Burst burst) {
         return new OrderFlow(
@@ -62,6 +68,7 @@ public record OrderFlow(
                 enterWithinMs,
                 rampSec,
                 dropAfterMs,
+                repeatInFlood,
                 workForMs);
     }
 

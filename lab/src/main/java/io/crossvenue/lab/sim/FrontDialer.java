@@ -119,7 +119,8 @@ final class FrontDialer implements Dialer {
                         case OUTCOME_UNKNOWN, FORGOTTEN -> answer.unknown(refusal.detail());
                         case NEVER_ENTERED -> answer.neverEntered(refusal.detail());
                         case UNAVAILABLE -> answer.unavailable(refusal.detail());
-                        case TOO_FAST, FLOODED -> answer.tooFast(refusal.detail());
+                        case TOO_FAST -> answer.tooFast(refusal.detail());
+                        case FLOODED -> answer.flooded(refusal.detail());
                         case INVALID, NOT_FOUND, CONFLICT, NOT_ALLOWED -> answer.refused(refusal.detail());
                     }
                 });

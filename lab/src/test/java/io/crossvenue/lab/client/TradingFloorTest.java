@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** One trader with one order, against three routers that say only what each test makes them say. */
 class TradingFloorTest implements Dialer {
@@ -72,6 +74,16 @@ class TradingFloorTest implements Dialer {
         step(() -> last().answer.tooFast("429"));
 
         assertThat(events()).containsExactly("submit", "unavailable", "refused");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"iocShare=1,retry", "repeatInFlood=false,refused", "dropAfterMs=9000,refused"})
+    void aFloodsRefusalIsTriedElsewhereByTradersWhoNeverDrop(String setting, String next) {
+        start("iocShare=1", setting);
+
+        step(() -> last().answer.flooded("429"));
+
+        assertThat(events()).containsExactly("submit", "unavailable", next);
     }
 
     @Test
