@@ -38,6 +38,10 @@ In the simulator a leader that loses power is replaced within 50 ms, with three 
 way, and a 15 ms pause every 3 s, had no election. The whole lab on four cores, at 100 orders/s, with a pause and two kills:
 three elections, 115 ms at most without an acknowledgement and 131 without a child. That was one run, before the first failure above was mended.
 
+On three separate 4-core machines at the peak, with TLS, there was no election in a cold start and the 30 minutes after it, nor in the next 160 s with 30 ms of round
+trip and 20 of jitter between the routers. Twice one follower gave up the leader, and the other did not. That jitter began with the allowances still raised by the peak.
+So it was also played from a cold start for 8 minutes, on one machine at 100 orders/s, through a relay: no follower gave up the leader.
+
 ## Cut links
 Of five routers one was dead, one paused, and the leader cut from a third. The fourth reached both, yet no one was elected
 until the fault was undone. The simulator showed two causes.

@@ -32,11 +32,38 @@ Three shards on separate machines: four cuts in one run, 40 s apart, in this ord
 | Three, niced, as before | After the replay | 10.2 | 19.4, with two needless elections |
 
 With two cores a router on one machine, and three shards, niced compilers were not normal within 28 s in any of four variants; the quick one alone was in 23.
-On one shared 8-core machine the choice cost nothing that we could see: `failover.yaml` had a p99 of 238 ms against 308, and `order-path.yaml` at 4,000/s had 87 against 88, after more slow seconds in its ramp.
+On one shared 8-core machine the choice cost nothing that we could see: `failover.yaml` had a p99 of 238 and 293 ms against 308 and 286, and `order-path.yaml` at 4,000/s had 87 against 88, after more slow seconds in its ramp.
 
 ## Handing shards back
 A shard's first choice asked for it after 10 s, which was mid-storm. It now also waits for the end of its rehearsal, or a minute. The rehearsal takes only spare
 time, so its end says both that the code is warm and that the machine is calm. This was on in all the runs above, and was not measured alone.
+
+## Beside a standing book
+`standing-book.yaml` with 50,000 orders and its readers. **The target of 30 s is missed.** The replay takes 3 to 4 s. Then no order is taken until the venues have
+listed their children, or 8 s have passed, and they always pass: a cold leader reads about ten pages of 200 a second from each venue.
+
+| Design | First child, s | Normal |
+|---|--:|---|
+| The changes above; three cuts 42 s apart | 19 to 21 | Not before the next cut; after the last, in 26 s, with 34,000 orders left |
+| Ports closed until orders can be taken, or 12 s; two cuts 45 s apart | 19 to 20 | Not before the next cut. The lists took as long, and the storm came afterwards. |
+| **The first, and a restart's list is waited for 3 s a page, and compared a page at a time;** one cut | 20.3 | 38 s |
+
+A page that took over half a second used to end the wait for the list, and each resting child was then asked about: 14,000 queries at one venue. What is left to try is
+reading a restart's pages without `MeteredNetwork`'s limit, refusing at the fronts while the shard is closed, and a snapshot after less log.
+
+## Results
+Separate machines, at the peak, with TLS. Both audits passed every run.
+
+| Cut of all for 4 s | First acknowledgement, s | Normal, s |
+|---|--:|--:|
+| One shard, twice in one run, after ten faults of one router | 9.7, 9.7 | 15.5, 19.4 |
+| Three shards, above | 8.2 | 11.4 |
+| Three shards, at the end of [Three's timetable](fault-checks.md#the-repeat-for-030), with no outside client | 12.0 | 26.5 |
+
+In the last, the slowest machine won all three shards, and lost one for a moment to a needless election. A first choice that is still replaying 200 ms after
+another loses its shard, and now gets it back later than it did. A longer wait for it in a first election was not tried.
+
+The ten faults of one router had gaps of 83 ms at most in acknowledgements and 165 in children, and were normal within 1.5 s.
 
 ## Not built
 Resuming TLS sessions across a restart. The load's traders keep no sessions, and answering hellos was a sixth of the API threads' time.

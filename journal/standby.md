@@ -63,3 +63,7 @@ With TLS, six handshakes stood between the election and the logons, on the threa
 | Followers keep a connection to each venue open all day | Not built. Venues close a connection that does not log on, and may take it for an attack. |
 | **A stopping leader warns its successor 300 ms ahead,** which opens TCP and TLS and sends nothing (`EarlyDialNetwork`) | Chosen. A router that is about to ask for its shard back does the same. |
 | The first follower also dials as soon as it gives up a silent leader | No gain. In three pauses each, on three cores a router, the first logon came 21 to 27 ms later with it and 18 to 27 without. An election takes only 4 to 11 ms. |
+
+On separate machines, three SIGTERMs beside 23,000 to 26,000 resting orders left 69, 84 and 91 ms without a child, against 152 before. **The target of 50 ms is missed.**
+The first logon still comes 30 to 50 ms after the election, behind the copy of the ledger and the repeated calls. In the next second, while 600 traders moved,
+there were gaps of up to 199 ms. Sending the traders away before the handover was not measured.
