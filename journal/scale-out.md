@@ -2,7 +2,7 @@
 
 ## The problem
 Shards share no log and no thread, so capacity should grow with routers. What they do share is the venues, the fronts'
-links to every replica, and the hash that spreads contracts. These runs are of 0.1.0, without TLS. `docs/scale.md` at `e997dd0` has their tables and plots.
+links to every replica, and the hash that spreads contracts. The runs before the last section are of 0.1.0, without TLS. `docs/scale.md` at `e997dd0` has their tables and plots.
 
 ## What was tried
 | Trial | Result |
@@ -57,3 +57,58 @@ to 0.6 s.
 The search trusted the leaders' clocks, and has since given way to [an index](majority-clock.md#exports) that trusts none.
 A trader's own export is not sped up: an old resting order can fill today, so its list, which
 is by age, has no safe place to stop.
+
+## Version 0.3.0, with TLS
+Each row is **one run**, with a clean audit unless it says otherwise. Times are p50 / p99 to done in ms. The hosts were busy: a 4-core machine lost up to half a core to
+other tenants, and some stalled for 300 to 800 ms. So the rows show limits, and rank only designs that differ widely.
+
+### Ten desks on 3 × 8 cores
+| Commit | Shards | Venues | Done | Refused |
+|---|--:|---|--:|--:|
+| `0ff7ed3f`, on other machines | 6 | | 92 / 3,190 | 1,358 |
+| [Shared feeds](shared-feeds.md), with trial batching; not audited | 3 | On two machines, JDK TLS | About 50; seconds | Over 8,000 |
+| The same | 6 | On two, with the optimising compiler | 65 / 829 | 42 |
+| `0913f32d`, where a cold leader fell behind its feeds | 6 | On two, BoringSSL | 105 / 53,926 | 8,298 |
+| **`dfd2689d`** | 6 | On three, BoringSSL | **70 / 220** | 0 |
+| `desk-peak` at `d40302e6` | 1 | On one | 31 / 85 | 0 |
+
+That is 2.6 times the peak, so **the target of 1.25 is missed.** The last step changed both the code and the venues' machines, and we did not separate the two.
+
+A router's machine had 5.5 to 6 cores busy: 1.8 for shards, 1.0 for the API, and about 2 for the network's tunnel, which carries 30 MB a second of feeds to each router. With three shards
+a leader's thread was 65 to 89% busy, at up to 380 µs a parent, so a burst of 5,000 queued. Young collections paused for 11 to 45 ms, more than once a second. A venue's engine was up to 85% busy.
+
+### Growth, on 4 cores each
+`order-path.yaml` with both skews at 0.5, a ramp of 40 or 50 s, 30 or 40 timed seconds, and the optimising compiler in the venues.
+
+| Routers | Shards | Parents a second | Commit | Done |
+|--:|--:|--:|---|--:|
+| 3 | 3 | **4,500** | `dfd2689d` | 27 / 81 |
+| 3 | 2 | 5,000 | `0913f32d` | 50 / 15,393, with refusals |
+| 6 | 6 | **7,000** | `e7d219cf` | 34 / 136 |
+| 6 | 6 | 10,000 | Trial batching | 65 / 20,247, with refusals |
+| 15 | 15 | 10,000 | Trial batching | 54 / 252 |
+| 15 | 5 | **8,000** | `dfd2689d` | 32 / 88 |
+| 15 | 5 | 13,000 | `dfd2689d` | 44 / 365 |
+
+**The targets of 8,000, 15,000 and 34,000 are missed.** The highest rate was not searched for between these rows.
+
+The tunnel takes over half of a busy 4-core machine. Three routers that were each pinned to four cores of an 8-core machine, which left the tunnel the others, took 8,000 a second at 26 / 61, with trial batching.
+At 14,000 each 5 s had a p99 of 48 to 125 (not audited).
+
+On 15 routers, five shards had a lower median at 13,000 a second than fifteen had at 10,000. The likely cause is that every front links to every replica, and a link with little
+traffic sends each message in a packet of its own. One link for each pair of routers is the next design to try.
+
+Past the limit the tail is seconds, and part of that is handshakes. After a stall, traders' calls open more connections, and each call waits for its own. Up to 1,000 hellos waited on one API thread,
+for up to 10 s. Letting handshakes take a third of a long turn, in place of one a turn, did not shorten that, and was not kept.
+
+### Longer waits when commits are slow
+Settings alternated every 5 s within a run, so that they met the same machines.
+
+| Routers, and parents a second | The usual waits | Longer ones |
+|---|---|---|
+| 3 pinned, 8,000; a gap of 5 ms and naps of 1.5 | 18 / 35 | 31 / 60, and 15 to 35% less CPU |
+| 6, 10,000; waits that follow commits of over 3 ms | p50 61 to 93 | p50 46 to 70, and a p99 no better |
+| 15, 10,000; a gap of 6 ms and naps of 2 | 54 to 64 / 192 to 385 | 50 to 60 / 166 to 253 |
+| Ten desks; a gap of 5 ms that cancels keep too | | 5% less CPU, and no better |
+
+Commit `c8fcb75e` made the waits follow commits of over 5 ms. Its one run, on 15 routers at 10,000, gave 67 / 839, so it was taken out again.

@@ -11,7 +11,7 @@ but not the packets. Shards already asked only for their own contracts, so no up
 | **One connection, read on one thread, with a queue to each shard** | Chosen. A lone shard reads it on its own thread, through the same queue. |
 | A subscriber asks the venue for fewer, larger batches | Not built. It would make the simulated venue kinder, and a real one need not offer it. |
 | Followers keep no books | Not built. A takeover would wait for snapshots of every contract, and reads would go back to the leader. |
-| One log and one peer link for all of a router's shards | Not built. The log's threads take about 4% of a router at ten desks, and a shared log changes recovery and the stored format. Leaders are on different routers, so few messages would share a packet without waiting. |
+| One log and one peer link for all of a router's shards | Not built. The log's threads take about 3% of a router at ten desks, and a shared log changes recovery and the stored format. Leaders are on different routers, so few messages would share a packet without waiting. |
 
 ## What it gave
 On one machine, where packets are cheap, the routers gained nothing. With three shards, 450 orders and 200,000 updates a second on four crowded cores,
