@@ -43,3 +43,12 @@ Of 200 one-lot offers, 100 `ioc` orders for 2 left some unbought, for two reason
 then both gone and claimed. And on a venue that reorders, a bolder child takes a timid one's level and leaves its own claimed. Subtracting a
 level's fall from its claims would guess that the fall was ours. Instead the order waits for the claims to end, and only in a quiet market,
 so the peak is untouched.
+
+## A smaller size that keeps its place
+
+A reduction could have been pursued like a cancel, with repeats and queries. That needs a size in every status answer, and a second kind of
+unknown child. Instead it is sent once, and a refusal or a silence falls back on the cancel, which already ends every doubt.
+
+The request is logged first, for two reasons. A venue may call the child filled at the smaller size while its confirmation is lost, and that must
+not look like a contradiction. And the cancel that a smaller size used to cause was a witness to lost history. Now a child that a list or a fill
+shows smaller than a restored log knows is one.

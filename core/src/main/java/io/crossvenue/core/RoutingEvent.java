@@ -19,6 +19,8 @@ public enum RoutingEvent {
     ORDER_WAITED_FOR_VENUE,
     RESTING_CHILD_MOVED,
     STEPPED_ASIDE,
+    CHILD_REDUCED,
+    REDUCTION_GIVEN_UP,
     ORDER_TRIMMED,
     VENUE_CONTRADICTED_ITSELF,
     /** A bug in the planner, which the ledger kept from the venues. */

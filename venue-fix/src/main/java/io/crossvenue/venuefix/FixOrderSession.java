@@ -60,6 +60,11 @@ final class FixOrderSession implements OrderSession, OrderClient.Listener {
     }
 
     @Override
+    public void reduce(VenueOrder child, long size) {
+        client.send(new Request.Reduce(child.childId(), child.symbol(), child.side() == Side.BUY, size));
+    }
+
+    @Override
     public void query(VenueOrder child, long queryId, long afterSize) {
         client.send(new Request.Query(child.childId(), child.symbol(), child.side() == Side.BUY, queryId, afterSize));
     }
@@ -92,7 +97,8 @@ final class FixOrderSession implements OrderSession, OrderClient.Listener {
     @Override
     public void loggedOn(long venueMicros) {
         guarantees = (client.givesLists() ? Guarantees.ALL : Guarantees.ALL.withoutLists())
-                .withExpiry(client.expiryStepMicros());
+                .withExpiry(client.expiryStepMicros())
+                .withReduce(client.reduces());
         router.loggedOn(venueMicros);
     }
 

@@ -47,6 +47,8 @@ final class Replies {
                             executions(answer.trades()),
                             Trouble.NONE,
                             words(answer.reason()));
+        } else if (reply instanceof Reply.Reduced reduced) {
+            return new VenueReport.Reduced(id, at, reduced.size());
         } else if (reply instanceof Reply.CancelRefused refused) {
             return new VenueReport.Unclear(id, at, About.CANCEL, trouble(refused.reason()));
         }
@@ -61,7 +63,10 @@ final class Replies {
                         order.buy() ? Side.BUY : Side.SELL,
                         order.state() == Reply.State.WORKING,
                         order.state() == Reply.State.CANCELLED && order.reason() == Reply.Reason.REQUESTED,
-                        order.filled()))
+                        order.filled(),
+                        order.state() == Reply.State.WORKING || order.state() == Reply.State.FILLED
+                                ? order.filled() + order.left()
+                                : 0))
                 .toList();
         return new StatusPage(page.id(), page.atMicros(), page.asOfMicros(), children, page.nextCursor());
     }

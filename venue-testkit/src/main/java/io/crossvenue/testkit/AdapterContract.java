@@ -195,6 +195,24 @@ public abstract class AdapterContract {
     }
 
     @Test
+    public final void aVenueThatIsSaidToReduceFillsNoMoreThanTheSmallerSize() throws InterruptedException {
+        Logon logon = logOn();
+        assumeTrue(call(logon.session::guarantees).reduces());
+        VenueOrder child = child(logon, new TestVenue.Order("A-1", Side.BUY, 6_000, 100, false), false, 0);
+        venue.offer(10);
+        run(() -> logon.session.place(child));
+        logon.events.await(Found.class, Found::tellsOfTrade);
+
+        run(() -> logon.session.reduce(child, 40));
+
+        assertEquals(
+                40, logon.events.await(VenueReport.Reduced.class, any -> true).size(), "its whole size");
+        venue.offer(500);
+        assertEquals(40, queryUntil(logon, child, ChildState.FILLED).filled());
+        assertEquals(List.of("A-1"), idsRead(), "the orders that the venue read");
+    }
+
+    @Test
     public final void aVenueThatIsSaidToKeepExpiriesEndsAChildUnaskedAndNoSooner() throws InterruptedException {
         Logon logon = logOn();
         long step = call(logon.session::guarantees).expiryStepMicros();
@@ -233,11 +251,13 @@ public abstract class AdapterContract {
 
         run(() -> logon.session.list("L1", logon.venueMicros, 0));
 
+        List<ListedChild> listed = logon.events
+                .await(StatusPage.class, page -> page.requestId().equals("L1"))
+                .children();
+        boolean sized =
+                call(logon.session::guarantees).reduces() || listed.stream().anyMatch(child -> child.size() != 0);
         assertEquals(
-                List.of(new ListedChild("A-1", venue.symbol(), Side.BUY, true, false, 0)),
-                logon.events
-                        .await(StatusPage.class, page -> page.requestId().equals("L1"))
-                        .children());
+                List.of(new ListedChild("A-1", venue.symbol(), Side.BUY, true, false, 0, sized ? 100 : 0)), listed);
     }
 
     @Test

@@ -17,6 +17,7 @@ public final class ChildFormat {
     private static final int RESTS = 1;
     private static final int EXPIRES = 2;
     private static final int LATE = 4;
+    private static final int REDUCING = 8;
 
     private ChildFormat() {}
 
@@ -25,10 +26,16 @@ public final class ChildFormat {
         boolean expires = intent.expireMicros() != 0;
         out.number(intent.price())
                 .number(intent.size())
-                .code((intent.resting() ? RESTS : 0) | (expires ? EXPIRES : 0) | (intent.expiresLate() ? LATE : 0));
+                .code((intent.resting() ? RESTS : 0)
+                        | (expires ? EXPIRES : 0)
+                        | (intent.expiresLate() ? LATE : 0)
+                        | (intent.askedSize() != 0 ? REDUCING : 0));
         out.time(intent.lastEntryMicros(), baseMicros).number(intent.tick()).text(intent.fence());
         if (expires) {
             out.time(intent.expireMicros(), baseMicros);
+        }
+        if (intent.askedSize() != 0) {
+            out.number(intent.askedSize());
         }
     }
 
@@ -37,7 +44,7 @@ public final class ChildFormat {
         int price = in.intNumber();
         long size = in.number();
         int flags = in.code();
-        ByteReader.require(flags <= (RESTS | EXPIRES | LATE), "an intent has an unknown flag");
+        ByteReader.require(flags <= (RESTS | EXPIRES | LATE | REDUCING), "an intent has an unknown flag");
         return new Intent(
                 listing,
                 price,
@@ -47,7 +54,8 @@ public final class ChildFormat {
                 in.intNumber(),
                 in.name(),
                 (flags & EXPIRES) == 0 ? 0 : in.time(baseMicros),
-                (flags & LATE) != 0);
+                (flags & LATE) != 0,
+                (flags & REDUCING) == 0 ? 0 : in.number());
     }
 
     static void listing(ByteWriter out, Listing listing) {

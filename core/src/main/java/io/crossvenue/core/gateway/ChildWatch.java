@@ -28,6 +28,12 @@ final class ChildWatch extends Inquiry {
     boolean cancelWanted;
     boolean cancelCommitted;
 
+    /** The size that this leader wants it reduced to, until its venue has confirmed that; else 0. */
+    long reducingTo;
+
+    /** The last smaller size that its venue has confirmed to this leader. */
+    long confirmedSize = Long.MAX_VALUE;
+
     /** Its venue should be ending it, so its cancel is logged and sent only if an answer shows it still working. */
     boolean leftToExpire;
 

@@ -47,6 +47,7 @@ public final class Gateway {
     private final VenueExpiry expiry;
     private final MassStatus massStatus;
     private final CorrectionPoller corrections;
+    private final ChildReductions reductions;
     private VenueTerms venue;
 
     /** Hears what a gateway learns. */
@@ -57,6 +58,12 @@ public final class Gateway {
 
         /** Runs {@code send} once the log shows, on a majority's disks, that the child is to be cancelled. */
         void logCancel(long order, String venue, String childId, Runnable send);
+
+        /** The same for a smaller size. */
+        void logReduction(long order, String childId, long size, Runnable send);
+
+        /** The venue has confirmed a smaller size. Returns whether the ledger has taken that. */
+        boolean reduced(long order, String childId, long size);
 
         /** One of the order's children has now waited long for an answer, or has had one. */
         void waitChanged(long order);
@@ -84,6 +91,7 @@ public final class Gateway {
         expiry = new VenueExpiry(time, timing);
         corrections = new CorrectionPoller(time, poller);
         massStatus = new MassStatus(time, poller);
+        reductions = new ChildReductions(time, poller, this, listener);
     }
 
     public VenueTerms terms() {
@@ -92,6 +100,10 @@ public final class Gateway {
 
     public VenueTiming timing() {
         return timing;
+    }
+
+    public ChildReductions reductions() {
+        return reductions;
     }
 
     public MassStatus massStatus() {
@@ -393,6 +405,8 @@ public final class Gateway {
             found(watch, found);
         } else if (report instanceof VenueReport.Unclear unclear) {
             unclear(watch, unclear);
+        } else if (watch != null && report instanceof VenueReport.Reduced reduced) {
+            reductions.confirmed(watch, reduced.size());
         } else if (watch != null) {
             notFound(watch, (VenueReport.NotFound) report);
         }
@@ -462,6 +476,9 @@ public final class Gateway {
         trouble(reply.trouble(), reply.about() == About.QUERY);
         if (reply.about() != About.QUERY) {
             listener.count(reply.about() == About.CANCEL ? RoutingEvent.CANCEL_REFUSED : RoutingEvent.OUTCOME_VAGUE);
+            if (watch != null) {
+                reductions.giveUp(watch, watch.reducingTo);
+            }
             if (watch != null && watch.asked == 0 && reply.trouble() == Trouble.NONE) {
                 poller.askAboutNow(watch);
             }

@@ -122,6 +122,11 @@ final class MessageScheduler {
         unwritten++;
     }
 
+    /** There was {@link #roomForChild} for it. */
+    void reductionProposed() {
+        messages.take();
+    }
+
     void childWritten(ChildWatch watch) {
         unwritten -= watch.unwritten ? 1 : 0;
         watch.unwritten = false;

@@ -9,7 +9,7 @@ import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Stop;
 import java.util.function.Consumer;
 
-/** Commits each cancel before it leaves, and so can tell when a venue has carried out one that the log has forgotten. */
+/** Commits each cancel and reduction before it leaves, and so can tell when a venue has carried out one that the log has forgotten. */
 final class CancelLog {
     private static final long AWAIT_LIST_NS = 20 * Time.MILLIS;
 
@@ -41,6 +41,27 @@ final class CancelLog {
         }
         proposals.propose(new Command.CancelChild(number, childId));
         whenCommitted.accept(send);
+    }
+
+    void logReduction(long number, String childId, long size, Runnable send) {
+        proposals.propose(new Command.ReduceChild(number, childId, size));
+        whenCommitted.accept(send);
+    }
+
+    /** A child from before a doubtful start that is smaller than the log knows was reduced by entries that are lost. */
+    void sizeAtVenue(Order order, Child child, long size) {
+        History history = proposals.ledger().history();
+        if (size < child.intent().leastSize()
+                && order.number() <= Math.max(history.restart().ordersThrough(), history.lostThrough())
+                && proposals.propose(new Command.ReduceChild(order.number(), child.id(), size))
+                && order.stop() == null
+                && proposals.ledger().kills().by(order) == null) {
+            proposals.propose(new Command.HistoryLost(
+                    0,
+                    0,
+                    child.venue() + " has reduced " + child.id() + " to " + size
+                            + ", and the log has no such request"));
+        }
     }
 
     /** Call it before the child's end is proposed, which would free its size. */

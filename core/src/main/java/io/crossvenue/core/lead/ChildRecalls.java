@@ -78,7 +78,7 @@ final class ChildRecalls {
         this.events = events;
     }
 
-    /** Puts the order's amendment in force, or else fetches back the children that would break it, and no others. */
+    /** Puts the order's amendment in force, or else reduces or fetches back the children that would break it, and no others. */
     void amend(Order order, Terms wanted) {
         List<Child> unsettled = order.unsettledChildren();
         boolean timid = wanted.side().cost(wanted.limit() - order.terms().limit()) < 0;
@@ -100,14 +100,35 @@ final class ChildRecalls {
                 excess -= child.atRisk();
             } else if (rests(child)) {
                 staying.add(0, child);
+                excess -= child.intent().size() - sizeToBe(child);
             }
         }
         // The newest has the least of a place to lose, but one whose venue cannot cancel now comes last.
         staying.sort(Comparator.comparing(child -> !reachable(order, child)));
         for (int i = 0; i < staying.size() && excess > 0; i++) {
-            liquidity.gateway(staying.get(i)).cancel(staying.get(i).id());
-            excess -= staying.get(i).atRisk();
+            Child child = staying.get(i);
+            long size = sizeToBe(child);
+            if (mayReduce(order, wanted, child, size - excess)) {
+                liquidity.gateway(child).reductions().ask(child.id(), size - excess);
+                return;
+            }
+            liquidity.gateway(child).cancel(child.id());
+            excess -= size - child.filled();
         }
+    }
+
+    private long sizeToBe(Child child) {
+        return liquidity.gateway(child).reductions().sizeOf(child);
+    }
+
+    /** A child of a held order may already have been reduced by entries that are lost, and only its venue's list can show that. */
+    private boolean mayReduce(Order order, Terms wanted, Child child, long size) {
+        return child.state() == ChildState.WORKING
+                && size > child.filled()
+                && liquidity.gateway(child).reductions().possible()
+                && reachable(order, child)
+                && !held(order)
+                && resting.keepsLimit(order, wanted, child.with(child.intent().sized(size, 0)));
     }
 
     /** Checks a standing order's children against its own state and the desk's. */
@@ -119,6 +140,9 @@ final class ChildRecalls {
                     liquidity.gateway(child).expire(child.id());
                 } else if (order.stop() != null || Hold.withdraws(order.hold())) {
                     liquidity.gateway(child).cancel(child.id());
+                } else if (child.intent().askedSize() != 0
+                        && sizeToBe(child) == child.intent().size()) {
+                    recall(order, child, "comes back, since an earlier leader's reduction of it is unconfirmed");
                 } else if (resting.outlawed(order, child)) {
                     recall(order, child, resting.throughMarket(order, child) ? "backs away from the other side" : "");
                 } else if (child.state() == ChildState.WORKING && order.amending() == null && !held(order)) {

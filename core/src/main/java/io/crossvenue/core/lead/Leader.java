@@ -15,6 +15,7 @@ import io.crossvenue.core.market.Market;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Arrival;
 import io.crossvenue.core.order.Child;
+import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.Holding;
 import io.crossvenue.core.order.Order;
@@ -262,6 +263,11 @@ public final class Leader {
         cancels.cancelledOnRequest(order, child);
     }
 
+    /** The child's venue says that this is its whole size. */
+    public void sizeAtVenue(Order order, Child child, long size) {
+        cancels.sizeAtVenue(order, child, size);
+    }
+
     /** For commands that need nothing of the leader's own. Returns whether it changes anything. */
     public boolean propose(Command command) {
         return proposals.propose(command);
@@ -432,6 +438,8 @@ public final class Leader {
             }
             if (report.cancelledOnRequest()) {
                 cancelledOnRequest(order, before);
+            } else if (report.state() == ChildState.FILLED) {
+                sizeAtVenue(order, before, report.filled());
             }
             propose(command(order, before, report, queries));
             if (proposals.order(number).fills().size() >= Order.FILLS_CAP) {
@@ -449,6 +457,22 @@ public final class Leader {
         @Override
         public void logCancel(long order, String venue, String childId, Runnable send) {
             cancels.log(order, venue, childId, send);
+        }
+
+        @Override
+        public void logReduction(long order, String childId, long size, Runnable send) {
+            cancels.logReduction(order, childId, size, send);
+        }
+
+        @Override
+        public boolean reduced(long number, String childId, long size) {
+            Order before = ahead().orders().byNumber(number);
+            if (before == null || !propose(new Command.ChildReduced(number, childId, size))) {
+                return false;
+            }
+            listener.count(RoutingEvent.CHILD_REDUCED);
+            liquidity.restingSizes.changed(before, proposals.order(number));
+            return true;
         }
 
         @Override

@@ -335,7 +335,7 @@ final class Liquidity {
     /** Call it after each change to an order that may have resting children. */
     void resized(Order order) {
         for (Child child : order.unsettledChildren()) {
-            if (child.intent().resting() && child.filled() > 0) {
+            if (child.intent().resting() && (child.filled() > 0 || order.amendmentCount() > 0)) {
                 own(order.key().contract()).on(child.venue()).resize(ownChild(order, child), child.atRisk());
             }
         }

@@ -27,7 +27,8 @@ final class RestingSizes {
     private final Deque<Ended> ended = new ArrayDeque<>();
     private final Liquidity liquidity;
 
-    private record Ended(Order order, Child child) {}
+    /** Size of a child that left its venue's book at that time. */
+    private record Ended(Order order, Child child, long size, long atMicros) {}
 
     private record Place(String venue, Side side, int price) {}
 
@@ -45,12 +46,8 @@ final class RestingSizes {
         for (Ended gone : ended) {
             Child child = gone.child;
             Book book = gone.order.key().contract().equals(contract) ? liquidity.bookOf(gone.order, child) : null;
-            if (book != null && book.feed().caughtUpMicros() < child.endedAtMicros()) {
-                add(
-                        more,
-                        gone.order,
-                        child,
-                        child.intent().size() - (child.state() == ChildState.FILLED ? 0 : child.filled()));
+            if (book != null && book.feed().caughtUpMicros() < gone.atMicros) {
+                add(more, gone.order, child, gone.size);
             }
         }
         return (book, maker, price) -> {
@@ -72,21 +69,29 @@ final class RestingSizes {
         }
     }
 
-    /** Notes the resting children that have ended between two states of an order. */
+    /** Notes the resting children that have ended or been reduced between two states of an order. */
     void changed(Order before, Order after) {
         for (Child was : before.unsettledChildren()) {
             Child child = after.child(was.id());
             if (child != null && child.state().ended() && !was.state().ended()) {
                 ended(after, child);
+            } else if (child != null && child.intent().size() < was.intent().size()) {
+                left(new Ended(
+                        after, child, was.intent().size() - child.intent().size(), after.updatedAtMicros()));
             }
         }
     }
 
     void ended(Order order, Child child) {
         if (child.intent().resting() && child.acknowledgedAtMicros() != 0) {
-            dropOld(child.endedAtMicros());
-            ended.add(new Ended(order, child));
+            long size = child.intent().size() - (child.state() == ChildState.FILLED ? 0 : child.filled());
+            left(new Ended(order, child, size, child.endedAtMicros()));
         }
+    }
+
+    private void left(Ended size) {
+        dropOld(size.atMicros);
+        ended.add(size);
     }
 
     /** A leader indexes every order. */
@@ -95,7 +100,7 @@ final class RestingSizes {
     }
 
     private void dropOld(long nowMicros) {
-        while (!ended.isEmpty() && Math.abs(nowMicros - ended.element().child.endedAtMicros()) > SHOWN_FOR_MICROS) {
+        while (!ended.isEmpty() && Math.abs(nowMicros - ended.element().atMicros) > SHOWN_FOR_MICROS) {
             ended.remove();
         }
     }

@@ -355,7 +355,8 @@ final class Routing {
                             tick,
                             gateway.fence(),
                             expiry.micros(),
-                            expiry.late())));
+                            expiry.late(),
+                            0)));
         } catch (Refusal bug) {
             events.accept(RoutingEvent.INTENT_REFUSED);
             scheduler.later(order, work, Gateway.STUCK_NS);

@@ -140,7 +140,10 @@ final class Standby {
         Side side = order.terms().side();
         long restingCost = Long.MIN_VALUE;
         for (Child child : order.unsettledChildren()) {
-            if (child.state() != ChildState.WORKING || !child.intent().resting() || child.itemised() < child.filled()) {
+            if (child.state() != ChildState.WORKING
+                    || !child.intent().resting()
+                    || child.intent().askedSize() != 0
+                    || child.itemised() < child.filled()) {
                 return false;
             }
             restingCost = Math.max(restingCost, side.cost(child.intent().price()));

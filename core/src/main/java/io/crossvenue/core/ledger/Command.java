@@ -63,6 +63,12 @@ public sealed interface Command {
     /** The terms that an order is changing to take effect, if none of its unsettled children could break them. */
     record EnactAmendment(long order) implements Command {}
 
+    /** A resting child is to be made smaller where it stands. The request leaves once this has committed. */
+    record ReduceChild(long order, String childId, long size) implements Command {}
+
+    /** The child's venue says that this is now its whole size, which frees the rest. */
+    record ChildReduced(long order, String childId, long size) implements Command {}
+
     /** An open order drops all but so many of its amendments, and of its children that ended with nothing filled. */
     record Trim(long order, int childrenKept, int amendmentsKept) implements Command {}
 

@@ -259,6 +259,12 @@ public final class Ledger {
             return true;
         } else if (command instanceof Command.Amend amend) {
             return amend(draft(amend.order(), atMicros), amend);
+        } else if (command instanceof Command.ReduceChild reduce) {
+            OrderDraft draft = draft(reduce.order(), atMicros);
+            return Reductions.ask(draft, reduce.childId(), reduce.size()) && save(draft);
+        } else if (command instanceof Command.ChildReduced reduced) {
+            OrderDraft draft = draft(reduced.order(), atMicros);
+            return Reductions.confirm(draft, reduced.childId(), reduced.size()) && save(draft);
         } else if (command instanceof Command.Trim trim) {
             OrderDraft draft = draft(trim.order(), atMicros);
             return Trimming.trim(draft, trim) && save(draft);

@@ -22,7 +22,7 @@ final class ReportMerge {
 
     ReportMerge(OrderDraft draft, Child child, Command.Report report) {
         this.draft = draft;
-        this.child = child;
+        this.child = Reductions.inLightOf(child, report);
         this.report = report;
         itemised = child.itemised();
     }

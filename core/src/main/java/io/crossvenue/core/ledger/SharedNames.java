@@ -35,6 +35,7 @@ final class SharedNames {
                         intent.tick(),
                         intent.fence(),
                         intent.expireMicros(),
-                        intent.expiresLate());
+                        intent.expiresLate(),
+                        intent.askedSize());
     }
 }

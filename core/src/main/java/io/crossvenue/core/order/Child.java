@@ -28,6 +28,20 @@ public record Child(
         return reason.equals(BY_HAND) && settled();
     }
 
+    public Child with(Intent other) {
+        return new Child(
+                id,
+                other,
+                state,
+                filled,
+                itemised,
+                createdAtMicros,
+                acknowledgedAtMicros,
+                endedAtMicros,
+                queries,
+                reason);
+    }
+
     public String venue() {
         return intent.listing().venue();
     }

@@ -11,6 +11,7 @@ import java.util.Objects;
  * @param fence from the venue's adapter, which gets it back with every call about the child
  * @param expireMicros when the venue ends it by itself, on that venue's clock; else 0
  * @param expiresLate that time had to be rounded up, so the child still needs a cancel when its order expires
+ * @param askedSize the smaller size that its venue may have been asked for, and has not confirmed; else 0
  */
 public record Intent(
         Listing listing,
@@ -21,13 +22,34 @@ public record Intent(
         int tick,
         String fence,
         long expireMicros,
-        boolean expiresLate) {
+        boolean expiresLate,
+        long askedSize) {
     public Intent {
         fence = Objects.requireNonNullElse(fence, ""); // Format version 1 has none.
     }
 
     public Intent(Listing listing, int price, long size, boolean resting, long lastEntryMicros) {
-        this(listing, price, size, resting, lastEntryMicros, 0, "", 0, false);
+        this(listing, price, size, resting, lastEntryMicros, 0, "", 0, false, 0);
+    }
+
+    /** With that size, and with this one asked for if it is smaller. */
+    public Intent sized(long confirmed, long asked) {
+        return new Intent(
+                listing,
+                price,
+                confirmed,
+                resting,
+                lastEntryMicros,
+                tick,
+                fence,
+                expireMicros,
+                expiresLate,
+                asked < confirmed ? asked : 0);
+    }
+
+    /** The least that its size can be at its venue. */
+    public long leastSize() {
+        return askedSize == 0 ? size : askedSize;
     }
 
     /** Whether its venue will end it by the time that its order expires. */

@@ -18,16 +18,18 @@ import java.util.stream.Stream;
  * @param reportsBusts it answers {@link VenueConnection#corrections}
  * @param expiryStepMicros it ends an order at its {@link VenueOrder#expireMicros}, which must be a multiple of this: 1
  *     for any time, up to 1,000,000 for whole seconds. With 0 it is sent no expiry.
+ * @param reduces it carries out {@link VenueConnection#reduce}
  */
 public record Guarantees(
         Set<Finality> finalities,
         Set<SelfTrade> selfTrades,
         boolean listsOrders,
         boolean reportsBusts,
-        long expiryStepMicros) {
+        long expiryStepMicros,
+        boolean reduces) {
 
     public static final long EXPIRY_STEP_MAX_MICROS = 1_000_000;
-    /** All but expiries, which an adapter has to claim by {@link #withExpiry}. */
+    /** All but what an adapter has to claim by {@link #withExpiry} and {@link #withReduce}. */
     public static final Guarantees ALL =
             new Guarantees(Set.of(Finality.values()), Set.of(SelfTrade.values()), true, true);
 
@@ -39,13 +41,17 @@ public record Guarantees(
         }
     }
 
-    /** For a venue that takes no expiry. */
+    /** For a venue that takes no expiry and reduces no order. */
     public Guarantees(Set<Finality> finalities, Set<SelfTrade> selfTrades, boolean listsOrders, boolean reportsBusts) {
-        this(finalities, selfTrades, listsOrders, reportsBusts, 0);
+        this(finalities, selfTrades, listsOrders, reportsBusts, 0, false);
     }
 
     public Guarantees withExpiry(long stepMicros) {
-        return new Guarantees(finalities, selfTrades, listsOrders, reportsBusts, stepMicros);
+        return new Guarantees(finalities, selfTrades, listsOrders, reportsBusts, stepMicros, reduces);
+    }
+
+    public Guarantees withReduce(boolean keepsPlace) {
+        return new Guarantees(finalities, selfTrades, listsOrders, reportsBusts, expiryStepMicros, keepsPlace);
     }
 
     public boolean keeps(Finality finality) {
@@ -78,6 +84,6 @@ public record Guarantees(
 
     /** For a venue that takes no request for a list, of orders or of corrections. */
     public Guarantees withoutLists() {
-        return new Guarantees(finalities, selfTrades, false, false, expiryStepMicros);
+        return new Guarantees(finalities, selfTrades, false, false, expiryStepMicros, reduces);
     }
 }

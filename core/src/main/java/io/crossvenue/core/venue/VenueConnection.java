@@ -28,6 +28,15 @@ public interface VenueConnection {
     /** The router repeats a cancel until the child has ended, so one that cannot be sent yet may be dropped. */
     void cancel(String childId, String symbol, Side side);
 
+    /**
+     * Lowers a resting child's whole size, with what has filled, to this, and keeps its id and its place. It is called only
+     * under {@link Guarantees#withReduce}. Report {@link VenueReport.Reduced}, or a refusal as that of a cancel. After a refusal or
+     * a silence the router cancels the child.
+     */
+    default void reduce(VenueOrder child, long size) {
+        throw new UnsupportedOperationException("an adapter that guarantees reductions must send them");
+    }
+
     /** The answer echoes {@code queryId}. Its fills may be only some, starting from the cumulative size {@code afterSize}. */
     void query(VenueOrder child, long queryId, long afterSize);
 

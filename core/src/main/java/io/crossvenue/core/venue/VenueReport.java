@@ -41,6 +41,9 @@ public sealed interface VenueReport {
         }
     }
 
+    /** The venue has carried out a {@link VenueConnection#reduce}. The child can never fill more than this in all. */
+    record Reduced(String childId, long atMicros, long size) implements VenueReport {}
+
     /** An answer that the venue did not have the child. */
     record NotFound(String childId, long atMicros, long queryId, long asOfMicros) implements VenueReport {}
 

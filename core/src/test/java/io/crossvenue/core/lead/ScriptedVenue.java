@@ -24,6 +24,7 @@ final class ScriptedVenue {
     long clockOffsetMicros;
     final List<VenueOrder> orders = new ArrayList<>();
     final List<VenueOrder> cancels = new ArrayList<>();
+    final List<Long> reductions = new ArrayList<>();
     final List<Long> queries = new ArrayList<>();
     final List<String> queried = new ArrayList<>();
     final List<String> listedCancels = new ArrayList<>();
@@ -63,6 +64,11 @@ final class ScriptedVenue {
                             @Override
                             public void place(VenueOrder child) {
                                 orders.add(child);
+                            }
+
+                            @Override
+                            public void reduce(VenueOrder child, long size) {
+                                reductions.add(size);
                             }
 
                             @Override

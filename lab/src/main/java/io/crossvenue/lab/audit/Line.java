@@ -128,6 +128,7 @@ final class Line {
         REPORT,
         CHILD,
         REST,
+        REDUCE,
         FILL,
         /** A bust or a new price. */
         CORRECTION,

@@ -96,9 +96,11 @@ final class Parent {
         } else if (line.kind == Line.Kind.FILL) {
             child.fills.add(line);
             child.filled += line.size;
-            if (child.filled > child.order.size && !child.repeat) {
-                violations.add("bad-record", child + " has filled " + child.filled + " of " + child.order.size);
+            if (child.filled > child.size && !child.repeat) {
+                violations.add("bad-record", child + " has filled " + child.filled + " of " + child.size);
             }
+        } else if (line.kind == Line.Kind.REDUCE) {
+            child.size = Math.min(child.size, line.size);
         } else if (line.kind == Line.Kind.REST) {
             child.restedAt = line.t;
         } else if (line.kind == Line.Kind.CORRECTION) {
@@ -120,6 +122,10 @@ final class Parent {
         Line done;
 
         boolean repeat;
+
+        /** After any reductions. */
+        long size;
+
         long filled;
         long queries;
         long restedAt = Line.NEVER;
@@ -127,6 +133,7 @@ final class Parent {
 
         Child(Line order) {
             this.order = order;
+            size = order.size;
         }
 
         @Override

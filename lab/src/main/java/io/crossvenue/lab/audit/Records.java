@@ -79,6 +79,11 @@ final class Records {
                     byOrder.add(done);
                 }
                 case "rest" -> byOrder.add(ofChild(Kind.REST, venue, fields));
+                case "reduce" -> {
+                    Line reduce = ofChild(Kind.REDUCE, venue, fields);
+                    reduce.size = fields.whole("size", 1);
+                    byOrder.add(reduce);
+                }
                 case "cancel" -> byOrder.add(ofChild(Kind.CANCEL, venue, fields));
                 case "query" -> byOrder.add(ofChild(Kind.QUERY, venue, fields));
                 case "answered" -> byOrder.add(ofChild(Kind.ANSWERED, venue, fields));

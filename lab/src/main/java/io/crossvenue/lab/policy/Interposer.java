@@ -52,6 +52,11 @@ class Interposer implements OrderSession, OrderSession.Listener {
     }
 
     @Override
+    public void reduce(VenueOrder child, long size) {
+        venue().reduce(child, size);
+    }
+
+    @Override
     public void query(VenueOrder child, long queryId, long afterSize) {
         venue().query(child, queryId, afterSize);
     }

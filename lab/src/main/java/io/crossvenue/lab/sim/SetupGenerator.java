@@ -98,6 +98,7 @@ public final class SetupGenerator {
         int unindexedMax = pick(1, 7, 60, archive.unindexedMax());
         boolean closelyPaced = random.nextDouble() < 0.3 && policy.equals(Policy.STANDARD);
         base.venueNames().forEach(name -> perhaps(0.6, "venues." + name + ".expiry", pick("exact", "seconds")));
+        base.venueNames().forEach(name -> perhaps(0.6, "venues." + name + ".reduces", true));
         return new Setup(
                 ScenarioFile.of(base.source(), sets),
                 closelyPaced ? Policy.CLOSELY_PACED : policy,

@@ -262,7 +262,7 @@ class FixAdapterTest extends AdapterContract {
                     "contracts",
                     1,
                     "venue",
-                    Map.of("expiry", "seconds"));
+                    Map.of("expiry", "seconds", "reduces", true));
             venue = new Venue(host, JSON.convertValue(keys, VenueConfig.class));
         }
 

@@ -177,6 +177,14 @@ public final class SessionPull implements MassStatus.Reader {
         }
 
         @Override
+        public void logReduction(long order, String childId, long size, Runnable send) {}
+
+        @Override
+        public boolean reduced(long order, String childId, long size) {
+            return false;
+        }
+
+        @Override
         public void waitChanged(long order) {}
 
         @Override

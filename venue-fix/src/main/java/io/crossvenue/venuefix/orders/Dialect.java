@@ -8,6 +8,7 @@ import io.crossvenue.fix.FixWriter;
 import io.crossvenue.fix.MalformedException;
 import io.crossvenue.fix.Tag;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** What both ends of a venue's order session agree on: FIX 5.0 SP2 over FIXT.1.1. */
 public final class Dialect {
@@ -30,6 +31,8 @@ public final class Dialect {
 
     private static final List<String> LIST_REQUESTS = List.of("AF", "AD");
 
+    private static final String REDUCE = "G";
+
     private Dialect() {}
 
     public static FixSettings settings(int logonTimeoutMs, int patienceBeats) {
@@ -40,10 +43,13 @@ public final class Dialect {
         beginLogon(fix, senderCompId, targetCompId).send();
     }
 
-    /** A venue's Logon names the requests for lists that it takes: mass status, and corrections. A step of 0 takes no expiry. */
-    public static void answerLogon(FixConnection fix, String senderCompId, String targetCompId, long expiryStepMicros) {
-        FixWriter out = beginLogon(fix, senderCompId, targetCompId).number(Tag.NO_MSG_TYPES, LIST_REQUESTS.size());
-        LIST_REQUESTS.forEach(type -> out.text(Tag.REF_MSG_TYPE, type).character(Tag.MSG_DIRECTION, 'R'));
+    /** A venue's Logon names the optional requests that it takes: mass status, corrections and perhaps reductions. A step of 0 takes no expiry. */
+    public static void answerLogon(
+            FixConnection fix, String senderCompId, String targetCompId, long expiryStepMicros, boolean reduces) {
+        List<String> taken = Stream.concat(LIST_REQUESTS.stream(), Stream.ofNullable(reduces ? REDUCE : null))
+                .toList();
+        FixWriter out = beginLogon(fix, senderCompId, targetCompId).number(Tag.NO_MSG_TYPES, taken.size());
+        taken.forEach(type -> out.text(Tag.REF_MSG_TYPE, type).character(Tag.MSG_DIRECTION, 'R'));
         if (expiryStepMicros != 0) {
             out.number(Tag.EXPIRY_STEP, expiryStepMicros);
         }
@@ -55,10 +61,18 @@ public final class Dialect {
     }
 
     static boolean givesLists(FixFields logon) {
+        return takes(logon, LIST_REQUESTS);
+    }
+
+    static boolean reduces(FixFields logon) {
+        return takes(logon, List.of(REDUCE));
+    }
+
+    private static boolean takes(FixFields logon, List<String> types) {
         return logon.group(Tag.NO_MSG_TYPES, Tag.REF_MSG_TYPE).stream()
                 .map(entry -> entry.text(Tag.REF_MSG_TYPE))
                 .toList()
-                .containsAll(LIST_REQUESTS);
+                .containsAll(types);
     }
 
     private static FixWriter beginLogon(FixConnection fix, String senderCompId, String targetCompId) {

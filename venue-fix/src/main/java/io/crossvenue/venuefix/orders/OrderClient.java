@@ -21,6 +21,7 @@ public final class OrderClient {
     private final MassStatusCodec massStatus = new MassStatusCodec();
     private boolean loggedOn;
     private boolean givesLists;
+    private boolean reduces;
     private long expiryStepMicros;
 
     private OrderClient(
@@ -59,6 +60,11 @@ public final class OrderClient {
         return givesLists;
     }
 
+    /** Whether it offered to make an order smaller where it stands. */
+    public boolean reduces() {
+        return reduces;
+    }
+
     /** The step of the expiries that the venue, at its logon, offered to keep. It is 0 if it takes none. */
     public long expiryStepMicros() {
         return expiryStepMicros;
@@ -94,6 +100,7 @@ public final class OrderClient {
         public void logon(FixFields logon) {
             long venueMicros = logon.micros(Tag.SENDING_TIME);
             givesLists = Dialect.givesLists(logon);
+            reduces = Dialect.reduces(logon);
             expiryStepMicros = Dialect.expiryStepMicros(logon);
             loggedOn = true;
             listener.loggedOn(venueMicros);

@@ -60,7 +60,10 @@ public sealed interface Reply {
     /** An order on a page of a mass status answer. Its reason is as in a {@link Status}. */
     record Listed(String id, String symbol, boolean buy, State state, long filled, long left, Reason reason) {}
 
-    /** A cancel was not carried out. It says nothing about the order. */
+    /** The order's whole size is now this. */
+    record Reduced(String id, long atMicros, long size, long filled) implements Reply {}
+
+    /** A cancel or a reduction was not carried out. It says nothing about the order. */
     record CancelRefused(String id, long atMicros, Reason reason) implements Reply {}
 
     /** A query was not answered. It says nothing about the order. */

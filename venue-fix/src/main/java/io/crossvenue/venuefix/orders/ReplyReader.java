@@ -21,7 +21,17 @@ final class ReplyReader {
             return TradeCodec.readPage(in);
         }
         return switch (in.type()) {
-            case '8' -> in.character(Tag.EXEC_TYPE) == 'I' ? status(in) : execution(in);
+            case '8' ->
+                switch (in.character(Tag.EXEC_TYPE)) {
+                    case 'I' -> status(in);
+                    case '5' ->
+                        new Reply.Reduced(
+                                in.text(Tag.CL_ORD_ID),
+                                in.micros(Tag.TRANSACT_TIME),
+                                in.number(Tag.ORDER_QTY, 1, SIZE_MAX),
+                                in.number(Tag.CUM_QTY, 0, SIZE_MAX));
+                    default -> execution(in);
+                };
             case '9' ->
                 new Reply.CancelRefused(
                         in.text(Tag.ORIG_CL_ORD_ID),

@@ -25,6 +25,11 @@ public final class ReplyWriter {
             out = execution(fix, execution, terms);
         } else if (reply instanceof Reply.Status status) {
             out = status(fix, status, terms);
+        } else if (reply instanceof Reply.Reduced reduced) {
+            out = report(fix, reduced, State.WORKING, reduced.filled(), terms)
+                    .character(Tag.EXEC_TYPE, '5')
+                    .text(Tag.EXEC_ID, reduced.id() + ".5." + reduced.size())
+                    .number(Tag.ORDER_QTY, reduced.size());
         } else if (reply instanceof Reply.CancelRefused refused) {
             out = begin(fix, '9', reply)
                     .text(Tag.ORIG_CL_ORD_ID, reply.id())

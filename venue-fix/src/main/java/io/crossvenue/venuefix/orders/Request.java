@@ -35,6 +35,9 @@ public sealed interface Request {
     /** Asks to cancel what is left of an order. */
     record Cancel(String id, String symbol, boolean buy) implements Request {}
 
+    /** Asks to lower an order's whole size, with what has filled, and to keep its place. It is refused as a cancel is. */
+    record Reduce(String id, String symbol, boolean buy, long size) implements Request {}
+
     /**
      * Asks for an order's state. The answer echoes {@code queryId}.
      *

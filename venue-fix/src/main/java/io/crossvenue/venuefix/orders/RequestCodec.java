@@ -42,6 +42,12 @@ public final class RequestCodec {
             Dialect.instrument(out, cancel.symbol(), cancel.buy())
                     .micros(Tag.TRANSACT_TIME, nowMicros)
                     .send();
+        } else if (request instanceof Request.Reduce reduce) {
+            FixWriter out = fix.begin('G').text(Tag.ORIG_CL_ORD_ID, reduce.id()).text(Tag.CL_ORD_ID, reduce.id());
+            Dialect.instrument(out, reduce.symbol(), reduce.buy())
+                    .micros(Tag.TRANSACT_TIME, nowMicros)
+                    .number(Tag.ORDER_QTY, reduce.size())
+                    .send();
         } else if (request instanceof Request.Query query) {
             FixWriter out =
                     fix.begin('H').text(Tag.CL_ORD_ID, query.id()).number(Tag.ORD_STATUS_REQ_ID, query.queryId());
@@ -67,6 +73,8 @@ public final class RequestCodec {
         return switch (in.type()) {
             case 'D' -> order(in);
             case 'F' -> new Request.Cancel(in.text(Tag.ORIG_CL_ORD_ID), in.text(Tag.SYMBOL), buy(in));
+            case 'G' ->
+                new Request.Reduce(in.text(Tag.ORIG_CL_ORD_ID), in.text(Tag.SYMBOL), buy(in), in.number(Tag.ORDER_QTY));
             case 'H' ->
                 new Request.Query(
                         in.text(Tag.CL_ORD_ID),

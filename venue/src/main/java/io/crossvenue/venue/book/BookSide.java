@@ -75,6 +75,12 @@ public final class BookSide {
         change(level, -child.history().left());
     }
 
+    public void reduce(VenueChild child, long by) {
+        int level = level(child.order().price());
+        queue(level).reduce(child, by);
+        change(level, -by);
+    }
+
     /** The child that is first in line, or null if another firm is. */
     public @Nullable VenueChild frontChild() {
         LevelQueue queue = queues[0];

@@ -46,6 +46,11 @@ final class LevelQueue {
         deskSize -= child.history().left();
     }
 
+    void reduce(VenueChild child, long by) {
+        orders.stream().filter(order -> child.equals(order.child)).forEach(order -> order.size -= by);
+        deskSize -= by;
+    }
+
     /** Other firms add size at the back, and cancel their newest first. */
     void changeOthers(long by) {
         if (by > 0 && !orders.isEmpty() && orders.getLast().child == null) {

@@ -11,8 +11,8 @@ public final class ChildHistory {
     private static final List<State> STATES = List.of(State.values());
     private static final int FILL_BYTES = 4 * Long.BYTES + Short.BYTES + 1;
 
-    private final long size;
     private final List<VenueFill> fills = new ArrayList<>(2);
+    private long size;
     private long enteredMicros;
     private long endedMicros;
     private long filled;
@@ -25,6 +25,10 @@ public final class ChildHistory {
 
     public void enter(long atMicros) {
         enteredMicros = atMicros;
+    }
+
+    public void reduceTo(long smaller) {
+        size = smaller;
     }
 
     public void add(VenueFill fill) {

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param listings by symbol, for those whose terms are not the venue's own
  * @param feedEveryMs the least time between two batches of changes on the feed
  * @param expiry what it makes of an order's own expiry
+ * @param reduces whether an order can be made smaller and keep its place
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record VenueSettings(
@@ -35,7 +36,8 @@ public record VenueSettings(
         SelfTrade selfTrade,
         Map<String, ListingSettings> listings,
         double feedEveryMs,
-        Expiry expiry) {
+        Expiry expiry,
+        boolean reduces) {
     public VenueSettings {
         finality = Objects.requireNonNullElse(finality, Finality.ORDERED);
         tick = Objects.requireNonNullElse(tick, new BigDecimal("0.01"));
@@ -84,7 +86,8 @@ public record VenueSettings(
                 SelfTrade.CANCEL_NEW,
                 Map.of(),
                 0,
-                Expiry.NONE);
+                Expiry.NONE,
+                false);
     }
 
     /** These settings, with the keys that the change gives replaced. */
@@ -105,7 +108,8 @@ public record VenueSettings(
                 selfTrade,
                 listings,
                 feedEveryMs,
-                expiry);
+                expiry,
+                reduces);
     }
 
     /** When the venue's "not found" is final. */

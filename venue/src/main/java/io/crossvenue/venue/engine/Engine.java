@@ -168,6 +168,39 @@ public final class Engine {
         return new EngineReport(refusal, new Terms(cancel.symbol(), cancel.buy(), 0));
     }
 
+    /** The child keeps its place. A size that it already has is confirmed again. */
+    public EngineReport reduce(Request.Reduce reduce, boolean admitted) {
+        VenueChild child = open.get(reduce.id());
+        Reason reason = admitted ? objection(reduce, child) : Reason.RATE_LIMIT;
+        Terms terms = new Terms(reduce.symbol(), reduce.buy(), reduce.size());
+        if (child == null || reason != Reason.NONE) {
+            recorder.reductionRefused(reduce.id(), reason);
+            return new EngineReport(
+                    new Reply.CancelRefused(reduce.id(), context.clock().now(), reason), terms);
+        }
+        sideOf(child).reduce(child, child.history().size() - reduce.size());
+        child.history().reduceTo(reduce.size());
+        recorder.reduce(child);
+        return new EngineReport(
+                new Reply.Reduced(
+                        reduce.id(),
+                        context.clock().now(),
+                        reduce.size(),
+                        child.history().filled()),
+                terms);
+    }
+
+    private Reason objection(Request.Reduce reduce, @Nullable VenueChild child) {
+        if (context.inForce().halted() || child == null) {
+            return context.inForce().halted() ? Reason.HALTED : Reason.UNKNOWN_ORDER;
+        }
+        boolean valid = context.settings().reduces()
+                && reduce.size() > child.history().filled()
+                && reduce.size() <= child.history().size()
+                && reduce.size() >= books.listings().of(child.contract()).minSize();
+        return valid ? Reason.NONE : Reason.INVALID;
+    }
+
     /** Cancels resting children on the venue's own account. */
     public void cancelAll(Predicate<VenueChild> which, Reason reason) {
         for (VenueChild child : open.values().stream().filter(which).toList()) {
@@ -319,7 +352,7 @@ public final class Engine {
                         child.history().filled(),
                         trade,
                         reason),
-                new Terms(order.symbol(), order.buy(), order.size()));
+                new Terms(order.symbol(), order.buy(), child.history().size()));
     }
 
     private BookSide sideOf(VenueChild child) {

@@ -53,7 +53,8 @@ final class OrderLink implements FixConnection.Listener {
                                 fix,
                                 context.config().name(),
                                 joined.name,
-                                context.settings().expiry().stepMicros());
+                                context.settings().expiry().stepMicros(),
+                                context.settings().reduces());
                         answered = true;
                     }));
         }

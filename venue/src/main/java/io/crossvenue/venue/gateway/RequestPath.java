@@ -41,6 +41,9 @@ final class RequestPath {
                     session,
                     limits.admit(false) ? engine.cancel(cancel) : engine.refuse(cancel, Reason.RATE_LIMIT));
         }
+        if (request instanceof Request.Reduce reduce) {
+            return () -> replies.toCancel(link, session, engine.reduce(reduce, limits.admit(false)));
+        }
         if (request instanceof Request.MassStatus list) {
             return () -> replies.toQuery(
                     link,

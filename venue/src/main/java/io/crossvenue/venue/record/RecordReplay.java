@@ -111,6 +111,8 @@ public final class RecordReplay {
             }
             case "order" -> order(line, atMicros);
             case "rest" -> resting.put(child(line).arrival(), child(line));
+            case "reduce" ->
+                child(line).history().reduceTo(line.required("size").asLong());
             case "fill" -> fill(line, atMicros);
             case "bust", "correct" -> correction(line, atMicros);
             case "done" ->

@@ -92,6 +92,20 @@ public final class Recorder {
         line("rest", child, () -> {});
     }
 
+    public void reduce(VenueChild child) {
+        line(
+                "reduce",
+                child,
+                () -> json.writeNumberField("size", child.history().size()));
+    }
+
+    public void reductionRefused(String id, Reason reason) {
+        line("reduceRefused", () -> {
+            json.writeStringField("id", id);
+            reason(reason);
+        });
+    }
+
     public void fill(VenueChild child, VenueFill fill) {
         line("fill", child, () -> trade(fill.asTrade(venue)));
     }

@@ -162,6 +162,8 @@ final class VenueAudit implements MassStatus.Reader {
             leftOver(listed);
         } else if (order != null && child != null && listed.cancelledOnRequest()) {
             term.leader.cancelledOnRequest(order, child);
+        } else if (order != null && child != null && listed.size() != 0) {
+            term.leader.sizeAtVenue(order, child, listed.size());
         } else if (order == null && needsArchive(number, listed)) {
             evicted.add(listed);
         }

@@ -1,0 +1,130 @@
+package io.crossvenue.core.lead;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossvenue.core.desk.Finality;
+import io.crossvenue.core.ledger.Command;
+import io.crossvenue.core.order.Amendment;
+import io.crossvenue.core.order.ChildState;
+import io.crossvenue.core.order.Side;
+import io.crossvenue.core.order.Status;
+import io.crossvenue.core.venue.Guarantees;
+import io.crossvenue.core.venue.VenueOrder;
+import io.crossvenue.core.venue.VenueReport;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A smaller size keeps its place where the venue allows that, and counts whole until the venue says so. */
+class ReducingTest {
+    private final TestShard shard = new TestShard(Finality.ORDERED);
+    private long order;
+
+    @BeforeEach
+    void restOnAVenueThatReduces() {
+        shard.a.guarantees = Guarantees.ALL.withReduce(true);
+        shard.newLeader();
+        order = shard.restOnA();
+    }
+
+    @Test
+    void theChildStaysAndHoldsItsWholeSizeUntilTheVenueConfirms() {
+        shard.logStalled = true;
+        shard.amend(order, new Amendment("r1", 40, 0));
+        assertThat(shard.a.reductions).isEmpty();
+        shard.logStalled = false;
+        shard.commit();
+        assertThat(shard.a.reductions).containsExactly(40L);
+        assertThat(shard.order(order).reserved()).isEqualTo(100);
+        assertThat(shard.order(order).terms().size()).isEqualTo(100);
+
+        confirm(40);
+        shard.waitMillis(900);
+
+        assertThat(shard.order(order).terms().size()).isEqualTo(40);
+        assertThat(shard.leader
+                        .liquidity
+                        .own("C")
+                        .on("A")
+                        .restingAt(Side.BUY, 5_200)
+                        .total())
+                .isEqualTo(40);
+        assertThat(shard.a.cancels).isEmpty();
+        assertThat(shard.a.orders).hasSize(1);
+    }
+
+    @Test
+    void aSizeThatNobodyAskedForFreesNothing() {
+        confirm(40);
+        shard.amend(order, new Amendment("r1", 60, 0));
+        confirm(40);
+
+        assertThat(shard.order(order).reserved()).isEqualTo(100);
+    }
+
+    @Test
+    void twoReductionsMayBeUnderWayAndAnOldConfirmationAddsNothingBack() {
+        shard.amend(order, new Amendment("r1", 60, 0));
+        shard.amend(order, new Amendment("r2", 40, 0));
+        confirm(40);
+        confirm(60);
+        shard.waitMillis(900);
+
+        assertThat(shard.a.reductions).containsExactly(60L, 40L);
+        assertThat(shard.order(order).reserved()).isEqualTo(40);
+        assertThat(shard.a.cancels).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aRefusalOrSilenceLeadsToACancel(boolean refused) {
+        shard.amend(order, new Amendment("r1", 40, 0));
+        if (refused) {
+            shard.a.refuses(VenueReport.About.CANCEL);
+        } else {
+            shard.waitMillis(900);
+        }
+        assertThat(shard.a.cancels).isNotEmpty();
+
+        shard.a.reports(ChildState.CANCELLED, 0);
+
+        assertThat(shard.a.orders).extracting(VenueOrder::size).containsExactly(100L, 40L);
+    }
+
+    @Test
+    void aFillOfTheSmallerSizeIsNoContradictionThoughTheConfirmationIsLost() {
+        shard.amend(order, new Amendment("r1", 40, 0));
+        shard.newLeader();
+
+        shard.a.reports(ChildState.FILLED, 40, ScriptedVenue.fill("x", 40));
+
+        assertThat(shard.order(order).status()).isEqualTo(Status.FILLED);
+        assertThat(shard.ledger.mayRouteTo("A")).isTrue();
+    }
+
+    @Test
+    void aNewLeaderCancelsAChildWhoseSizeIsUnknown() {
+        shard.amend(order, new Amendment("r1", 40, 0));
+        shard.amend(order, new Amendment("r2", 100, 0));
+
+        shard.newLeader();
+
+        assertThat(shard.a.cancels).hasSize(1);
+    }
+
+    @Test
+    void aReductionThatARestoredLogLacksStopsTrading() {
+        shard.leader.propose(new Command.Restarted(1, 0, List.of(), false, false));
+
+        shard.a.reports(ChildState.FILLED, 40, ScriptedVenue.fill("x", 40));
+
+        assertThat(shard.ledger.history().loss()).contains("has reduced");
+        assertThat(shard.a.orders.size() + shard.b.orders.size()).isEqualTo(1);
+    }
+
+    private void confirm(long size) {
+        shard.a.says(new VenueReport.Reduced(shard.a.child().childId(), shard.a.now(), size));
+    }
+}
