@@ -359,7 +359,10 @@ final class Liquidity {
         }
         onVenue.release(child.id());
         if (child.state() == ChildState.CANCELLED && !ours.resting()) {
-            shortfalls.add();
+            // Being overtaken by a bolder child of the desk's is no sign that a quiet market has begun to shift.
+            if (shifting() || !onVenue.hasClaimsPast(ours.side(), ours.price())) {
+                shortfalls.add();
+            }
             onVenue.markGone(ours.side(), ours.price(), venueMicros);
         }
     }

@@ -111,6 +111,10 @@ final class Claims {
         return false;
     }
 
+    boolean anyBolder(Side taker, int price) {
+        return totals(taker).sizes.reaches(taker.cost(price) + 1);
+    }
+
     boolean any(Side taker) {
         return totals(taker).claims > 0;
     }

@@ -163,6 +163,11 @@ public final class OwnBook {
         return claims != null && claims.any(taker);
     }
 
+    /** Whether any is at a bolder price than this. */
+    public boolean hasClaimsPast(Side taker, int price) {
+        return claims != null && claims.anyBolder(taker, price);
+    }
+
     /** What the claims leave of a level's size. */
     public long unclaimed(Side taker, int price, long size) {
         return claims == null ? size : claims.unclaimed(taker, price, size);

@@ -5,7 +5,7 @@ import io.crossvenue.core.order.Side;
 /** A child as a venue lists it in answer to a mass status request. The ledger may never have heard of it. */
 public record ListedChild(
         String childId, String symbol, Side side, boolean open, boolean cancelledOnRequest, long filled, long size) {
-    /** A {@code size} of 0 is not known. A venue that reduces orders must give it for those that are open or filled. */
+    /** One whose whole size is not known. A venue that reduces orders must give it for those that are open or filled. */
     public ListedChild(
             String childId, String symbol, Side side, boolean open, boolean cancelledOnRequest, long filled) {
         this(childId, symbol, side, open, cancelledOnRequest, filled, 0);
