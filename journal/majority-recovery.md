@@ -15,7 +15,40 @@ Only the chosen one was built.
 | Send them once on each link, and again when they change | Chosen. Links keep order, so this is as good as the line above, and free in normal running. |
 | Copy only from the leader of the highest term | A recovery would wait for an election. The newest log among a majority has every committed entry, as an election's winner does, and is what asking all already took. |
 
-The argument is in [docs/replication.md](../docs/replication.md#why-a-majority-is-enough).
+## The steps
+1. It asks, and picks a new *generation* number for itself, above any that they know.
+2. It tells them that number. Each syncs it, and from then on ignores the router's earlier generations, or *lives*.
+3. It asks the same processes once more, on the same links. If too few are left, steps 2 and 3 are repeated.
+4. It takes the newest log among them and its own, with that log's snapshot, the highest term, and a spent vote.
+5. It syncs these, waits for the finished orders to be copied, and only then writes a witness and joins.
+
+A running replica that hears of a newer life of its own number leaves the group and recovers in the same way.
+
+## Why a majority is enough
+The danger is a vote or an acknowledgement from the earlier life, which a candidate or leader is still counting. That
+counter need not be among those who were asked. These rules deal with it:
+
+- A replica sends all the generations that it knows on each link when the link opens, and whenever one changes. Links
+  keep order, so this comes before any vote or acknowledgement that it gives afterwards. Answers to a recovery carry them too.
+- A counter that learns of a newer life drops the old one's word. A leader forgets what it acknowledged, a candidate gives
+  up the term, and a recovery discards its answer.
+- A vote was given for one life's log. It is neither repeated nor delivered to the next.
+
+Let Q be the majority that answered step 3. At some moment between steps 2 and 3, all of Q knew the new generation. Each
+later recovery of a member of Q asks a majority, which includes another member, so every member knows it whenever it is
+working. That is why step 3 needs the same processes: one that rebooted between steps 2 and 3 might have recovered from
+replicas that had not heard yet.
+
+Now take any election or commit that counts the earlier life. Its majority shares a replica X with Q.
+
+| X gave its word | Then |
+|---|---|
+| After it took the new generation | The counter learned that generation first, and did not count the earlier life after all. |
+| Before | X's answer in step 3 has that term or entry. The new life spends the term's vote. The newest log has the entry, as an election's winner would. |
+
+If X itself recovered in between, the same argument applies to that earlier recovery, so X still has the term or entry.
+Hence every later life of a replica keeps each promise that was counted, which is all that Raft needs of a disk. No leader
+is needed, and no clock. A confirmed read needs only the terms, since its acknowledgements were all given after it began.
 
 ## What writing the argument found
 - **A vote belongs to one life.** A new life can stand in a term in which its earlier life stood unseen. MicroRaft repeats a

@@ -46,3 +46,14 @@ chain and nothing is rehashed.
 
 With 30 million children without fills, in a 96 MB heap: 134 ns to add one, 16 µs to find one at random, 22 µs to find
 none, and a file of 1.5 GB in the page cache.
+
+## Capacity
+
+`VenueLoad` ran one venue of a six-venue market with 30,000 contracts, no simulated latency and 3,000 immediate orders a second. These figures are from JDK 17 on a 32-core AMD
+EPYC virtual machine that was busy with other work (load average 27 to 75), so the tails are upper bounds. A round trip
+runs from when an order was due until its last report, over 20 s after 10 s of warm-up.
+
+| subscribers | runs | updates/s (333,333 asked) | engine cores | feed cores | p50 ms | p99 ms | max ms |
+|--:|--:|--:|--:|--:|--:|--:|--:|
+| 18 | 3 | 333,400 to 333,600 | 0.44 to 0.49 | 0.30 to 0.33 | 0.24 to 0.26 | 1.1 to 5.4 | 7 to 26 |
+| 90 | 1 | 333,500 | 0.48 | 0.63 | 0.25 | 1.8 | 17 |

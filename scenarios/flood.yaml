@@ -1,4 +1,5 @@
 # Far more orders than one shard can take, for 15 s. Traders drop what they cannot send in 100 ms.
+# Set the rate to ten times what your machine takes. With --set orders.dropAfterMs=null, traders queue their orders for as long as it takes.
 warmupSec: 30
 durationSec: 25
 market: {updatesPerSec: 20000}

@@ -16,7 +16,11 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.slf4j.LoggerFactory;
 
-/** For a longer campaign, pass {@code -Dseeds=5000}, and {@code -DfirstSeed=N} to start elsewhere or replay one. */
+/**
+ * For a longer campaign, pass {@code -Dseeds=5000}, and {@code -DfirstSeed=N} to start elsewhere or replay one.
+ *
+ * <p>{@code -DfuzzRounds=300000} likewise lengthens the fuzzing of the parsers.
+ */
 class StormTest {
     private static final String[] REACHED_BY_ALL = Stream.of(
                     ReplicationEvent.TORN_TAIL_CUT,

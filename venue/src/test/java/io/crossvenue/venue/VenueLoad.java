@@ -28,6 +28,13 @@ import java.util.stream.Stream;
  * Loads one real venue of a ten-desks market, with no simulated latency, and prints what it achieves. Orders are open
  * loop, and each is timed from when it was due. Arguments: the record's path, the market's updates a second, and the
  * number of shards, each of which has three feed subscribers and one order session.
+ *
+ * <pre>{@code
+ * mvn -q -pl venue -am test-compile dependency:build-classpath -Dmdep.outputFile=target/classpath
+ * java @jvm/common.options @jvm/venue.options \
+ *   -cp "venue/target/test-classes:venue/target/classes:$(cat venue/target/classpath)" \
+ *   io.crossvenue.venue.VenueLoad "$(mktemp -d)/alder.jsonl" 2000000 6
+ * }</pre>
  */
 public final class VenueLoad {
     private static final int CONTRACTS = 30_000;

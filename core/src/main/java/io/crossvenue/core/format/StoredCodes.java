@@ -11,7 +11,22 @@ import io.crossvenue.core.order.Status;
 import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.TimeInForce;
 
-/** Every stored enum's codes. A new constant goes at the end of its list here, wherever it stands in its enum. */
+/**
+ * Every stored enum's codes. A new constant goes at the end of its list here, wherever it stands in its enum.
+ *
+ * <p>A stored record starts with its version:
+ *
+ * <ul>
+ *   <li>Version 1 is for whatever is rare, and is all that releases up to 0.2.0 stored. It is CBOR, with a Java record
+ *       as an array of its components. Add components only at the end. A new command needs nothing more.
+ *   <li>Version 2 is for log entries, snapshots and orders. It is written out by hand in {@code core.format} and
+ *       {@code router.format}, and holds rare commands as version 1. Once it is released, any change but an enum's new
+ *       constant needs a new version.
+ * </ul>
+ *
+ * <p>{@code BinaryFormatsTest} fails if a format leaves out a component, and {@code StoredFormatsTest} opens each
+ * release's data folders. Messages between routers work the same way, but may change with each release.
+ */
 public final class StoredCodes {
     public static final EnumCodes<Side> SIDE = new EnumCodes<>(Side.class, "BUY SELL");
     public static final EnumCodes<Outcome> OUTCOME = new EnumCodes<>(Outcome.class, "YES NO");

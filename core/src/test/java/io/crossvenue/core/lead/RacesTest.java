@@ -25,7 +25,35 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** The races of docs/promises.md, by number. Races 11 and 14 need sockets and the archive, and are in lab's tests. */
+/**
+ * The races that the safety rules must survive. An order buys 100, its child is on venue A, and venue B has size to
+ * sell. Races 11 and 14 need sockets and the archive, and are in {@code VenueSessionsTest} and
+ * {@code FinishedOrdersTest}.
+ *
+ * <ol>
+ *   <li>A fills the child, and is silent for 45 s. Nothing goes to B.
+ *   <li>A says "outcome unknown", then acknowledges, then fills. It is asked about, and not sent again.
+ *   <li>The child rests, the connection drops, ten queries fail, and it fills. The order is {@code paused} with its
+ *       size held, and ends filled.
+ *   <li>The fill's reports are lost, and A's status is 15 s behind. "Not found" frees nothing.
+ *   <li>The leader pauses between commit and send, and wakes after its successor has heard "not found". A can no
+ *       longer take the child, or its size is still held.
+ *   <li>The child fills unreported, and its cancel is refused. A query follows. Nothing goes to B.
+ *   <li>30 fill, a cancel leaves, and it is confirmed at 80. B gets 20, after the confirmation.
+ *   <li>"Cancelled with 40 filled" overtakes that fill. 60 are freed. The order ends once the 40 have a price and a
+ *       fee.
+ *   <li>The fill overtakes the acknowledgement. It stays filled.
+ *   <li>An answer says 60, and fills of 25 and 35 follow. 60 are filled.
+ *   <li>A asks for its messages again. It gets a gap fill.
+ *   <li>A reports more than the child's size. That is recorded, A is quarantined, and an alert is raised.
+ *   <li>A query could overtake a child that is still in the router, and its "not found" comes late. No query leaves
+ *       before its child, and an earlier query's answer frees nothing.
+ *   <li>A submit is repeated as its order leaves memory, or at a leader fresh from a snapshot. The same order, and no
+ *       new child.
+ *   <li>A offers 0.50, with a quadratic fee of 0.07 rounded up to the cent. A limit of 0.5175 sends nothing there, and
+ *       0.52 fills.
+ * </ol>
+ */
 class RacesTest {
     private TestShard shard = new TestShard(Finality.ORDERED);
 

@@ -12,7 +12,40 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The contents of {@code report.json}, whose keys docs/scenarios.md explains. A figure with no data is null. */
+/**
+ * The contents of {@code report.json}. All but {@code violations}, {@code refused} and {@code counts} cover only the
+ * timed orders, and a figure with no data is null. docs/scenarios.md explains the main keys, and these are the rest.
+ *
+ * <ul>
+ *   <li>{@code timeToRead}: For {@code list} and {@code book}: until a reader was served. {@code counts.readsFailed}
+ *       has the others.
+ *   <li>{@code fillShare}, {@code orderFillShare}, {@code restingFillShare}: Filled ÷ ordered for {@code ioc} orders;
+ *       the mean of each one's own share; the first for other orders.
+ *   <li>{@code childrenPerParent}, {@code queriesPerChild}, {@code missShare}: The cost to venues. A miss is an
+ *       immediate child that filled nothing.
+ *   <li>{@code rateLimited}, {@code rateLimitedShare}: Messages that venues refused for their rate: how many, and what
+ *       share.
+ *   <li>{@code longestAckGapMs}, {@code longestRouteGapMs}: The longest time in which orders were due on a shard and
+ *       none was acknowledged, or no child reached a venue. An order that had nowhere to go opens no route gap.
+ *   <li>{@code parentsPerSec}, {@code updatesPerSec}, {@code reroutesPerSec}: As achieved. A re-route is a child read
+ *       while size that an earlier child gave back was unused.
+ *   <li>{@code cancelFillRaces}, {@code selfTrades}: Children that filled before their cancel; children that a venue
+ *       cancelled because two of the desk's orders met.
+ *   <li>{@code peakUnknownChildren}: The most children at once that had been unanswered for 100 ms.
+ *   <li>{@code refused}, {@code counts}, {@code pausedOrders}: Totals over the whole run, and the first 1,000 orders
+ *       left for an operator.
+ *   <li>{@code byInterface}, {@code burstOrders}, {@code otherContracts}: The main figures for {@code http} and
+ *       {@code fix}; for bursts' orders; for contracts that had no burst.
+ *   <li>{@code series}: {@code timeToDone} for each ten seconds.
+ *   <li>{@code routers}, {@code elections}: From {@code run}: each router's mean {@code cpuCores} and its
+ *       {@code peakMemoryMb} (sampled every two minutes and at the end, on Linux), and how far the shards' terms rose.
+ *   <li>{@code cpu}: From {@code run}, over the timed part. {@code microsPerParent} has the CPU time of all processes
+ *       of each role: {@code router}, {@code venue} and {@code load}. {@code processes} has each one's mean
+ *       {@code cores} and, on Linux, the same for its {@code threads}, by name.
+ *   <li>{@code bareCommit}: With {@code --probe-commit}: 3,000 synced commits a second through the replication layer
+ *       alone.
+ * </ul>
+ */
 public record Report(
         int version,
         List<Violation> violations,

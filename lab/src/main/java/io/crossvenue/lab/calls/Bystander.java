@@ -12,7 +12,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
-/** Times one trader's acknowledgements, open loop and on every router in turn, beside each of the {@link Nuisances}. */
+/**
+ * Times one trader's acknowledgements, open loop and on every router in turn, beside each of the {@link Nuisances}.
+ *
+ * <p>The bystander sends 100 orders a second. The others amend 200 quotes 2,000 times a second, get 60,000 fills for
+ * one order, rest 20,000 orders under a position limit, and list 50,000 in a loop.
+ */
 public final class Bystander {
     private static final int PER_SEC = 100;
     private static final String ROW = "%-28s %7s %7s %7s %8s  %s";

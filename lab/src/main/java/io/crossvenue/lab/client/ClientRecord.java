@@ -8,7 +8,28 @@ import io.crossvenue.lab.traffic.PlannedOrder;
 import java.util.Locale;
 import java.util.function.Consumer;
 
-/** Writes the lines of {@code client.jsonl}: what traders sent and heard. For one thread. */
+/**
+ * Writes the lines of {@code client.jsonl}: what traders sent and heard. For one thread.
+ *
+ * <p>Each line has {@code event} and {@code t}, in microseconds since the epoch. The events have these other keys:
+ *
+ * <ul>
+ *   <li>{@code run}: {@code version} (1), {@code timedFrom}, {@code timedUntil}, {@code mayPause}, and
+ *       {@code cancelAllMicros}: the time that standing orders add for ending.
+ *   <li>{@code submit}: {@code key, side, contract, size, limit, timeInForce, timed, shard, via, sent}; perhaps
+ *       {@code expireAt, burst}. Its {@code t} is when it was due.
+ *   <li>{@code ack}, {@code refused}, {@code retry}, {@code cancel}: {@code key}, with {@code orderId} or
+ *       {@code reason}.
+ *   <li>{@code report}: {@code orderId, status, filled}, and {@code asked} if it answers a request that began then.
+ *       Where they apply: {@code corrections} (how many), {@code unconfirmed} (how many of those take back an
+ *       operator's fill), {@code sizeChange}, {@code byHand}.
+ *   <li>{@code read}: {@code what} ({@code list} or {@code book}), {@code asked}, {@code served}: a reader's request
+ *       has ended.
+ *   <li>{@code unavailable}: {@code asked}: an attempt at a submit that began then has had a 429 or a 503, or the like
+ *       over FIX.
+ *   <li>{@code denied}: {@code orderId, reason}: a router did not know an acknowledged order.
+ * </ul>
+ */
 public final class ClientRecord {
     static final long STREAMED = -1;
 

@@ -8,7 +8,29 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** One trader: a line to some router, which is replaced when it fails, and the orders that have not ended. */
+/**
+ * One trader: a line to some router, which is replaced when it fails, and the orders that have not ended.
+ *
+ * <ul>
+ *   <li>When its connection closes, it dials another router, resumes from its cursor, and repeats unanswered submits
+ *       and cancels.
+ *   <li>When its router ignores probes for 150 ms, or is unready for 400 ms while another is ready, it does the same.
+ *       Idle traders follow within about two seconds, and return when it has recovered. After a false alarm the 150 ms
+ *       doubles for a while.
+ *   <li>When its stream leaves a ping unanswered for 5 s, or its FIX session is silent for 17.5 s, it treats the
+ *       connection as closed.
+ *   <li>When a submit's outcome is unknown, it repeats it on other routers until it is acknowledged, or refused for
+ *       good.
+ *   <li>When a submit gets 429, or 503, it tries once (but see {@code repeatInFlood}), or as many times as there are
+ *       routers, and then records a refusal if no attempt can have been saved.
+ *   <li>When a submit could not connect, or gets 410, it repeats it without counting the attempt; or records a
+ *       refusal, whatever was in doubt.
+ *   <li>When no router is fit, but one answers probes, it submits to that one over HTTP until its own connection is
+ *       back.
+ * </ul>
+ *
+ * <p>Two orders in a hundred are also read from another router, so that the audit sees reads as well as streams.
+ */
 final class LoadTrader implements TraderLine.Listener {
     private static final long REDIAL_NS = 200_000_000;
     private static final long STAY_PER_SUBMIT_MICROS = 300_000;

@@ -24,6 +24,9 @@ import java.util.stream.Collectors;
 /**
  * The load processes of a run. Each prints a line once its traders are connected, reads the time at which to start, and
  * then prints its progress.
+ *
+ * <p>There is one for every 3,000 traders, and more if a thread would send over 7,000 orders a second, with a read
+ * counted as half an order. Over TLS, no HTTP connection resumes an earlier session.
  */
 final class Loads {
     private static final int TRADERS_PER_PROCESS = 3_000;

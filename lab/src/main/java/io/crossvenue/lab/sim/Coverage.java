@@ -15,7 +15,12 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
-/** How often a campaign reached each rare branch. */
+/**
+ * How often a campaign reached each rare branch.
+ *
+ * <p>To count a new branch, pass an enum constant to {@code Host.count}. List a new enum here, so that it is missed
+ * when no seed reaches it.
+ */
 public final class Coverage {
     private static final List<Class<? extends Enum<?>>> KINDS = List.of(
             RoutingEvent.class,

@@ -36,6 +36,30 @@ import org.jspecify.annotations.Nullable;
 /**
  * Checks what the audit cannot see in the records: that replicas agree, that no process found itself broken, and that
  * amendments, late repeats, reads and kill switches did what they should.
+ *
+ * <p>A simulated run fails on these violations, which are found here and in {@code MoneyCheck}, {@code Restore} and
+ * {@code Simulation}:
+ *
+ * <ul>
+ *   <li>{@code halted}: A process stopped itself, other than for a full disk.
+ *   <li>{@code diverged}: Two replicas stored different finished orders or holdings, or told one version of an order
+ *       in two ways.
+ *   <li>{@code not-recovered}: 30 s after the last order, a replica is not ready or its archive is short.
+ *   <li>{@code wrong-money}: A corrected or hand-settled child's size, value or fees are not its venue's, 10 s after
+ *       the venue's last change.
+ *   <li>{@code not-archived}: A finished order is not stored as its trader heard it.
+ *   <li>{@code paused-without-cause}: An order is left paused with no unsettled child on a {@code finality: none}
+ *       venue.
+ *   <li>{@code formats-differ}: A finished order did not come back from its binary form as it does from CBOR.
+ *   <li>{@code amendment-broken}, {@code repeat-not-recognised}, {@code read-went-back}, {@code kill-switch-ignored}:
+ *       That request did not do what it promises.
+ *   <li>{@code bug-branch}: The ledger refused the planner's child or a logged command, a call failed on a leader, a
+ *       replica's state differed, a venue seemed to contradict itself, a peer's message was malformed, or the desk
+ *       stopped for lost history although none was lost.
+ *   <li>{@code restore-traded}: After the audit, up to a quarter of a campaign's seeds restore all disks from a copy
+ *       made during their faults. A cluster that had forgotten an order did not stop, left a child live or, with one
+ *       shard, sent a child.
+ * </ul>
  */
 final class InvariantChecker {
     /** Simulated venues never lie, so the router can only reach these branches by a mistake of its own. */

@@ -10,7 +10,19 @@ import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
-/** Rarer happenings, which some seeds get on top of {@link FaultInjector}'s faults. */
+/**
+ * Rarer happenings, which some seeds get on top of {@link FaultInjector}'s faults.
+ *
+ * <ul>
+ *   <li>In 15% of seeds: A machine is replaced at a new address. In half of these the old one comes back for a while,
+ *       in a third of those with an empty disk.
+ *   <li>In 10% of seeds: A leader is cut off from every venue.
+ *   <li>In 5% of seeds: A router of another cluster dials this one's.
+ *   <li>In 5% of seeds: A leader stalls in a burst of 150 orders, so that it sheds some.
+ *   <li>In 5% of seeds: After trading, the retention drops to about a second or two. Orders age out, and then one disk
+ *       is emptied.
+ * </ul>
+ */
 final class RareFaults {
     /** Each is counted when it really happens. */
     enum Upheaval {

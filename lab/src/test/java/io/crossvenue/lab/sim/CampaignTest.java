@@ -18,7 +18,27 @@ class CampaignTest {
     /** An operator would settle a child that a fault of ours has left stuck, so seeds with one come on top of these. */
     private static final int SEEDS_WITHOUT_OPERATOR = 300;
 
-    /** Branches that these seeds cannot or need not reach. docs/simulator.md says why. */
+    /**
+     * Branches that these seeds cannot or need not reach. Even a long campaign may miss these, so each has its own test:
+     *
+     * <ul>
+     *   <li>{@code TOO_MANY_DISKS_LOST}: Seeds stay within what the promises cover. See
+     *       {@code RecoveryTest.twoEmptyDisksOfThreeWaitForTheOperator}.
+     *   <li>{@code LOSS_ACCEPTED}: It needs a majority of the archives lost, and an operator who vouches. See
+     *       {@code FinishedOrdersTest.withEveryArchiveLostNoRouterIsReady…}.
+     *   <li>{@code SELF_TRADE}: The router does not trade into its own resting orders. See
+     *       {@code MatchingTest.anOrderPassesThroughOtherFirmsAheadOfTheDesksOwnAndStopsThere}.
+     *   <li>{@code SEAT_TAKEN_BACK}: An emptied old machine must come back while its replacement is down. See
+     *       {@code ReplacementTest.aRouterTakesItsNumberBackFromAnEmptyMachineThatRanByMistake}.
+     *   <li>{@code OLD_GENERATION_REFUSED}, {@code SUPERSEDED}: A narrow race: a replaced machine is usually turned away
+     *       sooner. See {@code ReplacementTest.aMachineRevivedWithItsMemoryRecoversInsteadOfVoting}.
+     *   <li>{@code SUCCESSORS_CHILD_HEARD_OF}: A narrow race, in one seed of 10,000 or fewer. See
+     *       {@code SendOnceTest.aDeposedLeaderIgnoresItsSuccessorsChildOfTheSameId}.
+     *   <li>{@code VENUE_SESSION_UNSTEADY}, {@code FOREIGN_CHILD_LISTED}: No seed has a second cluster log on at a venue.
+     *       Both only raise an alert. See {@code VenueSessionsTest.aSessionThatKeepsBeingDisplaced…} and
+     *       {@code .aLiveChildOfAnEarlierCluster…}.
+     * </ul>
+     */
     private static final List<String> RARER = List.of(
             "ArchiveEvent.COPY_INTERRUPTED",
             "ArchiveEvent.LOSS_ACCEPTED",

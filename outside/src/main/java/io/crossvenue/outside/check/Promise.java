@@ -2,48 +2,89 @@ package io.crossvenue.outside.check;
 
 import java.util.function.BiConsumer;
 
-/** Each promise that the docs make, with its check. docs/outside-check.md words them. */
+/** Each promise that the docs make, with its check. */
 public enum Promise {
+    /** An acknowledged order never gets a 404, and is listed at the end. */
     ORDER_KEPT,
+    /** Every copy of an order has the terms that were sent, but for an amended size and limit. */
     TERMS_SHOWN,
+    /** An acknowledged order ends filled, cancelled or expired. */
     ORDER_ENDS,
+    /** The venues fill no more than an order's size. */
     NO_OVERFILL,
+    /** No child of the desk reaches a venue twice. */
     CHILD_SENT_ONCE,
+    /** Each fill is within the limit, net of its fee. */
     LIMIT_KEPT,
+    /** Children keep to the contract, side, {@code venues} and {@code postOnly}, and an {@code ioc} order never rests. */
     TERMS_KEPT,
+    /** No bid of the desk rests at or above one of its offers, on any venues. */
     NEVER_CROSSED,
+    /** A later version has every fill of an earlier one, and a version has one state. */
     FILLED_GROWS,
+    /** No report shows more than the venues had filled by then. */
     NEVER_AHEAD,
+    /** A final order's status, size and fills never change. */
     FINAL_STAYS,
+    /** A final order's fills are exactly the venues', and none of its children could still trade. */
     FINAL_MATCHES_VENUES,
+    /** Each bust is on its order once, and no other correction is. */
     BUSTS_BOOKED,
+    /** {@code traded} ends with the size, fees and average price of the venues' fills, less their busts. */
     TRADED_STANDS,
+    /** A trader's CSV has exactly the venues' fills and busts. */
     EXPORT_MATCHES,
+    /** In an outage no order or operator call succeeds, and after its first second no child leaves. */
     REFUSES_WITHOUT_QUORUM,
+    /** Acknowledgements and children never stop for over 5 s, except until 30 s after an outage. These limits are the checker's own. */
     KEEPS_TRADING,
+    /** A repeated submit gets the same order, with 200. */
     REPEAT_IS_SAME_ORDER,
+    /** The same id with other terms gets 409. */
     OTHER_TERMS_REFUSED,
+    /** An order that got only 4xx or 503, or a FIX reject, never exists. */
     REFUSAL_SAVES_NOTHING,
+    /** A good request with a valid key gets no 400, 401, 403, 422 or 500. */
     NO_FALSE_REFUSAL,
+    /** Nothing enters after its {@code enterBy}, and a 410 is final. */
     ENTER_BY,
+    /** No expiry or 410 comes early, and {@code createdAt} is the true time, whatever a minority's clocks say. */
     MAJORITY_TIME,
+    /** No fill follows {@code expireAt} by longer than {@code KEEPS_TRADING} lets trading stop. */
     EXPIRY_HOLDS,
+    /** After a cancel is answered, the order never works again and gets no new child. */
     CANCEL_HOLDS,
+    /** A saved amendment is not lost, and once it is in force every fill obeys it. */
     AMENDMENT_HOLDS,
+    /** A read on any router is no older than anything heard before it began, on a stream or over FIX too. */
     READS_GO_FORWARD,
+    /** Pages from different routers hold each earlier order once. */
     LISTS_COMPLETE,
+    /** A stream never goes back, even when it is resumed on another router. */
     STREAM_GOES_FORWARD,
+    /** A stream delivers every order's last state, corrections included. */
     STREAM_COMPLETE,
+    /** A trader is shown only orders that they sent. */
     OWN_ORDERS_ONLY,
+    /** Each FIX order is entered or refused, and each cancel is carried out or refused, across disconnections. */
     FIX_ANSWERS,
+    /** The engine hears every fill, bust and ending, with no recovery code of its own. */
     FIX_COMPLETE,
+    /** A repeated ExecID has PossResend or PossDupFlag. */
     FIX_REPEATS_MARKED,
+    /** An ExecID has the same fields each time, on every router. */
     FIX_ONE_STORY,
+    /** Within a session, an order's reports never go back. */
     FIX_GOES_FORWARD,
+    /** LeavesQty is OrderQty less CumQty, or 0 once cancelled or expired. A restatement gives its reason. */
     FIX_SUMS,
+    /** Neither side rejects a message, with the stock dictionary and full validation. */
     FIX_VALID,
+    /** No router enters an order above its trader's limit. */
     SIZE_LIMIT,
+    /** A killed trader's orders end, and no router enters a new one. */
     KILL_SWITCH,
+    /** A revoked key works on no router, and its stream hears of no new order. */
     REVOKED_KEY;
 
     public Tally judge(History history) {

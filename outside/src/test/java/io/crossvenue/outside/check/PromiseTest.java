@@ -44,10 +44,12 @@ class PromiseTest {
 
     @ParameterizedTest
     @EnumSource
-    void everyPromiseHasASpoiledRecordAndALineInTheDocs(Promise promise) throws IOException {
+    void everyPromiseHasASpoiledRecordAndItsWording(Promise promise) throws IOException {
         assertThat(Files.readAllLines(Path.of("src/test/resources/spoils.csv")))
                 .anyMatch(line -> line.startsWith(promise + " |"));
-        assertThat(Path.of("../docs/outside-check.md")).content().contains("| `" + promise + "` |");
+        assertThat(Path.of("src/main/java/io/crossvenue/outside/check/Promise.java"))
+                .content()
+                .containsPattern("\\. \\*/\\s+" + promise + "[,;]");
     }
 
     @Test

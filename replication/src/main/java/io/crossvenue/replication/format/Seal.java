@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The envelope of everything stored: magic, checksum, version, length, contents. The checksum also covers the owner's
  * name, so a file of another cluster or shard reads as damaged.
+ *
+ * <p>The first four are 4 bytes each, big-endian. The magic is {@code CVLG} for a batch, {@code CVSN} for a snapshot
+ * and {@code CVWT} for a witness. The checksum is the CRC-32C of the owner's name and all that follows it.
  */
 public record Seal(int magic, String owner) {
     private static final int VERSION = 1;

@@ -6,7 +6,26 @@ import io.crossvenue.replication.format.Seal;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** The bytes of one shard's batches and snapshots, on disk and when copied between replicas. */
+/**
+ * The bytes of one shard's batches and snapshots, on disk and when copied between replicas.
+ *
+ * <p>Each is inside a {@code Seal}, as is a witness. Integers are big-endian, and these are the fields, with their
+ * bytes:
+ *
+ * <ul>
+ *   <li>batch: serial 8, hard state, commit index 8, base position, entries, loss warnings
+ *   <li>snapshot: position, length 4, state
+ *   <li>witness: generation 8, serial 8, term 4, vote 4, position, commit index 8
+ *   <li>position: term 4, index 8
+ *   <li>hard state: term 4, vote 4, count 4, a generation of 8 for each replica
+ *   <li>entries: count 4, and for each: term 4, length 4, bytes
+ *   <li>loss warnings: to the end, for each: kind 1, serial 8, length 4, text
+ * </ul>
+ *
+ * <p>A segment, {@code SERIAL.log}, is named for its first batch, and {@code spare} is the next one, filled with
+ * zeros. Each start rewrites the log since the snapshot as one batch in a new segment. {@code snapshot.distrusted} is
+ * the last snapshot that a replica gave up, and is never read.
+ */
 public final class LogFormat {
     private static final int BATCH_MAGIC = 0x43564C47; // CVLG
     private static final int SNAPSHOT_MAGIC = 0x4356534E; // CVSN

@@ -7,6 +7,21 @@ import java.nio.ByteBuffer;
 /**
  * The first frame of a link, from the router that dialled.
  *
+ * <p>Each frame follows its length, as 4 little-endian bytes, and an empty frame is a keep-alive. A hello starts with
+ * {@code CVPR} and the protocol's version, which was 1 in release 0.1.0 and 2 in 0.2.0. It names a service, and these
+ * are replication's:
+ *
+ * <ul>
+ *   <li>{@code replication/raft/N}: A type byte and the fields of a record in {@code ReplicaMessage}: 1 greeting, 2
+ *       append, 3 appended, 4 mismatch, 5 request vote, 6 vote, 7 take over, 8 offer, 9 reclaim, 10 known generations
+ *       and loss warnings, 11 committed, 12 want log, 13 log tail, 14 successors.
+ *   <li>{@code replication/heartbeat}: The age of the sender's process in nanoseconds, as 8 bytes, every 10 ms.
+ *   <li>{@code replication/recovery/N}: {@code RecoveryRequest} and {@code RecoveryResponse}.
+ *   <li>{@code replication/copy/N}: A sealed snapshot and batch, in pieces of 512 KiB that the receiver asks for one
+ *       by one.
+ *   <li>{@code replication/presence}: None. Its handshake spreads the identity and new addresses.
+ * </ul>
+ *
  * @param identity of its cluster; empty if it has an empty disk and wants to be told
  * @param shape the cluster's numbers of routers, shards and replicas, in words
  * @param seat 0 for a folder that was made with the cluster, and higher for each replacement

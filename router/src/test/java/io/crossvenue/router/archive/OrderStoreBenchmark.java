@@ -19,8 +19,15 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
- * Times the RocksDB store: {@code fill FOLDER ORDERS}, then {@code read FOLDER} and {@code remove FOLDER}. See
- * docs/storage.md.
+ * Times the RocksDB store.
+ *
+ * <pre>{@code
+ * mvn -q -DskipTests package
+ * bench="java -Xmx256m -cp server/target/lib/*:router/target/test-classes io.crossvenue.router.archive.OrderStoreBenchmark"
+ * $bench fill runs/archive 3000000
+ * $bench read runs/archive
+ * $bench remove runs/archive
+ * }</pre>
  */
 public final class OrderStoreBenchmark {
     private static final int TRADERS = 1_800;

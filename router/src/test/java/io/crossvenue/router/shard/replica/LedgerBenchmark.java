@@ -37,7 +37,14 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 
-/** Times a replica's work on one thread: decoding, applying, packing and hashing. {@code docs/benchmarks.md} says how to run it. */
+/**
+ * Times a replica's work on one thread: decoding, applying, packing and hashing. The argument is how many orders rest.
+ *
+ * <pre>{@code
+ * mvn -q -DskipTests package
+ * java @jvm/router.options -cp 'server/target/lib/*:router/target/test-classes' io.crossvenue.router.shard.replica.LedgerBenchmark 100000
+ * }</pre>
+ */
 public final class LedgerBenchmark {
     private static final List<String> VENUES = List.of("alder", "birch", "cedar", "dogwood", "elm", "fir");
     private static final int TRADERS = 1_800;
