@@ -79,8 +79,24 @@ removed the limits of 64 fields and 256 bytes that ended sessions, and the 44 KB
 ## What the acceptance scripts found
 
 QuickFIX/J's 65 scripts for FIX 4.4 were played against a real router by a throwaway script. They found one fault in the new code:
-after a short CheckSum field, skipping the whole frame took the start of the next message with it. `docs/fix.md` lists the ten that
-differ on purpose.
+after a short CheckSum field, skipping the whole frame took the start of the next message with it. Given a Password, an execution
+report in place of the echoed order, and room for the `live:` TestRequest, 55 behave as written up to their Logout. Ten differ on purpose:
+
+| Script | The script expects | A router does this | Why |
+|---|---|---|---|
+| `1b`, `AlreadyLoggedOn` | A second connection with the same CompIDs is dropped. | It is accepted, and takes over the checkpoint. | The first may be dead on another router, and nobody can tell. |
+| `14e`, `14i`, `14j` | A Reject for a bad value or group in any field | Only fields that it reads are checked. | The others cannot change the order. |
+| `14a` | RefTagID 0 or -1 for such a tag | A Reject without RefTagID | It is not a tag. |
+| `19a` | A PossResend repeat is ignored. | It is answered. | The trader resent it because it had no answer. |
+| `6` | A disconnection one interval after an unanswered TestRequest | It waits two. | A pause in the trader's process should not cost the session. |
+| `21`, `QFJ934` | Other message types are processed. | BusinessMessageReject | It takes only the six requests above. |
+
+We also chose these departures from the standard:
+
+- A bad tag in a message whose header and CheckSum are right gets a Reject. Ignored as garbled, it would be resent for ever.
+- A message that arrived early is acted on even if a gap fill then passes over its number.
+- Only CompIDs, MsgSeqNum and SendingTime must come before the body.
+- HeartBtInt 0 is refused, because a dead connection would then be kept for ever.
 
 ## What QuickFIX/J found
 

@@ -22,6 +22,9 @@ import java.util.UUID;
 
 /** Orders, as traders send and see them. */
 public final class OrderJson {
+    /** The one reason that is neither a stop nor a hold. */
+    static final String CHILD_UNANSWERED = "child-unanswered";
+
     public static final List<String> ORDER_FIELDS = List.of(
             "clientOrderId",
             "contract",
@@ -104,7 +107,7 @@ public final class OrderJson {
         } else if (stop != null && order.status() != Status.FILLED) {
             out.word("reason", stop);
         } else if (order.unanswered()) {
-            out.text("reason", "child-unanswered");
+            out.text("reason", CHILD_UNANSWERED);
         }
         Terms amending = order.amending();
         if (amending != null) {
