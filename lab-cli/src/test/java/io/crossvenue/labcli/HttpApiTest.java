@@ -103,6 +103,14 @@ class HttpApiTest {
                 .asText();
         api.call(202, trader, "amendOrder", "{'amendId':'less','size':5,'limit':0.21}", resting);
         api.call(200, trader, "amendOrder", "{'amendId':'less','size':5,'limit':0.21}", resting);
+        // Its new order stays open, so that a stream which opens later has something to tell.
+        String batch = "{'cancel':[{'orderId':'none'}],'amend':[{'orderId':'" + resting + "','size':4}],'submit':["
+                + order("open", "C7", 10, "0.02", "gtc") + "]}";
+        assertThat(api.call(200, trader, "sendBatch", batch)
+                        .valueStream()
+                        .map(outcomes -> outcomes.at("/0/status").asInt()))
+                .containsExactly(404, 202, 201);
+        assertThat(terminal.ok("requote " + resting + "=3@0.20 --as T0")).contains("saved");
         api.call(202, trader, "cancelOrder", "", resting);
         api.call(200, trader, "listOrders", "", "limit=1");
         assertThat(api.call(200, trader, "searchContracts", "", "q=c1")
