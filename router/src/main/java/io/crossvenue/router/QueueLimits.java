@@ -4,7 +4,7 @@ package io.crossvenue.router;
  * How much a leader lets new orders queue for its thread.
  *
  * @param inFlood so many may wait in a flood
- * @param burst so many may always wait otherwise; more are a flood, unless the leader is fast or new
+ * @param burst so many may always come at once otherwise; more are a flood, unless the leader is fast or new
  * @param backlog a leader's first so many orders may all wait, since it inherits all that came while there was none
  * @param usualPerSec a longer queue is still no flood if its orders came no faster than this
  * @param waitMaxMillis an order that has waited longer is refused, while its front still listens

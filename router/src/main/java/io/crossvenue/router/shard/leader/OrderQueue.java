@@ -32,6 +32,9 @@ public final class OrderQueue<T> {
     /** A long queue that has not cleared in this time is a flood, however slowly it grew. */
     static final long BACKLOG_MAX_NS = 10_000 * Time.MILLIS;
 
+    /** A flood's queue is short at first, since most of it waits for clients' connections. A longer wait makes them open more. */
+    private static final int SEEN_OF_BURST = 3;
+
     /** Cold code makes turns long. The next slice has an order for each such time of the turn. */
     private static final long PACE_NS = 500_000;
 
@@ -121,10 +124,12 @@ public final class OrderQueue<T> {
     }
 
     private boolean backlogIsFlood(long nowNs) {
-        long atOnce = offered <= limits.backlog() ? limits.backlog() : Math.max(limits.burst(), admittedLastPeriod);
+        long borne = offered <= limits.backlog() ? limits.backlog() : admittedLastPeriod;
+        long atOnce = Math.max(limits.burst(), borne);
         long atUsualPace = limits.usualPerSec() * ((nowNs - countBeganNs) / Time.MILLIS) / 1_000;
-        return waiting.size() >= atOnce
-                && (offered - offeredBeforeCount >= atOnce + atUsualPace || nowNs - backlogBeganNs > BACKLOG_MAX_NS);
+        boolean tooFast = offered - offeredBeforeCount >= atOnce + atUsualPace;
+        return (tooFast && waiting.size() >= Math.max(limits.burst() / SEEN_OF_BURST, borne))
+                || (waiting.size() >= atOnce && nowNs - backlogBeganNs > BACKLOG_MAX_NS);
     }
 
     /** Those who have orders waiting share half of the room, so the other half is there for those who have none. */

@@ -60,6 +60,19 @@ class OrderQueueTest implements Time, OrderQueue.Outcomes<Integer> {
     }
 
     @Test
+    void aFloodFromClientsWithFewConnectionsIsSeenThoughItsQueueStaysShort() {
+        settleIn();
+        run(110, 10, 10);
+        offer(800);
+        run(20, 5, OrderQueue.SLICE);
+        assertThat(shed).isEmpty();
+
+        run(20, 5, OrderQueue.SLICE);
+
+        assertThat(shed).isNotEmpty();
+    }
+
+    @Test
     void aFloodKeepsTheSlicesShort() {
         offer(2 * LIMITS.backlog());
         turn(30);
