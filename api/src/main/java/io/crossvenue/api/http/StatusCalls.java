@@ -23,6 +23,7 @@ final class StatusCalls {
     private final List<ApiThread> allThreads;
     private final LocalRouter local;
     private final Metrics metrics;
+    private final LastReady lastReady;
     private @Nullable CompletableFuture<HttpAnswer> scrape;
 
     StatusCalls(ApiThread apiThread, List<ApiThread> allThreads, LocalRouter local, Metrics metrics) {
@@ -30,6 +31,7 @@ final class StatusCalls {
         this.allThreads = allThreads;
         this.local = local;
         this.metrics = metrics;
+        lastReady = new LastReady(apiThread.loop()::nowNs);
     }
 
     CompletableFuture<HttpAnswer> status(HttpCall call) {
@@ -56,7 +58,10 @@ final class StatusCalls {
     }
 
     CompletableFuture<HttpAnswer> ready(HttpCall call) {
-        return replicas().thenCombineAsync(allServe(allThreads), this::readiness, apiThread.loop());
+        Front front = apiThread.front();
+        return lastReady.answer(
+                front.flooded() && front.ready(),
+                () -> replicas().thenCombineAsync(allServe(allThreads), this::readiness, apiThread.loop()));
     }
 
     private HttpAnswer readiness(List<Front.ReplicaView> replicas, boolean allServe) {

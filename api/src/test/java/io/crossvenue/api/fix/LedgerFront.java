@@ -358,6 +358,11 @@ final class LedgerFront implements Front {
     }
 
     @Override
+    public boolean flooded() {
+        return false;
+    }
+
+    @Override
     public boolean reopening() {
         return false;
     }

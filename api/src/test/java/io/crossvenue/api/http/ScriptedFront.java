@@ -230,6 +230,11 @@ final class ScriptedFront implements Front {
     }
 
     @Override
+    public boolean flooded() {
+        return false;
+    }
+
+    @Override
     public boolean reopening() {
         return reopening;
     }

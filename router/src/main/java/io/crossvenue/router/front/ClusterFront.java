@@ -265,6 +265,11 @@ public final class ClusterFront implements Front {
     }
 
     @Override
+    public boolean flooded() {
+        return shards.stream().anyMatch(shard -> shard.calls.flooded());
+    }
+
+    @Override
     public boolean anyLeaderInReach() {
         return shards.stream().anyMatch(shard -> shard.links.hearsLeader());
     }

@@ -133,6 +133,9 @@ public interface Front {
     /** Whether a leader keeps new orders back while it checks, after a start, that no history was lost. */
     boolean reopening();
 
+    /** Whether new orders have lately been refused here for a flood. */
+    boolean flooded();
+
     /**
      * An order after a request.
      *

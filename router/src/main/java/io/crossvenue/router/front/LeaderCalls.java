@@ -121,6 +121,10 @@ final class LeaderCalls {
         return (call instanceof Call.Cancel ? 2 : 3) * PENDING_MAX;
     }
 
+    boolean flooded() {
+        return !throttle.calm(loop.nowNs());
+    }
+
     void leaderChanged() {
         if (links.leader() == null) {
             leaderlessSinceNs = loop.nowNs();

@@ -82,7 +82,7 @@ final class Throttle {
         window += queued && window > WINDOW_MIN_FOR_DELAY ? -GROWTH : GROWTH;
     }
 
-    private boolean calm(long nowNs) {
+    boolean calm(long nowNs) {
         return nowNs - refusedAtNs >= CALM_NS;
     }
 }

@@ -1,0 +1,33 @@
+package io.crossvenue.api.http;
+
+import io.crossvenue.core.Time;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One thread's last finding that its router is ready. A check takes several turns of several threads, and a flood makes turns long.
+ * Clients would take the wait for a dead router, and add their handshakes and repeats to the flood.
+ */
+final class LastReady {
+    static final long GOOD_FOR_NS = 1_000 * Time.MILLIS;
+
+    private final LongSupplier nowNs;
+    private @Nullable HttpAnswer ready;
+    private long askedNs;
+
+    LastReady(LongSupplier nowNs) {
+        this.nowNs = nowNs;
+    }
+
+    /** The check is always made, and must end on this thread. In a hurry, a recent "ready" is given without waiting for it. */
+    CompletableFuture<HttpAnswer> answer(boolean hurry, Supplier<CompletableFuture<HttpAnswer>> check) {
+        long beganNs = nowNs.getAsLong();
+        CompletableFuture<HttpAnswer> checked = check.get().whenComplete((found, failure) -> {
+            ready = failure == null && found.status() == 200 ? found : null;
+            askedNs = beganNs;
+        });
+        return hurry && ready != null && beganNs - askedNs < GOOD_FOR_NS ? ready.now() : checked;
+    }
+}
