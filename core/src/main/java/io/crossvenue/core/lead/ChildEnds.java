@@ -80,12 +80,21 @@ final class ChildEnds {
             return;
         }
         // A venue's trouble must not use up an order's children.
-        if (OrderWork.patient(order.terms()) && (refused || dropped || child.state() == ChildState.ABANDONED)) {
+        boolean trouble = refused || dropped || child.state() == ChildState.ABANDONED;
+        if ((OrderWork.patient(order.terms()) && trouble) || progressNearCap(order, child)) {
             proposals.propose(new Command.Spare(order.number(), ""));
         }
         if (withdrawn || (asked && child.intent().resting() && child.state() == ChildState.ABANDONED)) {
             reserved.reserve(order, work, child);
         }
+    }
+
+    /** A large standing order takes each refill with a child of its own. That is no churn, and must not pause it. */
+    private boolean progressNearCap(Order order, Child child) {
+        return child.filled() > 0
+                && !order.terms().immediate()
+                && 2 * (order.childrenMax() - order.children().size())
+                        < proposals.ledger().desk().limitsOf(order.key().trader()).childrenCap();
     }
 
     private void learnTerms(Order order, Child child, @Nullable Book book) {

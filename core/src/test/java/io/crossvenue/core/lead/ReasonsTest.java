@@ -3,6 +3,7 @@ package io.crossvenue.core.lead;
 import static io.crossvenue.core.lead.TestOrders.on;
 import static io.crossvenue.core.lead.TestOrders.terms;
 import static io.crossvenue.core.order.ChildState.CANCELLED;
+import static io.crossvenue.core.order.ChildState.FILLED;
 import static io.crossvenue.core.order.ChildState.WORKING;
 import static io.crossvenue.core.order.Side.BUY;
 import static io.crossvenue.core.order.Side.SELL;
@@ -113,6 +114,25 @@ class ReasonsTest {
 
         assertThat(shard.order(order).hold()).isEqualTo(Hold.CHILD_CAP);
         assertThat(shard.ledger.alerts()).hasSize(1);
+    }
+
+    @Test
+    void aStandingOrderThatKeepsFindingALittleSizeIsNotPausedForIt() {
+        shard.a.asks(5_000, 10);
+        long order = shard.submit(terms(BUY, 10_000, 5_000, GTC));
+        for (int refill = 0; refill < 600; refill++) {
+            ScriptedVenue taken = refill % 2 == 0 ? shard.a : shard.b;
+            (refill % 2 == 0 ? shard.b : shard.a).asks(5_000, 10);
+            shard.waitMillis(2);
+            assertThat(taken.child().size()).isEqualTo(10);
+            taken.reports(FILLED, 10, ScriptedVenue.fill("x" + refill, 10));
+            taken.asks(5_000, 0);
+            taken.feedCatchesUp();
+        }
+
+        assertThat(shard.order(order).status()).isEqualTo(Status.WORKING);
+        assertThat(shard.order(order).filled()).isEqualTo(6_000);
+        assertThat(shard.ledger.alerts()).isEmpty();
     }
 
     @Test
