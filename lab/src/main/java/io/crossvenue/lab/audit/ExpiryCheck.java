@@ -3,15 +3,18 @@ package io.crossvenue.lab.audit;
 import io.crossvenue.lab.audit.Parent.Child;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeSet;
 
 /**
  * Compares fills with their orders' expiry. A child outlives that time while no leader reaches its venue, so a late fill is
  * a violation only if the same shard went on sending new orders to that venue, and had not asked it to cancel the child.
  * No cancel can stop an immediate child that is held up on its way, so there a query that overtook it counts instead.
+ * On a venue that takes expiries, a resting child has no excuse at all.
  */
 final class ExpiryCheck {
     private static final long SECOND_MICROS = 1_000_000;
@@ -19,7 +22,12 @@ final class ExpiryCheck {
     /** A new leader needs a moment to learn what became of its children. */
     private static final int SECONDS_SERVED_MIN = 3;
 
+    /** A router takes a venue's clock to agree with its own if they are this close. */
+    private static final long CLOCKS_AGREE_MICROS = 100_000;
+
     private final long slackMicros;
+    private final Set<String> takeExpiries = new HashSet<>();
+    private final List<LateFill> lateAtRest = new ArrayList<>();
     private final Map<Route, NavigableSet<Long>> secondsServed = new HashMap<>();
     private final List<LateFill> late = new ArrayList<>();
 
@@ -30,7 +38,11 @@ final class ExpiryCheck {
         }
     }
 
-    private record LateFill(Route route, String child, long expireAt, long t, long overtakenAt) {}
+    private record LateFill(Route route, String child, long expireAt, long t, long overtakenAt) {
+        void condemn(Violations violations) {
+            violations.add("fill-after-expiry", child + " filled " + (t - expireAt) / 1_000 + " ms after its order's expiry");
+        }
+    }
 
     ExpiryCheck(long slackMicros) {
         this.slackMicros = slackMicros;
@@ -48,7 +60,11 @@ final class ExpiryCheck {
                         .computeIfAbsent(Route.of(submit, child), first -> new TreeSet<>())
                         .add(child.order.t / SECOND_MICROS);
             }
+            if (child.order.expireAt != 0) {
+                takeExpiries.add(child.order.venue);
+            }
             if (submit.expireAt != 0) {
+                noteFillAtRest(submit, child);
                 long cancelledAt = firstRequestAt(parent, child, Line.Kind.CANCEL);
                 child.fills.stream()
                         .mapToLong(fill -> fill.t)
@@ -64,8 +80,21 @@ final class ExpiryCheck {
         }
     }
 
+    /** An expiry in whole seconds may have been rounded up. What a child takes on arrival is judged as anywhere else. */
+    private void noteFillAtRest(Line submit, Child child) {
+        boolean rounded = child.order.expireAt != 0 && child.order.expireAt % SECOND_MICROS == 0;
+        long latest = submit.expireAt + slackMicros + CLOCKS_AGREE_MICROS + (rounded ? SECOND_MICROS : 0);
+        child.fills.stream()
+                .mapToLong(fill -> fill.t)
+                .filter(t -> child.restedAt != Line.NEVER && t > Math.max(child.restedAt, latest))
+                .max()
+                .ifPresent(t -> lateAtRest.add(
+                        new LateFill(Route.of(submit, child), child.toString(), submit.expireAt, t, Long.MAX_VALUE)));
+    }
+
     /** Call it once every order has been added. */
     void check(Violations violations) {
+        lateAtRest.stream().filter(fill -> takeExpiries.contains(fill.route.venue)).forEach(fill -> fill.condemn(violations));
         for (LateFill fill : late) {
             long expiredSecond = (fill.expireAt + slackMicros) / SECOND_MICROS;
             long untilSecond = Math.max(expiredSecond, Math.min(fill.t, fill.overtakenAt) / SECOND_MICROS);
@@ -74,9 +103,7 @@ final class ExpiryCheck {
                     .subSet(expiredSecond, false, untilSecond, false)
                     .size();
             if (served >= SECONDS_SERVED_MIN) {
-                violations.add(
-                        "fill-after-expiry",
-                        fill.child + " filled " + (fill.t - fill.expireAt) / 1_000 + " ms after its order's expiry");
+                fill.condemn(violations);
             }
         }
     }

@@ -47,6 +47,7 @@ final class Line {
     /** When a report's request began, or when a submit or a child left. */
     long began = NEVER;
 
+    /** For a child, on its venue's clock. */
     long expireAt;
     /** Filled in on a submit, from the other lines of its key. */
     long ackedAt = NEVER;

@@ -152,6 +152,7 @@ final class Records {
         child.size = fields.whole("size", 1);
         child.ioc = fields.text("timeInForce").matches("ioc|fok");
         child.began = fields.wholeOr("sent", Line.NEVER);
+        child.expireAt = fields.wholeOr("expireTime", 0);
         child.price = child.ioc ? 0 : fields.money("price");
         return child;
     }

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class PromisesTest {
@@ -74,6 +75,34 @@ class PromisesTest {
                     .report(ms + 3, "M" + ms, "cancelled", 0);
         }
         return records;
+    }
+
+    /** L expires at 1 s, and was asked to cancel. No order reaches birch after that, as in an outage. */
+    @ParameterizedTest
+    @CsvSource({
+        "1000001, 1100, false",
+        "1000001, 1101, true",
+        "2000000, 2100, false",
+        "2000000, 2101, true",
+        "0, 1100, false",
+        "0, 1101, true"
+    })
+    void onAVenueThatTakesExpiriesALateFillAtRestHasNoExcuse(long childExpiry, long fillMs, boolean condemned) {
+        String terms = "'contract':'C0','side':'buy','size':5,'price':'0.50','timeInForce':'gtd','expireTime':";
+        RunRecords records = oneGoodOrder()
+                .submit(20, "L", 5, "'timeInForce':'gtd','expireAt':1000000")
+                .ack(21, "L", "L")
+                .venue(22, "birch", "order", "L-1", terms + 1_000_000)
+                .done(22, "birch", "L-1", "rejected")
+                .venue(30, "birch", "order", "L-2", terms + childExpiry)
+                .venue(30, "birch", "rest", "L-2", "")
+                .venue(1_001, "birch", "cancel", "L-2", "")
+                .fill(fillMs, "birch", "L-2", 5, "0.50", "0")
+                .done(fillMs, "birch", "L-2", "filled")
+                .report(fillMs + 1, "L", "filled", 5);
+
+        assertThat(kinds(records, Audit.Options.STRICT))
+                .containsExactlyElementsOf(condemned ? List.of("fill-after-expiry") : List.of());
     }
 
     @Test
