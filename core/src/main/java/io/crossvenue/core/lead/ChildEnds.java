@@ -94,7 +94,11 @@ final class ChildEnds {
         return child.filled() > 0
                 && !order.terms().immediate()
                 && 2 * (order.childrenMax() - order.children().size())
-                        < proposals.ledger().desk().limitsOf(order.key().trader()).childrenCap();
+                        < proposals
+                                .ledger()
+                                .desk()
+                                .limitsOf(order.key().trader())
+                                .childrenCap();
     }
 
     private void learnTerms(Order order, Child child, @Nullable Book book) {

@@ -43,7 +43,8 @@ class EarlyWithdrawalsTest {
 
         runUntil(expiry - SECOND / 5);
         List<Long> withdrawn = withdrawn();
-        // Commits are instant here, so four looks raise the rate from 1,000 to 5,062 a second. A quarter second's worth stay.
+        // Commits are instant here, so four looks raise the rate from 1,000 to 5,062 a second. A quarter second's worth
+        // stay.
         assertThat(withdrawn).hasSizeBetween(1_734, 1_754).isSubsetOf(far);
         assertThat(near).allMatch(number -> shard.order(number).free() == 0);
         assertThat(others).allMatch(number -> shard.order(number).free() == 0);

@@ -40,7 +40,8 @@ final class ExpiryCheck {
 
     private record LateFill(Route route, String child, long expireAt, long t, long overtakenAt) {
         void condemn(Violations violations) {
-            violations.add("fill-after-expiry", child + " filled " + (t - expireAt) / 1_000 + " ms after its order's expiry");
+            violations.add(
+                    "fill-after-expiry", child + " filled " + (t - expireAt) / 1_000 + " ms after its order's expiry");
         }
     }
 
@@ -94,7 +95,9 @@ final class ExpiryCheck {
 
     /** Call it once every order has been added. */
     void check(Violations violations) {
-        lateAtRest.stream().filter(fill -> takeExpiries.contains(fill.route.venue)).forEach(fill -> fill.condemn(violations));
+        lateAtRest.stream()
+                .filter(fill -> takeExpiries.contains(fill.route.venue))
+                .forEach(fill -> fill.condemn(violations));
         for (LateFill fill : late) {
             long expiredSecond = (fill.expireAt + slackMicros) / SECOND_MICROS;
             long untilSecond = Math.max(expiredSecond, Math.min(fill.t, fill.overtakenAt) / SECOND_MICROS);
