@@ -52,3 +52,20 @@ unknown child. Instead it is sent once, and a refusal or a silence falls back on
 The request is logged first, for two reasons. A venue may call the child filled at the smaller size while its confirmation is lost, and that must
 not look like a contradiction. And the cancel that a smaller size used to cause was a witness to lost history. Now a child that a list or a fill
 shows smaller than a restored log knows is one.
+
+## Figures
+
+One quote's limit moved 864,000 times in the core's test shard, with both ledgers and a standby, on a crowded machine. Each amendment made a new child.
+
+| Amendments so far | CPU for each | Allocated for each | The order, packed |
+|--:|--:|--:|--:|
+| 216,000 | 20 µs | 26.6 KB | 58,842 bytes |
+| 432,000 | 23 µs | 26.6 KB | 58,844 bytes |
+| 864,000 | 26 µs | 26.6 KB | 58,844 bytes |
+
+CPU moved between 20 and 26 µs with no trend, in two runs. Between the 100,000th and the 300,000th, nothing on the heap grew but the test's own lists.
+On three routers, over 12,000 amendments, a stream's messages averaged 14.8 KB throughout, and small ones 780 bytes.
+Most of the packed order is its last 1,000 amendments and their steps, so 10,000 such quotes would make a snapshot of 590 MB.
+
+With no faults, all 200 offers traded in each of 24 runs: on one level, on 20, and over four venues. Over four venues it took a third change.
+Overtaken children counted as shortfalls, so after two runs the market passed for shifting, and 4 to 16 stayed unbought again.
