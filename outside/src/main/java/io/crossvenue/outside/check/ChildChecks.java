@@ -2,6 +2,7 @@ package io.crossvenue.outside.check;
 
 import io.crossvenue.outside.record.Event;
 import io.crossvenue.outside.record.Event.Amendment;
+import io.crossvenue.outside.record.OrderView;
 import io.crossvenue.outside.record.Terms;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -17,7 +18,7 @@ final class ChildChecks {
 
     static void noOverfill(History history, Tally tally) {
         for (OrderHistory order : history.entered()) {
-            long asked = Math.max(order.terms.size(), order.amendment == null ? 0 : order.amendment.size());
+            long asked = order.amendments.stream().mapToLong(Amendment::size).reduce(order.terms.size(), Math::max);
             long size = order.closing == null ? asked : Math.min(asked, order.closing.size());
             long filled = order.venueFilledBy(VenueChild.NEVER);
             tally.expect(filled <= size, "overfilled", order, filled, size);
@@ -33,11 +34,10 @@ final class ChildChecks {
 
     static void limitKept(History history, Tally tally) {
         for (OrderHistory order : history.entered()) {
-            Amendment amendment = order.amendment;
             for (VenueChild.Line fill : order.venueFills()) {
-                boolean amended = amendment != null
-                        && fill.t() + history.clockSlack > amendment.t()
-                        && order.within(amendment.limit(), fill);
+                boolean amended = order.amendments.stream()
+                        .anyMatch(amendment ->
+                                fill.t() + history.clockSlack > amendment.t() && order.within(amendment.limit(), fill));
                 tally.expect(
                         amended || order.within(order.terms.limit(), fill), "worse than the limit", order.terms, fill);
             }
@@ -57,6 +57,24 @@ final class ChildChecks {
                 boolean broke = (took && terms.postOnly() != null)
                         || (rested && terms.timeInForce().equals("ioc"));
                 tally.expect(same && chosen && !broke, "against its order's terms", terms, child);
+            }
+        }
+    }
+
+    static void childrenListed(History history, Tally tally) {
+        for (OrderHistory order : history.entered()) {
+            OrderView closing = order.closing;
+            if (closing != null && closing.ended()) {
+                List<VenueChild> unlisted = order.children.stream()
+                        .filter(child -> !child.listedIn(closing))
+                        .toList();
+                tally.expect(
+                        unlisted.size() <= closing.trimmedChildren()
+                                && unlisted.stream().allMatch(child -> child.fills.isEmpty()),
+                        "left out a child that filled, or more than it counts",
+                        order,
+                        closing.trimmedChildren(),
+                        unlisted);
             }
         }
     }

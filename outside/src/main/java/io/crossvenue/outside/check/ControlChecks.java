@@ -5,6 +5,7 @@ import io.crossvenue.outside.record.Event.Call;
 import io.crossvenue.outside.record.Event.Fix;
 import io.crossvenue.outside.record.Event.Listing;
 import io.crossvenue.outside.record.Event.Push;
+import io.crossvenue.outside.record.Event.SmallPush;
 import java.util.List;
 import java.util.function.BiConsumer;
 
@@ -26,6 +27,8 @@ final class ControlChecks {
                 trader,
                 clientOrderId);
         history.all(Push.class)
+                .forEach(push -> shown.accept(push.trader(), push.order().clientOrderId()));
+        history.all(SmallPush.class)
                 .forEach(push -> shown.accept(push.trader(), push.order().clientOrderId()));
         history.all(Listing.class)
                 .forEach(list -> list.orders().forEach(view -> shown.accept(list.trader(), view.clientOrderId())));

@@ -8,6 +8,7 @@ import io.crossvenue.outside.record.Event.Fix;
 import io.crossvenue.outside.record.Event.Intent;
 import io.crossvenue.outside.record.Event.Listing;
 import io.crossvenue.outside.record.Event.Push;
+import io.crossvenue.outside.record.Event.SmallPush;
 import io.crossvenue.outside.record.Json;
 import io.crossvenue.outside.record.OrderView;
 import java.io.IOException;
@@ -96,12 +97,14 @@ public final class History {
         if (event instanceof Intent intent) {
             orders.put(intent.terms().clientOrderId(), new OrderHistory(intent));
         } else if (event instanceof Amendment amendment) {
-            order(amendment.clientOrderId()).ifPresent(order -> order.amendment = amendment);
+            order(amendment.clientOrderId()).ifPresent(order -> order.amendments.add(amendment));
         } else if (event instanceof Call call) {
             order(call.subject()).ifPresent(order -> order.calls.add(call));
             Optional.ofNullable(call.order()).ifPresent(view -> see(call.sent(), call.t(), view));
         } else if (event instanceof Push push) {
             see(Sighting.PUSHED, push.t(), push.order());
+        } else if (event instanceof SmallPush push) {
+            order(push.order().clientOrderId()).ifPresent(order -> order.smallPushes.add(push));
         } else if (event instanceof Fix fix) {
             order(fix.clientOrderId()).ifPresent(order -> (fix.outgoing() ? order.fixSent : order.fixHeard).add(fix));
         } else if (event instanceof Listing listing) {

@@ -1,12 +1,11 @@
 package io.crossvenue.outside.check;
 
 import io.crossvenue.outside.record.Action;
-import io.crossvenue.outside.record.Event.Amendment;
 import io.crossvenue.outside.record.Event.Call;
 import io.crossvenue.outside.record.OrderView;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.Optional;
 
 /** An acknowledged order, cancel or amendment is never forgotten, and every order ends once. */
 final class LifecycleChecks {
@@ -54,44 +53,27 @@ final class LifecycleChecks {
     static void cancelHolds(History history, Tally tally) {
         for (OrderHistory order : history.entered()) {
             for (Call cancel : order.calls(Action.CANCEL)) {
-                OrderView answer = cancel.order();
-                if (answer == null) {
+                if (!cancel.succeeded()) {
                     continue;
                 }
                 for (Sighting seen : order.askedAfter(cancel.t())) {
                     tally.expect(!seen.order().routing(), "working after its cancel", order, seen);
                 }
-                for (VenueChild child : order.children) {
-                    boolean known = answer.children().contains(new OrderView.ChildView(child.order.id()));
-                    tally.expect(known, "a new child after the cancel", order, child);
-                }
-            }
-        }
-    }
-
-    static void amendmentHolds(History history, Tally tally) {
-        for (OrderHistory order : history.entered()) {
-            Amendment amendment = order.amendment;
-            if (amendment == null) {
-                continue;
-            }
-            Predicate<OrderView> inForce =
-                    view -> view.amending() == null && view.limit().compareTo(amendment.limit()) == 0;
-            for (Call call : order.calls(Action.AMEND)) {
-                for (Sighting seen : call.succeeded() ? order.askedAfter(call.t()) : List.<Sighting>of()) {
-                    OrderView view = seen.order();
-                    tally.expect(
-                            !view.routing() || view.amending() != null || inForce.test(view),
-                            "amendment lost",
-                            order,
-                            seen);
-                }
-            }
-            long since = order.firstHeard(inForce, report -> false);
-            for (VenueChild.Line fill : order.venueFills()) {
-                if (fill.t() - history.clockSlack > since) {
-                    tally.expect(order.within(amendment.limit(), fill), "broke the new limit", amendment, fill);
-                }
+                // A batch's answer does not list every child, so the next read stands in for it.
+                Optional.ofNullable(cancel.order())
+                        .or(() -> order.askedAfter(cancel.t()).stream()
+                                .map(Sighting::order)
+                                .findFirst())
+                        .ifPresent(answer -> {
+                            long unknown = order.children.stream()
+                                    .filter(child -> !child.listedIn(answer))
+                                    .count();
+                            tally.expect(
+                                    unknown <= answer.trimmedChildren(),
+                                    "a new child after the cancel",
+                                    order,
+                                    order.children);
+                        });
             }
         }
     }

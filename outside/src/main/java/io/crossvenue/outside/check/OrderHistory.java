@@ -5,6 +5,7 @@ import io.crossvenue.outside.record.Event.Amendment;
 import io.crossvenue.outside.record.Event.Call;
 import io.crossvenue.outside.record.Event.Fix;
 import io.crossvenue.outside.record.Event.Intent;
+import io.crossvenue.outside.record.Event.SmallPush;
 import io.crossvenue.outside.record.Execution;
 import io.crossvenue.outside.record.OrderView;
 import io.crossvenue.outside.record.Terms;
@@ -27,9 +28,8 @@ final class OrderHistory {
     final List<Fix> fixSent = new ArrayList<>();
     final List<Fix> fixHeard = new ArrayList<>();
     final List<VenueChild> children = new ArrayList<>();
-
-    @Nullable
-    Amendment amendment;
+    final List<Amendment> amendments = new ArrayList<>();
+    final List<SmallPush> smallPushes = new ArrayList<>();
 
     /** The order in its trader's closing list. */
     @Nullable

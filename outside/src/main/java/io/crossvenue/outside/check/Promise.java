@@ -18,6 +18,8 @@ public enum Promise {
     LIMIT_KEPT,
     /** Children keep to the contract, side, {@code venues} and {@code postOnly}, and an {@code ioc} order never rests. */
     TERMS_KEPT,
+    /** An order lists each child that filled, and counts those that it has dropped. */
+    CHILDREN_LISTED,
     /** No bid of the desk rests at or above one of its offers, on any venues. */
     NEVER_CROSSED,
     /** A later version has every fill of an earlier one, and a version has one state. */
@@ -52,10 +54,14 @@ public enum Promise {
     MAJORITY_TIME,
     /** No fill follows {@code expireAt} by longer than {@code KEEPS_TRADING} lets trading stop. */
     EXPIRY_HOLDS,
+    /** On a venue that takes expiries, a {@code gtd} order's resting child has one and ends within a second of it, outage or not. */
+    VENUE_EXPIRY,
     /** After a cancel is answered, the order never works again and gets no new child. */
     CANCEL_HOLDS,
     /** A saved amendment is not lost, and once it is in force every fill obeys it. */
     AMENDMENT_HOLDS,
+    /** Once a smaller size is in force, the venues hold no more than that. */
+    SIZE_IN_FORCE,
     /** A read on any router is no older than anything heard before it began, on a stream or over FIX too. */
     READS_GO_FORWARD,
     /** Pages from different routers hold each earlier order once. */
@@ -64,6 +70,10 @@ public enum Promise {
     STREAM_GOES_FORWARD,
     /** A stream delivers every order's last state, corrections included. */
     STREAM_COMPLETE,
+    /** Small updates add up to the whole order, with each trade once on a connection, until a correction follows the order's end. */
+    SMALL_UPDATES,
+    /** A level's {@code own} is no more than the desk had there, and not 0 where it has long rested. Books near an outage are not judged. */
+    OWN_SIZE,
     /** A trader is shown only orders that they sent. */
     OWN_ORDERS_ONLY,
     /** Each FIX order is entered or refused, and each cancel is carried out or refused, across disconnections. */
@@ -102,6 +112,7 @@ public enum Promise {
             case CHILD_SENT_ONCE -> ChildChecks::sentOnce;
             case LIMIT_KEPT -> ChildChecks::limitKept;
             case TERMS_KEPT -> ChildChecks::termsKept;
+            case CHILDREN_LISTED -> ChildChecks::childrenListed;
             case NEVER_CROSSED -> ChildChecks::neverCrossed;
             case FILLED_GROWS -> FillChecks::filledGrows;
             case NEVER_AHEAD -> FillChecks::neverAhead;
@@ -119,12 +130,16 @@ public enum Promise {
             case ENTER_BY -> TimeChecks::enterBy;
             case MAJORITY_TIME -> TimeChecks::majorityTime;
             case EXPIRY_HOLDS -> TimeChecks::expiryHolds;
+            case VENUE_EXPIRY -> TimeChecks::venueExpiry;
             case CANCEL_HOLDS -> LifecycleChecks::cancelHolds;
-            case AMENDMENT_HOLDS -> LifecycleChecks::amendmentHolds;
+            case AMENDMENT_HOLDS -> AmendmentChecks::holds;
+            case SIZE_IN_FORCE -> AmendmentChecks::sizeInForce;
             case READS_GO_FORWARD -> ReadChecks::readsGoForward;
             case LISTS_COMPLETE -> ReadChecks::listsComplete;
             case STREAM_GOES_FORWARD -> ReadChecks::streamGoesForward;
             case STREAM_COMPLETE -> ReadChecks::streamComplete;
+            case SMALL_UPDATES -> SmallUpdateChecks::addUp;
+            case OWN_SIZE -> BookChecks::ownSize;
             case OWN_ORDERS_ONLY -> ControlChecks::ownOrdersOnly;
             case FIX_ANSWERS -> FixChecks::answers;
             case FIX_COMPLETE -> FixChecks::complete;

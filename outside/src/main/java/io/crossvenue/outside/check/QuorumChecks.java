@@ -55,8 +55,11 @@ final class QuorumChecks {
     /** Whether a failover, or an outage and the restart after it, explains that nothing was done in this time. */
     static boolean mayStop(List<Outage> outages, long from, long until) {
         return until - from <= FAILOVER_MAX
-                || outages.stream()
-                        .anyMatch(outage -> from > outage.t() - FAILOVER_MAX && until < outage.until() + RESTART_MAX);
+                || outages.stream().anyMatch(outage -> disturbs(outage, from) && disturbs(outage, until));
+    }
+
+    static boolean disturbs(Outage outage, long time) {
+        return time > outage.t() - FAILOVER_MAX && time < outage.until() + RESTART_MAX;
     }
 
     private static void expectNoGap(History history, Tally tally, List<Long> times, String otherwise) {

@@ -58,7 +58,7 @@ final class ReadChecks {
                                 .equals(Objects.requireNonNullElse(view.venues(), List.of()))
                         && Objects.equals(terms.postOnly(), true) == view.postOnly();
                 boolean asSent = terms.size() == view.size() && terms.limit().compareTo(view.limit()) == 0;
-                tally.expect(fixed && (asSent || order.amendment != null), "shown with other terms", terms, view);
+                tally.expect(fixed && (asSent || !order.amendments.isEmpty()), "shown with other terms", terms, view);
             }
         }
     }

@@ -4,6 +4,8 @@ import io.crossvenue.outside.record.Event.Call;
 import io.crossvenue.outside.record.Event.Outage;
 import io.crossvenue.outside.record.Micros;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Deadlines and timestamps, against the client's own clock. A majority of the routers must have the right time. */
 final class TimeChecks {
@@ -45,6 +47,29 @@ final class TimeChecks {
                             "filled after its expiry",
                             order.terms,
                             fill);
+                }
+            }
+        }
+    }
+
+    /** No outage excuses a venue that takes expiries. One is known by the expiry on any child of the desk. */
+    static void venueExpiry(History history, Tally tally) {
+        Set<String> taking = history.venues.children.stream()
+                .filter(child -> child.order.expireTime() > 0)
+                .map(child -> child.venue)
+                .collect(Collectors.toSet());
+        for (OrderHistory order : history.entered()) {
+            String expireAt = order.terms.expireAt();
+            for (VenueChild child : order.children) {
+                if (taking.contains(child.venue) && child.restedAt != VenueChild.NEVER) {
+                    boolean carried = child.order.expireTime() > 0;
+                    tally.expect(
+                            carried == (expireAt != null), "an expiry is missing, or was made up", order.terms, child);
+                    tally.expect(
+                            expireAt == null || child.endedAt <= Micros.parse(expireAt) + LAG_MAX,
+                            "outlived its order's expiry",
+                            order.terms,
+                            child);
                 }
             }
         }

@@ -1,6 +1,7 @@
 package io.crossvenue.outside.check;
 
 import io.crossvenue.outside.record.Execution;
+import io.crossvenue.outside.record.OrderView;
 import io.crossvenue.outside.record.Terms;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -22,7 +23,8 @@ final class VenueChild {
             long size,
             String execId,
             BigDecimal fee,
-            String liquidity) {
+            String liquidity,
+            long expireTime) {
         Execution inTermsOf(Terms terms) {
             return new Execution(event, id, execId, size, terms.ownPrice(price), fee);
         }
@@ -32,6 +34,7 @@ final class VenueChild {
     final Line order;
     final List<Line> fills = new ArrayList<>();
     final List<Line> busts = new ArrayList<>();
+    final List<Line> reductions = new ArrayList<>();
     long restedAt = NEVER;
     long endedAt = NEVER;
 
@@ -44,10 +47,29 @@ final class VenueChild {
         switch (line.event()) {
             case Execution.FILL -> fills.add(line);
             case Execution.BUST -> busts.add(line);
+            case "reduce" -> reductions.add(line);
             case "rest" -> restedAt = line.t();
             case "done" -> endedAt = line.t();
             default -> {}
         }
+    }
+
+    boolean listedIn(OrderView view) {
+        return view.children().contains(new OrderView.ChildView(order.id()));
+    }
+
+    /** What it had filled by then, and could still fill. */
+    long heldAt(long time) {
+        if (restedAt > time || endedAt <= time) {
+            return fills.stream()
+                    .filter(fill -> fill.t() <= time)
+                    .mapToLong(Line::size)
+                    .sum();
+        }
+        return reductions.stream()
+                .filter(line -> line.t() <= time)
+                .mapToLong(Line::size)
+                .reduce(order.size(), Math::min);
     }
 
     String orderId() {

@@ -14,7 +14,7 @@ import java.net.http.HttpResponse;
 
 /** Makes HTTP calls with one key, and records each. */
 record Caller(Routers routers, String trader, String key) {
-    private static final long PATIENCE = 120 * Micros.SECOND;
+    static final long PATIENCE = 120 * Micros.SECOND;
 
     record Answer(Call call, String body) {
         JsonNode json() {

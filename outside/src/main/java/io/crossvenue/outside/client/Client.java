@@ -51,10 +51,13 @@ public final class Client {
     private void connect(@Nullable Trust trust) throws InterruptedException, ConfigError {
         for (int i = 0; i < options.traders; i++) {
             Caller caller = addTrader();
-            OrderStream stream = new OrderStream(caller);
-            streams.start(stream::run);
+            List<OrderStream> own = new ArrayList<>(List.of(new OrderStream(caller, false)));
+            if (!options.basicTerms) {
+                own.add(new OrderStream(caller, true));
+            }
+            own.forEach(stream -> streams.start(stream::run));
             boolean fix = i % 2 == 0 && !options.fixAddresses.isEmpty();
-            traders.add(new Trader(caller, stream, fix ? new FixSession(caller, options.fixAddresses, trust) : null));
+            traders.add(new Trader(caller, own, fix ? new FixSession(caller, options.fixAddresses, trust) : null));
         }
         for (Trader trader : traders) {
             trader.awaitConnections();
@@ -67,10 +70,14 @@ public final class Client {
         Tasks tasks = new Tasks();
         tasks.start(() ->
                 repeat(end, 200, () -> draw.refreshOneBook(Chance.oneOf(traders).caller())));
-        tasks.start(() -> repeat(end, 500, () -> Chance.oneOf(traders).dropAConnection()));
+        tasks.start(() -> repeat(end, 300, () -> Chance.oneOf(traders).dropAConnection()));
         tasks.start(() ->
                 repeat(end, 4000, () -> new Blotter(Chance.oneOf(traders).caller()).list(false)));
         tasks.start(() -> repeat(end, 1000, () -> new ControlsDrill(operator, draw, addTrader()).play()));
+        if (!options.basicTerms) {
+            tasks.start(() ->
+                    repeat(end, 500, () -> new Quoter(Chance.oneOf(traders).caller(), draw).play(end)));
+        }
         repeat(end, 1000 / options.perSec, () -> {
             int index = Chance.between(0, traders.size() - 1);
             Trader trader = traders.get(index);

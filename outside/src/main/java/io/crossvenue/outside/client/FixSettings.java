@@ -14,11 +14,18 @@ final class FixSettings {
 
     static SessionSettings of(SessionID id, String key, List<String> addresses, @Nullable Trust trust) {
         Map<String, String> values = new HashMap<>(Map.of(
-                "ConnectionType", "initiator",
-                "LogonTag", "554=" + key,
-                "HeartBtInt", "2",
-                "ReconnectInterval", "1",
-                "NonStopSession", "Y"));
+                "ConnectionType",
+                "initiator",
+                "LogonTag",
+                "554=" + key,
+                "LogonTag1",
+                "347=ISO-8859-1",
+                "HeartBtInt",
+                "2",
+                "ReconnectInterval",
+                "1",
+                "NonStopSession",
+                "Y"));
         int first = Chance.between(0, addresses.size() - 1);
         for (int i = 0; i < addresses.size(); i++) {
             URI address = URI.create("fix://" + addresses.get((first + i) % addresses.size()));

@@ -1,6 +1,8 @@
 package io.crossvenue.outside.client;
 
 import io.crossvenue.outside.record.Event.Amendment;
+import io.crossvenue.outside.record.Event.Book;
+import io.crossvenue.outside.record.Json;
 import io.crossvenue.outside.record.Micros;
 import io.crossvenue.outside.record.Terms;
 import java.math.BigDecimal;
@@ -14,6 +16,9 @@ import java.util.concurrent.atomic.AtomicInteger;
 /** Draws orders around the latest books, so that most trade, many rest, and some meet the desk's own. */
 final class OrderDraw {
     private static final BigDecimal CENT = new BigDecimal("0.01");
+    private static final int LEVELS_KEPT = 12;
+
+    private record Levels(List<Book.Level> bids, List<Book.Level> asks) {}
 
     private final ClientOptions options;
     private final List<String> venues;
@@ -30,7 +35,13 @@ final class OrderDraw {
 
     void refreshOneBook(Caller caller) throws InterruptedException {
         String contract = Chance.oneOf(options.contracts);
-        note(contract, caller.once(book(contract)));
+        Caller.Answer answer = caller.once(book(contract));
+        note(contract, answer);
+        if (answer.call().succeeded() && !options.basicTerms) {
+            Levels levels = Json.read(answer.body(), Levels.class);
+            caller.record(new Book(
+                    answer.call().t(), answer.call().sent(), contract, best(levels.bids()), best(levels.asks())));
+        }
     }
 
     Terms next(String trader) {
@@ -73,15 +84,39 @@ final class OrderDraw {
                 null);
     }
 
-    /** Another size, and a limit up to two cents tighter or looser. */
+    /** A smaller size alone, or another size and a limit up to two cents tighter or looser. */
     static Amendment amend(Terms terms) {
+        if (Chance.percent(30)) {
+            return new Amendment(
+                    Micros.now(), terms.clientOrderId(), Chance.between(1, (int) terms.size() - 1), terms.limit());
+        }
         int cents = terms.limit().movePointRight(2).intValue() + Chance.oneOf(List.of(-2, -1, 1, 2));
         return new Amendment(
                 Micros.now(), terms.clientOrderId(), Chance.between(1, (int) terms.size() * 2), price(cents));
     }
 
+    /** An order that rests a few cents from the market. */
+    Terms quote(String trader) {
+        String contract = Chance.oneOf(options.contracts);
+        boolean buy = Chance.percent(50);
+        int cents = bidCents.getOrDefault(contract, 50) + (buy ? -1 : 1) * Chance.between(1, 6);
+        return new Terms(
+                nextId(trader),
+                contract,
+                buy ? "buy" : "sell",
+                "yes",
+                Chance.between(1000, 3000),
+                price(Math.max(5, Math.min(95, cents))),
+                "gtc",
+                null,
+                null,
+                null,
+                null);
+    }
+
+    /** The accent is one byte over FIX and two over HTTP, and must be the same letter on both. */
     private String nextId(String trader) {
-        return trader + "." + count.incrementAndGet();
+        return trader + (options.basicTerms ? "." : ".é") + count.incrementAndGet();
     }
 
     private void note(String contract, Caller.Answer book) {
@@ -89,6 +124,10 @@ final class OrderDraw {
             String best = book.json().at("/bids/0/price").asText();
             bidCents.put(contract, new BigDecimal(best).movePointRight(2).intValue());
         }
+    }
+
+    private static List<Book.Level> best(List<Book.Level> side) {
+        return side.stream().limit(LEVELS_KEPT).toList();
     }
 
     private static Request book(String contract) {

@@ -2,6 +2,7 @@ package io.crossvenue.outside.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.crossvenue.outside.record.Event.Push;
+import io.crossvenue.outside.record.Event.SmallPush;
 import io.crossvenue.outside.record.Json;
 import io.crossvenue.outside.record.Micros;
 import io.crossvenue.outside.record.OrderView;
@@ -18,12 +19,15 @@ final class OrderStream {
     private static final long SILENCE_MAX = 3 * Micros.SECOND;
 
     private final Caller caller;
+    private final boolean small;
     private final CountDownLatch live = new CountDownLatch(1);
     private String cursor = "";
+    private int connections;
     private @Nullable Connection current;
     private volatile boolean stopped;
 
-    OrderStream(Caller caller) {
+    OrderStream(Caller caller, boolean small) {
+        this.small = small;
         this.caller = caller;
     }
 
@@ -66,9 +70,10 @@ final class OrderStream {
 
     private synchronized URI resumeWith(Connection connection) {
         current = connection;
+        connections++;
         String router = Chance.oneOf(caller.routers().urls()).toString().replaceFirst("^http", "ws");
         return URI.create(router)
-                .resolve("/v1/stream?live=true&heartbeat=true"
+                .resolve("/v1/stream?live=true&heartbeat=true" + (small ? "&small=true" : "")
                         + (cursor.isEmpty() ? "" : "&cursor=" + Request.encode(cursor)));
     }
 
@@ -85,7 +90,11 @@ final class OrderStream {
             connection.servedAt = Micros.now();
         }
         if (message.has("orderId")) {
-            caller.record(new Push(Micros.now(), caller.trader(), Json.read(text, OrderView.class)));
+            OrderView order = Json.read(text, OrderView.class);
+            caller.record(
+                    small
+                            ? new SmallPush(Micros.now(), caller.trader(), connections, order)
+                            : new Push(Micros.now(), caller.trader(), order));
         }
         cursor = message.path("cursor").asText(cursor);
         if (message.has("live")) {

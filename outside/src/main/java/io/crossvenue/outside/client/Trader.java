@@ -4,12 +4,16 @@ import io.crossvenue.outside.record.Action;
 import io.crossvenue.outside.record.Event.Intent;
 import io.crossvenue.outside.record.Micros;
 import io.crossvenue.outside.record.Terms;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A trader with a WebSocket, and perhaps a FIX session too. Each hears of all the trader's orders. */
-record Trader(Caller caller, OrderStream stream, @Nullable FixSession fix) {
+/** A trader with WebSockets, and perhaps a FIX session too. Each hears of all the trader's orders. */
+record Trader(
+        Caller caller, List<OrderStream> streams, @Nullable FixSession fix) {
     void awaitConnections() throws InterruptedException {
-        stream.awaitLive();
+        for (OrderStream stream : streams) {
+            stream.awaitLive();
+        }
         if (fix != null) {
             fix.awaitLogon();
         }
@@ -38,12 +42,12 @@ record Trader(Caller caller, OrderStream stream, @Nullable FixSession fix) {
         if (fix != null && Chance.percent(40)) {
             fix.drop();
         } else {
-            stream.drop();
+            Chance.oneOf(streams).drop();
         }
     }
 
     void disconnect() {
-        stream.stop();
+        streams.forEach(OrderStream::stop);
         if (fix != null) {
             fix.stop();
         }

@@ -12,6 +12,10 @@ public enum Action {
     READ_AS_OTHER,
     AMEND,
     CANCEL,
+    /** An amendment that was saved long ago, sent again under its id. */
+    AMEND_AGAIN,
+    /** A batch as a whole. Each of its changes is also recorded, as if it had been a call of its own. */
+    BATCH,
     /** A cancel of an order that was still working when the run ended. */
     SWEEP,
     /** A read of a book, a page of orders or an export. */

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = Event.Call.class, name = "call"),
     @JsonSubTypes.Type(value = Event.Listing.class, name = "listing"),
     @JsonSubTypes.Type(value = Event.Push.class, name = "push"),
+    @JsonSubTypes.Type(value = Event.SmallPush.class, name = "small"),
+    @JsonSubTypes.Type(value = Event.Book.class, name = "book"),
     @JsonSubTypes.Type(value = Event.Fix.class, name = "fix"),
     @JsonSubTypes.Type(value = Event.Export.class, name = "export"),
     @JsonSubTypes.Type(value = Event.Outage.class, name = "outage")
@@ -26,7 +28,7 @@ public sealed interface Event {
     /** An order is about to be sent for the first time. */
     record Intent(long t, String trader, Terms terms) implements Event {}
 
-    /** An order's one amendment is about to be sent. */
+    /** An amendment is about to be sent. The order's last one has had a conclusive answer. */
     record Amendment(long t, String clientOrderId, long size, BigDecimal limit) implements Event {}
 
     /** An HTTP call that ended at {@code t}. Its subject is a client order id, or the trader that an operator acts on. */
@@ -63,6 +65,14 @@ public sealed interface Event {
 
     /** An order on a trader's WebSocket, which is resumed by cursor whenever it drops. */
     record Push(long t, String trader, OrderView order) implements Event {}
+
+    /** An order on the trader's stream of small updates, with the number of the connection that carried it. */
+    record SmallPush(long t, String trader, int connection, OrderView order) implements Event {}
+
+    /** The best levels of a contract's merged book. */
+    record Book(long t, long sent, String contract, List<Level> bids, List<Level> asks) implements Event {
+        public record Level(String venue, BigDecimal price, long size, long own) {}
+    }
 
     /** A FIX message, with the number of the trader's logon that carried it. */
     record Fix(long t, String trader, boolean outgoing, int logon, Map<Integer, String> tags) implements Event {

@@ -29,7 +29,10 @@ public record OrderView(
         String createdAt,
         List<ChildView> children,
         List<Execution> fills,
-        List<Execution> corrections) {
+        List<Execution> corrections,
+        int trimmedChildren,
+        int fillsBefore,
+        int correctionsBefore) {
 
     public record Amending(long size, BigDecimal limit) {}
 
