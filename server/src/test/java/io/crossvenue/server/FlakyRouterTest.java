@@ -20,6 +20,8 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Commands against stand-ins for routers that lose an answer, or freeze in the middle of one. */
 class FlakyRouterTest {
@@ -76,6 +78,44 @@ class FlakyRouterTest {
             }
         }
         assertThat(pull.get().exit()).isNotZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {503, 504})
+    void aRequoteGoesOnToTheNextRouterForTheChangesThatOneCouldNotServe(int status) throws IOException {
+        List<String> amendIds = new CopyOnWriteArrayList<>();
+        HttpHandler cutOff = exchange -> {
+            if (exchange.getRequestMethod().equals("POST")) {
+                amendIds.add(ApiClient.JSON
+                        .readTree(exchange.getRequestBody())
+                        .at("/amend/1/amendId")
+                        .asText());
+                answer(exchange, 200, "{\"amend\":[{\"status\":200,\"order\":{}},{\"status\":" + status + "}]}");
+            } else {
+                answer(exchange, 503, "{}");
+            }
+        };
+        HttpHandler well = exchange -> {
+            amendIds.add(ApiClient.JSON
+                    .readTree(exchange.getRequestBody())
+                    .path("amendId")
+                    .asText());
+            answer(exchange, exchange.getRequestURI().getPath().equals("/v1/orders/B") ? 200 : 404, "{}");
+        };
+
+        CommandRun run = run("requote A=1 B=2", cutOff, well);
+
+        assertThat(run.out()).contains("A=1: saved", "B=2: saved");
+        assertThat(run.exit()).isZero();
+        assertThat(amendIds).hasSize(2).containsOnly(amendIds.get(0));
+    }
+
+    @Test
+    void aRequoteMayNotNameAnOrderTwice() throws IOException {
+        CommandRun run = run("requote A=1 A=2", exchange -> answer(exchange, 200, "{}"));
+
+        assertThat(run.err()).contains("order A is named twice");
+        assertThat(run.exit()).isEqualTo(2);
     }
 
     private HttpHandler savingAKey(int status) {

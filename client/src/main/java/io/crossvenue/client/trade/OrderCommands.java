@@ -163,7 +163,7 @@ public final class OrderCommands {
         return path(OrderIds.placeOf(id) == 0 ? id : OrderIds.parentOf(id));
     }
 
-    private static String path(String orderId) {
+    static String path(String orderId) {
         return "/v1/orders/" + ApiClient.escape(orderId);
     }
 

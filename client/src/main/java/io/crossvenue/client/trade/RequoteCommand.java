@@ -33,6 +33,9 @@ public final class RequoteCommand extends ApiCommand {
                 throw new IllegalArgumentException(
                         "'" + change + "' is none of ORDER=SIZE, ORDER=@LIMIT and ORDER=SIZE@LIMIT");
             }
+            if (amendments.findValuesAsText("orderId").contains(parts.group(1))) {
+                throw new IllegalArgumentException("order " + parts.group(1) + " is named twice");
+            }
             amendments
                     .addObject()
                     .put("orderId", parts.group(1))
@@ -42,6 +45,7 @@ public final class RequoteCommand extends ApiCommand {
         }
         JsonNode answer = api.call("POST", "/v1/batch", batch);
         JsonNode outcomes = answer.path("amend");
+        repeatUnserved(api, amendments, outcomes);
         show(answer, (out, all) -> {
             for (int i = 0; i < outcomes.size(); i++) {
                 ObjectNode row = outcomes.get(i).<ObjectNode>deepCopy().put("change", changes.get(i));
@@ -52,6 +56,27 @@ public final class RequoteCommand extends ApiCommand {
                 outcomes.valueStream().filter(outcome -> !outcome.has("order")).count();
         if (failed > 0) {
             throw new IllegalStateException(failed + " of " + changes.size() + " changes were not confirmed");
+        }
+    }
+
+    /** A batch succeeds even on a router that reaches no leader. Sent alone, a change is tried on every router. */
+    private static void repeatUnserved(ApiClient api, ArrayNode amendments, JsonNode outcomes)
+            throws InterruptedException {
+        for (int i = 0; i < outcomes.size(); i++) {
+            ObjectNode outcome = (ObjectNode) outcomes.get(i);
+            if (outcome.path("status").asInt() >= 500) {
+                ObjectNode amendment = amendments.get(i).deepCopy();
+                String path = OrderCommands.path(amendment.remove("orderId").asText());
+                try {
+                    JsonNode order = api.call("PATCH", path, amendment);
+                    outcome.removeAll().put("status", 202).set("order", order);
+                } catch (IllegalStateException | IllegalArgumentException refusal) {
+                    outcome.put("detail", outcome.path("detail").asText() + "; on a repeat: " + refusal.getMessage());
+                } catch (IOException noRouter) {
+                    outcome.put("detail", outcome.path("detail").asText() + "; on a repeat: " + noRouter.getMessage());
+                    return; // The others would each wait as long in vain.
+                }
+            }
         }
     }
 }
