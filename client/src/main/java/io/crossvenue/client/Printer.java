@@ -20,7 +20,7 @@ public final class Printer {
 
     private final PrintWriter out;
 
-    Printer(PrintWriter out) {
+    public Printer(PrintWriter out) {
         this.out = out;
     }
 

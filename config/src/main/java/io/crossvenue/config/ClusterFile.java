@@ -42,12 +42,16 @@ record ClusterFile(
     ClusterFile {
         Refusal.require(!Values.required("routers", routers).isEmpty(), "routers is empty");
         Values.distinct("routers", routers.stream().map(RouterEntry::peer));
+        int founders = founders(routers);
+        Refusal.require(
+                founders > 0 && routers.stream().limit(founders).noneMatch(RouterEntry::added),
+                "routers: those with 'added: true' come after those that the cluster was made with");
         shards = Objects.requireNonNullElse(shards, 1);
         Refusal.require(shards >= 1 && shards <= SHARDS_MAX, "shards must be from 1 to " + SHARDS_MAX);
         Refusal.require(
-                replicas != null || routers.size() != 2,
+                replicas != null || founders != 2,
                 "routers: two cannot outvote a failure; list three, or say 'replicas: 1'");
-        replicas = Objects.requireNonNullElse(replicas, Math.min(3, routers.size()));
+        replicas = Objects.requireNonNullElse(replicas, Math.min(3, founders));
         membership(0, routers, shards, replicas);
         Refusal.require(id == null || (id >= 0 && id < routers.size()), "id must be from 0 to " + (routers.size() - 1));
 
@@ -100,7 +104,12 @@ record ClusterFile(
     }
 
     private static Membership membership(int self, List<RouterEntry> routers, int shards, int replicas) {
-        return new Membership(self, routers.stream().map(RouterEntry::peer).toList(), shards, replicas);
+        return new Membership(
+                self, routers.stream().map(RouterEntry::peer).toList(), shards, replicas, founders(routers));
+    }
+
+    private static int founders(List<RouterEntry> routers) {
+        return (int) routers.stream().filter(router -> !router.added()).count();
     }
 
     private static void under(String key, Runnable check) {

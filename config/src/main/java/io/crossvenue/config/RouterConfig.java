@@ -94,6 +94,13 @@ public final class RouterConfig {
     }
 
     /** Where traders reach a router's HTTP API. */
+    /** The peer address of a router that the file marks as added. */
+    public String peerOfAdded(int id) {
+        Refusal.require(id >= 0 && id < routers().size(), "the file has no router " + id);
+        Refusal.require(routers().get(id).added(), "router " + id + " needs 'added: true' in the file");
+        return routers().get(id).peer().toString();
+    }
+
     public String httpUrl(int id) {
         RouterEntry router = routers().get(id);
         boolean https = router.certificate() != null || secured(router.http());

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param names other host names or addresses by which traders reach it, for its certificate
  * @param certificate the desk's own certificate for HTTP and FIX, with its {@code key}, instead of the cluster's
+ * @param added whether it came after the cluster was made
  */
 public record RouterEntry(
         Address peer,
@@ -20,7 +21,8 @@ public record RouterEntry(
         String dataDir,
         List<String> names,
         @Nullable String certificate,
-        @Nullable String key) {
+        @Nullable String key,
+        boolean added) {
     public RouterEntry {
         Values.required("peer", peer);
         Values.required("http", http);

@@ -123,7 +123,7 @@ class RouterConfigTest {
     void aFileWrittenByCodeReadsBack() {
         Address any = new Address("127.0.0.1", 0);
         RouterEntry router = new RouterEntry(
-                new Address("127.0.0.1", 7100), new Address("127.0.0.1", 8100), any, "r0", null, null, null);
+                new Address("127.0.0.1", 7100), new Address("127.0.0.1", 8100), any, "r0", null, null, null, false);
         Map<String, Object> venue = Map.of("orders", any, "feed", any, "finality", "none", "fee", Map.of());
 
         RouterConfig config = RouterConfig.write(

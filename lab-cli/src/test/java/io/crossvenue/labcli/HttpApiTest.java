@@ -63,6 +63,9 @@ class HttpApiTest {
         api.call(204, operator, "waiveVenue", "", "alder");
         api.call(404, operator, "waiveVenue", "", "nowhere");
         api.call(202, operator, "handOver", "");
+        api.call(200, operator, "getPlacement", "");
+        api.call(409, operator, "changePlacement", "{'retire':9}");
+        api.call(202, operator, "changePlacement", "{'replicas':3}");
 
         String message = terminal.ok("watch --count 1 --json");
         assertThat(api.mismatch("Order", message)).isEmpty();

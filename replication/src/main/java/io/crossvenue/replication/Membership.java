@@ -6,13 +6,14 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * The routers of a cluster, and which of them this one is.
+ * The routers in the configuration, and which of them this one is.
  *
  * @param routers each router's peer address, by router number
- * @param replicas how many routers hold each shard
+ * @param replicas how many routers held each shard when the cluster was made
+ * @param founders how many of the routers it was made with. The others were added later.
  */
-public record Membership(int self, List<Address> routers, int shards, int replicas) {
-    private static final int ROUTERS_MAX = 64;
+public record Membership(int self, List<Address> routers, int shards, int replicas, int founders) {
+    public static final int ROUTERS_MAX = 64;
 
     public Membership {
         routers = List.copyOf(routers);
@@ -22,20 +23,38 @@ public record Membership(int self, List<Address> routers, int shards, int replic
         require(new HashSet<>(routers).size() == count, "two routers have the same peer address in " + routers);
         require(shards >= 1, "a cluster needs at least one shard, not " + shards);
         require(replicas >= 1 && replicas % 2 == 1, "replicas must be odd (1, 3, 5, ...), not " + replicas);
-        require(replicas <= count, replicas + " replicas need as many routers, but there are " + count);
+        require(replicas <= founders, replicas + " replicas need as many routers, but there are " + founders);
     }
 
-    /** The routers that hold a shard, in the order in which they should lead it. */
+    public Membership(int self, List<Address> routers, int shards, int replicas) {
+        this(self, routers, shards, replicas, routers.size());
+    }
+
+    /** The placement until an operator changes it. */
+    public Placement firstPlacement() {
+        return new Placement(
+                0,
+                routers.stream()
+                        .limit(founders)
+                        .map(peer -> new Placement.Member(peer, "", false))
+                        .toList(),
+                IntStream.range(0, shards)
+                        .mapToObj(this::replicasOf)
+                        .map(ShardPlacement::atRest)
+                        .toList());
+    }
+
+    /** The routers that hold a shard at first, in the order in which they should lead it. */
     public List<Integer> replicasOf(int shard) {
         require(shard >= 0 && shard < shards, "there is no shard " + shard + ": the numbers run to " + (shards - 1));
         // With fewer shards than routers, the first choices are spaced out so that the groups overlap least.
-        int first = shards < routers.size() ? shard * routers.size() / shards : shard;
+        int first = shards < founders ? shard * founders / shards : shard;
         return IntStream.range(first, first + replicas)
-                .mapToObj(router -> router % routers.size())
+                .mapToObj(router -> router % founders)
                 .toList();
     }
 
-    /** Whether this router is one of the shard's replicas. */
+    /** Whether this router is one of the shard's first replicas. */
     public boolean holds(int shard) {
         return replicasOf(shard).contains(self);
     }
@@ -49,7 +68,7 @@ public record Membership(int self, List<Address> routers, int shards, int replic
 
     /** What all routers of a cluster must agree on, in words. Stored and sent as it is, so the wording is fixed. */
     public String shape() {
-        return "routers=" + routers.size() + " shards=" + shards + " replicas=" + replicas;
+        return "routers=" + founders + " shards=" + shards + " replicas=" + replicas;
     }
 
     private static void require(boolean condition, String complaint) {

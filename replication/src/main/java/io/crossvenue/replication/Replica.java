@@ -48,4 +48,7 @@ public interface Replica {
     List<LossWarning> lossWarnings();
 
     ReplicaStatus status();
+
+    /** The {@linkplain ShardPlacement#epoch epoch} by whose routers it counts. */
+    long epoch();
 }

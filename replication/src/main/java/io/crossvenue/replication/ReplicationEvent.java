@@ -8,6 +8,7 @@ public enum ReplicationEvent {
     LINK_SILENT,
     MALFORMED_MESSAGE,
     IDENTITY_LEARNED,
+    REPLICA_MOVED_AWAY,
     DISK_FAILED,
     TORN_TAIL_CUT,
     LOG_DAMAGED,

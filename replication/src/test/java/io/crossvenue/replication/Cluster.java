@@ -178,15 +178,20 @@ public final class Cluster {
             process.replication =
                     new Replication(process.host, process.host.network(null), membership, DATA, WITNESSES, options);
             process.replication.whenIdentified(identity -> IntStream.range(0, referees.size())
-                    .filter(membership::holds)
                     .forEach(shard -> {
                         Loop loop = process.host.newLoop("shard");
-                        loop.execute(() -> {
-                            HashChain ledger = new HashChain(judges.get(shard), router, loop);
-                            ledger.recoveryNs = recoveryTime.toNanos();
-                            ledger.replica = process.replication.join(shard, loop, ledger);
-                            process.ledgers.put(shard, ledger);
-                        });
+                        loop.execute(() -> process.replication
+                                .peers()
+                                .placement()
+                                .follow(loop, placement -> {
+                                    if (placement.replicasOf(shard).contains(router)
+                                            && !process.ledgers.containsKey(shard)) {
+                                        HashChain ledger = new HashChain(judges.get(shard), router, loop);
+                                        ledger.recoveryNs = recoveryTime.toNanos();
+                                        ledger.replica = process.replication.join(shard, loop, ledger);
+                                        process.ledgers.put(shard, ledger);
+                                    }
+                                }));
                     }));
         });
         return process;

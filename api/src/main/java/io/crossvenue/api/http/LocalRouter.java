@@ -2,11 +2,14 @@ package io.crossvenue.api.http;
 
 import io.crossvenue.core.venue.Guarantees;
 import io.crossvenue.platform.real.TlsProvider;
+import io.crossvenue.replication.Placement;
+import io.crossvenue.replication.placement.PlacementKeeper;
 import io.crossvenue.router.front.Front;
 import io.crossvenue.router.venues.PullReport;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The router in this process, for the few calls that are about it and not about the cluster. */
@@ -35,6 +38,11 @@ public interface LocalRouter {
     /** What the venue's adapter guarantees; null if this router's configuration has no such venue. */
     @Nullable
     Guarantees guarantees(String venue);
+
+    CompletableFuture<PlacementKeeper.Progress> placement();
+
+    /** See {@link PlacementKeeper#change}. */
+    CompletableFuture<PlacementKeeper.Progress> changePlacement(UnaryOperator<Placement> command);
 
     void handOver();
 

@@ -155,6 +155,9 @@ final class Routes {
                 POST,
                 "/v1/admin/vouch",
                 new Operation("vouchWithout", Access.RESCUER, null, BODY_BYTES_MAX, cluster::vouch));
+        PlacementCalls placement = new PlacementCalls(apiThread, local);
+        operator(GET, "/placement", "getPlacement", placement::show);
+        operator(POST, "/placement", "changePlacement", placement::change);
         PullCalls pull = new PullCalls(apiThread, local);
         add(POST, "/v1/admin/pull", new Operation("pullChildren", Access.RESCUER, null, BODY_BYTES_MAX, pull::start));
         add(GET, "/v1/admin/pull", new Operation("getPull", Access.RESCUER, null, 0, pull::report));

@@ -57,6 +57,15 @@ public final class JsonOut {
         return closed(']');
     }
 
+    public JsonOut numbers(String name, List<Integer> numbers) {
+        field(name).mark('[');
+        for (int number : numbers) {
+            json.separate();
+            json.whole(number);
+        }
+        return closed(']');
+    }
+
     public JsonOut word(String name, Enum<?> constant) {
         openText(name).plain(Words.of(constant));
         return closed('"');

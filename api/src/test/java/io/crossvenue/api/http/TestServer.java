@@ -9,6 +9,9 @@ import io.crossvenue.core.venue.Guarantees;
 import io.crossvenue.platform.Address;
 import io.crossvenue.platform.real.RealHost;
 import io.crossvenue.platform.real.TlsProvider;
+import io.crossvenue.replication.Membership;
+import io.crossvenue.replication.Placement;
+import io.crossvenue.replication.placement.PlacementKeeper;
 import io.crossvenue.router.front.Front;
 import io.crossvenue.router.venues.PullReport;
 import java.io.IOException;
@@ -25,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.UnaryOperator;
 
 /** The real HTTP server on a free port, in front of a scripted cluster. */
 final class TestServer implements LocalRouter, AutoCloseable {
@@ -38,6 +42,9 @@ final class TestServer implements LocalRouter, AutoCloseable {
     final HttpClient client = HttpClient.newHttpClient();
     final List<Integer> vouchedWithout = new CopyOnWriteArrayList<>();
     volatile Guarantees guarantees = Guarantees.ALL;
+    private volatile Placement placement = new Membership(
+                    0, List.of(new Address("a", 1), new Address("b", 1), new Address("c", 1)), 1, 3)
+            .firstPlacement();
     private final RealHost host = new RealHost();
     private final Metrics metrics = new Metrics(host::counts);
     private final HttpApi api;
@@ -133,6 +140,22 @@ final class TestServer implements LocalRouter, AutoCloseable {
     @Override
     public String rescueOptions() {
         return "--key-file rescue.key";
+    }
+
+    @Override
+    public CompletableFuture<PlacementKeeper.Progress> placement() {
+        return changePlacement(UnaryOperator.identity());
+    }
+
+    @Override
+    public CompletableFuture<PlacementKeeper.Progress> changePlacement(UnaryOperator<Placement> command) {
+        try {
+            placement = command.apply(placement);
+        } catch (IllegalArgumentException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+        return CompletableFuture.completedFuture(
+                new PlacementKeeper.Progress(placement, List.of(placement.isMoving() ? "its turn" : "")));
     }
 
     @Override

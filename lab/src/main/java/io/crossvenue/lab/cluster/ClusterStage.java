@@ -1,5 +1,6 @@
 package io.crossvenue.lab.cluster;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.crossvenue.lab.scenario.ScenarioEvent;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -11,6 +12,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -81,6 +83,30 @@ final class ClusterStage extends VenueStage {
             struck.forEach(inForce::remove);
             struck.forEach(this::apply);
         });
+    }
+
+    @Override
+    public void place(ScenarioEvent.Place change) {
+        ObjectNode body = JsonCalls.JSON.valueToTree(change);
+        body.remove(List.of("atSec", "add"));
+        body.removeNulls();
+        change.add()
+                .forEach(id -> body.withArrayProperty("add")
+                        .addObject()
+                        .put("id", id)
+                        .put("peer", cluster.peerOfAdded(id))
+                        .put("http", cluster.url(id)));
+        say.accept("placement: " + body);
+        inTurn("the placement", () -> changePlacement(body, HOOK_TRIES));
+    }
+
+    /** Asks the routers in turn, until one has an answer. */
+    private CompletableFuture<Void> changePlacement(ObjectNode body, int triesLeft) {
+        String url = cluster.url(triesLeft % allRouters().size()) + "/v1/admin/placement";
+        return retried(
+                cluster.calls().start("POST", url, cluster.operatorKey(), body),
+                triesLeft,
+                () -> changePlacement(body, triesLeft - 1));
     }
 
     @Override
@@ -174,13 +200,18 @@ final class ClusterStage extends VenueStage {
         if (!cluster.router(router).isAlive()) {
             return CompletableFuture.completedFuture(null);
         }
-        return cluster.calls()
-                .start("PUT", cluster.url(router) + "/v1/admin/faults/" + name, cluster.operatorKey(), body)
-                .thenAccept(answer -> {})
+        return retried(
+                cluster.calls()
+                        .start("PUT", cluster.url(router) + "/v1/admin/faults/" + name, cluster.operatorKey(), body),
+                triesLeft,
+                () -> callHook(router, name, body, triesLeft - 1));
+    }
+
+    private static CompletableFuture<Void> retried(
+            CompletableFuture<?> call, int triesLeft, Supplier<CompletableFuture<Void>> again) {
+        return call.thenAccept(answer -> {})
                 .exceptionallyComposeAsync(
-                        failure -> triesLeft == 1
-                                ? CompletableFuture.failedFuture(failure)
-                                : callHook(router, name, body, triesLeft - 1),
+                        failure -> triesLeft == 1 ? CompletableFuture.failedFuture(failure) : again.get(),
                         CompletableFuture.delayedExecutor(HOOK_RETRY_MS, TimeUnit.MILLISECONDS));
     }
 

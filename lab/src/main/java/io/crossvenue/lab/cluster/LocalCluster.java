@@ -200,6 +200,10 @@ public final class LocalCluster implements AutoCloseable {
         return configs().routers().httpUrl(router);
     }
 
+    String peerOfAdded(int router) {
+        return configs().routers().peerOfAdded(router);
+    }
+
     String operatorKey() {
         return configs().created().operatorKey();
     }

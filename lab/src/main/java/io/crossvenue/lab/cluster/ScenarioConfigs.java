@@ -49,7 +49,16 @@ record ScenarioConfigs(
         List<Map<String, Object>> routers = new ArrayList<>();
         for (int id = 0; id < scenario.cluster().routers(); id++) {
             routers.add(Map.of(
-                    "http", ports.take(), "fix", ports.take(), "peer", ports.take(), "dataDir", folder.dataDir(id)));
+                    "http",
+                    ports.take(),
+                    "fix",
+                    ports.take(),
+                    "peer",
+                    ports.take(),
+                    "dataDir",
+                    folder.dataDir(id),
+                    "added",
+                    id >= scenario.cluster().founders()));
         }
         List<VenueConfig> venues = new ArrayList<>();
         for (String name : scenario.venueNames()) {

@@ -56,6 +56,11 @@ public class VenueStage implements Timetable.Stage {
     }
 
     @Override
+    public void place(ScenarioEvent.Place change) {
+        say.accept("not played from here: " + JsonCalls.JSON.valueToTree(change));
+    }
+
+    @Override
     public void timeOver() {
         CompletableFuture<?>[] pending = lastCalls.values().toArray(CompletableFuture<?>[]::new);
         var unused = CompletableFuture.allOf(pending).thenRun(() -> over.complete(null));

@@ -11,7 +11,7 @@ import java.util.List;
 final class EventReader {
     private static final String KINDS =
             "burst, rate, jump, faults, settings, listing, close, clockSkew, kill, stop, pause, cut, isolate, "
-                    + "venueIsolate, venueCut, venueStall, venueHalt, resend, feedGap, feedFreeze";
+                    + "venueIsolate, venueCut, venueStall, venueHalt, resend, feedGap, feedFreeze, placement";
 
     private final Scenario scenario;
     private final Outline outline;
@@ -45,6 +45,7 @@ final class EventReader {
             case "burst" -> binder.bind(item.without("do"), path, ScenarioEvent.Burst.class);
             case "rate" -> binder.bind(item.without("do"), path, ScenarioEvent.Rate.class);
             case "kill", "stop", "pause", "cut", "isolate", "venueIsolate", "clockSkew" -> atRouters(item, path);
+            case "placement" -> place(item, path);
             case "jump", "close" -> {
                 check(!item.has("venue"), path + ".venue", "is not a key of this event, which is at every venue");
                 yield atVenues(atSec, ScenarioEvent.ALL, item, path);
@@ -74,6 +75,18 @@ final class EventReader {
                         || event.from().contains(ScenarioEvent.ALL),
                 path + ".from",
                 "must be another router than the target");
+        return event;
+    }
+
+    private ScenarioEvent place(ObjectNode item, String path) {
+        ScenarioEvent.Place event = binder.bind(item.without("do"), path, ScenarioEvent.Place.class);
+        Scenario.Cluster cluster = scenario.cluster();
+        check(
+                event.add().stream()
+                        .allMatch(
+                                router -> router != null && router >= cluster.founders() && router < cluster.routers()),
+                path + ".add",
+                "must name spare routers, which are the last of the cluster's");
         return event;
     }
 

@@ -178,20 +178,26 @@ public record Scenario(
      * @param replicas how many hold each shard, if the scenario says
      * @param tls whether their links to traders and to each other are inside TLS, on real processes
      */
-    public record Cluster(int routers, int shards, @Nullable Integer replicas, boolean tls) {
+    public record Cluster(int routers, int shards, @Nullable Integer replicas, boolean tls, int spares) {
         public Cluster {
             Bounds.within("routers", routers, 1, 64);
             Bounds.within("shards", shards, 1, 1024);
+            Bounds.within("spares", spares, 0, routers - 1);
             Bounds.require(
-                    replicas == null || (replicas >= 1 && replicas % 2 == 1 && replicas <= routers),
-                    "replicas must be odd and at most the " + routers + " routers, not " + replicas);
+                    replicas == null || (replicas >= 1 && replicas % 2 == 1 && replicas <= routers - spares),
+                    "replicas must be odd and at most the " + (routers - spares) + " routers, not " + replicas);
         }
 
         public int replicasOfEachShard() {
             if (replicas != null) {
                 return replicas;
             }
-            return routers == 5 ? 5 : routers < 3 ? 1 : 3;
+            return founders() == 5 ? 5 : founders() < 3 ? 1 : 3;
+        }
+
+        /** The routers that the cluster is made with. The spares come after them, and hold nothing until they are added. */
+        public int founders() {
+            return routers - spares;
         }
     }
 }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Something that a scenario makes happen. */
@@ -129,6 +130,31 @@ public sealed interface ScenarioEvent {
                     !words.isEmpty() && words.stream().allMatch(each -> each != null && each.matches(allowed)),
                     key + " must be leader, follower, all, a router's number or a list of numbers, not "
                             + (words.size() == 1 ? words.get(0) : words));
+        }
+    }
+
+    /**
+     * An operator's change to the placement. It has one of the four.
+     *
+     * @param add spare routers, by number
+     */
+    record Place(
+            double atSec,
+            List<Integer> add,
+            @Nullable Move move,
+            @Nullable Integer retire,
+            @Nullable Integer replicas) implements ScenarioEvent {
+        /** One shard's replica, from one router to another. */
+        public record Move(int shard, int from, int to) {}
+
+        public Place {
+            add = Objects.requireNonNullElse(add, List.of());
+            Bounds.require(
+                    Stream.of(add.isEmpty() ? null : add, move, retire, replicas)
+                                    .filter(Objects::nonNull)
+                                    .count()
+                            == 1,
+                    "add, move, retire or replicas is needed, and only one of them");
         }
     }
 

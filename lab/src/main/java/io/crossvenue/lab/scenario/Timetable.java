@@ -53,6 +53,8 @@ public final class Timetable {
                     undo.run();
                 });
             }
+        } else if (event instanceof ScenarioEvent.Place change) {
+            stage.place(change);
         } else if (event instanceof ScenarioEvent.AtVenues at) {
             play(at.venue(), at.event());
         } else if (event instanceof ScenarioEvent.Rate rate && rate.updatesPerSec() != null) {
@@ -96,6 +98,9 @@ public final class Timetable {
         Runnable strike(ScenarioEvent.AtRouters fault);
 
         void play(String venue, VenueEvent event);
+
+        /** Gives the command, and does not wait for the moves. It is never undone. */
+        void place(ScenarioEvent.Place change);
 
         /** Every event has been undone. */
         void timeOver();

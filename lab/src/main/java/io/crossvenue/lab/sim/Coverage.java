@@ -31,6 +31,7 @@ public final class Coverage {
             Fault.class,
             Trouble.class,
             RareFaults.Upheaval.class,
+            Growth.Happening.class,
             TraderHabits.Whim.class,
             Storage.PowerCut.class);
 

@@ -71,6 +71,7 @@ final class Restore {
         world.runFor(CALLS);
         long childrenBefore = cluster.venues.sum(VenueStats::orders);
         world.count(RareFaults.Upheaval.CLUSTER_RESTORED);
+        cluster.growth.leave();
         Runnable restart = SimCluster.each(cluster.routers, SimRouter::powerOff);
         BiConsumer<Storage, Storage.Image> putBack = copied ? Storage::restore : Storage::rollBack;
         backups.forEach((machine, image) -> putBack.accept(machine.disk(), image));

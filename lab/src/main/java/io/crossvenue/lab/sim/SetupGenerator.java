@@ -49,7 +49,8 @@ public final class SetupGenerator {
 
     private Setup draw(Policy policy) {
         // Events that name routers or take disks were written for the scenario's own cluster.
-        if (base.events().stream().noneMatch(ScenarioEvent.AtRouters.class::isInstance)) {
+        if (base.events().stream()
+                .noneMatch(event -> event instanceof ScenarioEvent.AtRouters || event instanceof ScenarioEvent.Place)) {
             int[] cluster = CLUSTERS[random.nextInt(CLUSTERS.length)];
             sets.add("cluster={routers: " + cluster[0] + ", replicas: " + cluster[1] + ", shards: " + cluster[2] + "}");
         }

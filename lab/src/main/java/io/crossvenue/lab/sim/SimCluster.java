@@ -10,6 +10,7 @@ import io.crossvenue.lab.scenario.ScenarioEvent;
 import io.crossvenue.lab.scenario.Timetable;
 import io.crossvenue.platform.Address;
 import io.crossvenue.replication.Membership;
+import io.crossvenue.replication.Placement;
 import io.crossvenue.replication.node.Replication;
 import io.crossvenue.router.RouterSettings;
 import io.crossvenue.venue.config.VenueEvent;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -37,14 +39,16 @@ final class SimCluster implements Timetable.Stage {
 
     final List<SimRouter> routers = new ArrayList<>();
     final SimVenues venues;
+    final Growth growth;
 
     private final World world;
     private final Setup setup;
     private final InvariantChecker checker;
     private final Membership membership;
     private final Map<SimRouter, Storage.Image> disksAfterWarmup = new HashMap<>();
+    private Placement placement;
 
-    SimCluster(World world, Setup setup, SimVenues venues, InvariantChecker checker) {
+    SimCluster(World world, Setup setup, SimVenues venues, InvariantChecker checker, Consumer<String> story) {
         this.world = world;
         this.setup = setup;
         this.checker = checker;
@@ -54,7 +58,9 @@ final class SimCluster implements Timetable.Stage {
         List<Address> peers = IntStream.range(0, shape.routers())
                 .mapToObj(id -> new Address("router" + id, 1))
                 .toList();
-        membership = new Membership(0, peers, shape.shards(), shape.replicasOfEachShard());
+        membership = new Membership(0, peers, shape.shards(), shape.replicasOfEachShard(), shape.founders());
+        placement = membership.firstPlacement();
+        growth = new Growth(world, this, scenario.seed(), story);
         String identity = Replication.newIdentity(new SplittableRandom(scenario.seed()));
         for (int id = 0; id < peers.size(); id++) {
             routers.add(create(identity, memberAt(id, peers.get(id).host())));
@@ -85,11 +91,42 @@ final class SimCluster implements Timetable.Stage {
     }
 
     List<SimRouter> replicasOf(int shard) {
-        return membership.replicasOf(shard).stream().map(routers::get).toList();
+        return placement().replicasOf(shard).stream().map(routers::get).toList();
+    }
+
+    /** The newest that any running router has been seen to have. */
+    Placement placement() {
+        for (SimRouter router : routers) {
+            Incarnation running = router.running();
+            if (running != null && running.router.placement().version() > placement.version()) {
+                placement = running.router.placement();
+            }
+        }
+        return placement;
+    }
+
+    /** A router that is new is started on an empty machine. Only its own configuration lists it. */
+    Address addressOfAdded(int id) {
+        if (id == routers.size()) {
+            SimRouter added = onMachine(memberAt(id, "router" + id));
+            routers.add(added);
+            added.start();
+        }
+        return new Address(routers.get(id).machine().name(), 1);
+    }
+
+    @Override
+    public void place(ScenarioEvent.Place change) {
+        growth.give(() -> change);
+    }
+
+    /** A newcomer has forgotten all until it joins, so during a change only {@link Growth} can tell when another may. */
+    boolean mayForget(SimRouter router) {
+        return !growth.isBusy() && staysAMinority(router);
     }
 
     /** The promises cover a minority of replicas that have forgotten at the same time, and no more. */
-    boolean mayForget(SimRouter router) {
+    boolean staysAMinority(SimRouter router) {
         boolean scenarioTakesDisks = setup.scenario().events().stream()
                 .anyMatch(event -> event instanceof ScenarioEvent.AtRouters fault
                         && (fault.disk() != ScenarioEvent.Disk.KEPT || fault.reboot()));
@@ -175,8 +212,15 @@ final class SimCluster implements Timetable.Stage {
 
     private Membership memberAt(int id, String machine) {
         List<Address> peers = new ArrayList<>(membership.routers());
+        while (peers.size() < Math.max(id + 1, routers.size())) {
+            peers.add(new Address(
+                    peers.size() < routers.size()
+                            ? routers.get(peers.size()).machine().name()
+                            : machine,
+                    1));
+        }
         peers.set(id, new Address(machine, 1));
-        return new Membership(id, peers, membership.shards(), membership.replicas());
+        return new Membership(id, peers, membership.shards(), membership.replicas(), membership.founders());
     }
 
     private SimRouter create(String identity, Membership member) {
@@ -184,6 +228,11 @@ final class SimCluster implements Timetable.Stage {
         VirtualHost init = machine.start();
         Replication.create(init.disk(), SimRouter.DATA, identity, member);
         init.kill();
+        return onMachine(member);
+    }
+
+    private SimRouter onMachine(Membership member) {
+        Machine machine = world.machine(member.routers().get(member.self()).host());
         RouterSettings settings = new RouterSettings(
                 member,
                 SimRouter.DATA,
@@ -196,7 +245,9 @@ final class SimCluster implements Timetable.Stage {
                 setup.archive(),
                 setup.answers(),
                 setup.batching());
-        return new SimRouter(world, machine, settings, setup.policy(), checker);
+        SimRouter router = new SimRouter(world, machine, settings, setup.policy(), checker);
+        router.expectPlacement(() -> placement().version());
+        return router;
     }
 
     private Runnable kill(SimRouter router, ScenarioEvent.AtRouters fault) {

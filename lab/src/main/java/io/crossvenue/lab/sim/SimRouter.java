@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One router's machine, and the supervisor that starts its process again whenever no fault is holding it down. */
@@ -36,6 +37,7 @@ final class SimRouter {
     private Machine machine;
     private RouterSettings settings;
     private Consumer<VirtualHost> onStart = host -> {};
+    private LongSupplier newestPlacement = () -> 0;
     private @Nullable Incarnation latest;
     private @Nullable VirtualHost process;
     private int holds;
@@ -67,6 +69,21 @@ final class SimRouter {
         return stores;
     }
 
+    /** The same, without those of replicas that have moved away or never came. */
+    Map<Path, OrderStore> placedStores() {
+        Map<Path, OrderStore> placed = new TreeMap<>(stores);
+        Incarnation now = running();
+        for (int shard = 0; now != null && shard < settings.membership().shards(); shard++) {
+            if (!now.router
+                    .placement()
+                    .replicasOf(shard)
+                    .contains(settings.membership().self())) {
+                placed.remove(DATA.resolve("shard-" + shard).resolve("archive"));
+            }
+        }
+        return placed;
+    }
+
     /** Whether it has lost data that it has not yet recovered, or an empty machine may have its place. */
     boolean forgetful() {
         return forgetful || rivals > 0;
@@ -88,6 +105,11 @@ final class SimRouter {
         } else {
             world.schedule(READY_POLL_NS, this::awaitPlace);
         }
+    }
+
+    /** A router that has an older placement does not know all of its replicas, and so is not ready. */
+    void expectPlacement(LongSupplier newestVersion) {
+        newestPlacement = newestVersion;
     }
 
     /** Hears of each new process before that has done anything. */
@@ -203,10 +225,11 @@ final class SimRouter {
     void askReady(Consumer<Boolean> answer) {
         Incarnation asked = running();
         if (asked != null) {
+            boolean current = asked.router.placement().version() >= newestPlacement.getAsLong();
             asked.router
                     .localReplicas()
-                    .thenAccept(views -> answer.accept(
-                            views.stream().allMatch(view -> view.status().ready())));
+                    .thenAccept(views -> answer.accept(current
+                            && views.stream().allMatch(view -> view.status().ready())));
         }
     }
 

@@ -60,7 +60,8 @@ public final class Simulation {
                 world,
                 setup,
                 new SimVenues(world, setup.scenario(), setup.policy().adapter()),
-                checker);
+                checker,
+                story::add);
         rareFaults = new RareFaults(world, cluster, setup, story::add);
         restore = new Restore(world, desk, cluster);
     }
@@ -149,6 +150,7 @@ public final class Simulation {
                     .start();
             rareFaults.start();
             restore.perhapsBackUp(scenario);
+            cluster.growth.perhapsGrow(scenario.endMicros() * 1_000);
         }
         CompletableFuture<Void> finished = floor.trade(startMicros);
         for (int second = 1; !world.runUntil(() -> finished.isDone() || checker.sawHalt(), SLICE); second++) {
@@ -161,7 +163,9 @@ public final class Simulation {
         cluster.routers.forEach(router -> router.stores().forEach((path, store) -> {
             checker.inspect(router.machine().name(), path, store);
             if (quiesced) {
-                checker.inspectHoldings(router.machine().name(), path, store);
+                if (router.placedStores().containsKey(path)) {
+                    checker.inspectHoldings(router.machine().name(), path, store);
+                }
             }
         }));
         return quiesced;
@@ -188,12 +192,15 @@ public final class Simulation {
     }
 
     private String firstBehind(Set<SimRouter> ready) {
+        if (cluster.growth.isBusy()) {
+            return "the shards' moves still wait for " + cluster.growth.waitingFor();
+        }
         Map<Path, Long> positions = new HashMap<>();
         for (SimRouter router : cluster.routers) {
             if (!ready.contains(router)) {
                 return router.machine() + " is not ready";
             }
-            for (Map.Entry<Path, OrderStore> store : router.stores().entrySet()) {
+            for (Map.Entry<Path, OrderStore> store : router.placedStores().entrySet()) {
                 long through = store.getValue().through();
                 if (positions.computeIfAbsent(store.getKey(), unused -> through) != through) {
                     return "the replicas' " + store.getKey() + " differ in length";

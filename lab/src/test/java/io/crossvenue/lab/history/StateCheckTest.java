@@ -11,7 +11,7 @@ import io.crossvenue.core.order.Status;
 import io.crossvenue.core.order.Stop;
 import io.crossvenue.router.RouterEvent;
 import java.lang.reflect.Field;
-import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -81,7 +81,7 @@ class StateCheckTest {
     }
 
     private static Ledger ledgerOf(Routers.Node node) {
-        return (Ledger) field(field(((List<?>) field(node.router, "held")).get(0), "shard"), "ledger");
+        return (Ledger) field(field(((Map<?, ?>) field(node.router, "held")).get(0), "shard"), "ledger");
     }
 
     private static Object field(Object owner, String name) {

@@ -67,6 +67,9 @@ class TimetableTest implements Timetable.Stage {
     }
 
     @Override
+    public void place(ScenarioEvent.Place change) {}
+
+    @Override
     public void timeOver() {
         note("over");
     }

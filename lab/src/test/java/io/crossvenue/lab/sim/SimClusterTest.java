@@ -16,7 +16,11 @@ class SimClusterTest {
         Setup setup = Setup.plain(scenario, Policy.STANDARD);
         World world = new World(1);
         SimCluster cluster = new SimCluster(
-                world, setup, new SimVenues(world, scenario, setup.policy().adapter()), new InvariantChecker(scenario));
+                world,
+                setup,
+                new SimVenues(world, scenario, setup.policy().adapter()),
+                new InvariantChecker(scenario),
+                line -> {});
         world.runFor(Duration.ofSeconds(5));
         SimRouter replaced = cluster.routers.get(0);
         SimRouter other = cluster.routers.get(1);

@@ -1,5 +1,6 @@
 package io.crossvenue.replication.log;
 
+import io.crossvenue.replication.Membership;
 import io.crossvenue.replication.format.BinaryFields;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -26,16 +27,19 @@ public record HardState(int term, int vote, List<Long> generations, LossWarnings
         return new HardState(0, NO_VOTE, Collections.nCopies(replicas, 0L));
     }
 
+    /** The shard began with this many replicas, and may have more now. */
     public static HardState read(ByteBuffer from, int replicas) {
         int term = BinaryFields.natural(from);
         int vote = from.getInt();
+        int count = from.getInt();
         BinaryFields.require(
-                vote >= NO_VOTE && from.getInt() == replicas, "the vote or the number of replicas is wrong");
+                vote >= NO_VOTE && count >= replicas && count <= Membership.ROUTERS_MAX,
+                "the vote or the number of replicas is wrong");
         return new HardState(
                 term,
                 vote,
                 Stream.generate(() -> BinaryFields.naturalLong(from))
-                        .limit(replicas)
+                        .limit(count)
                         .toList());
     }
 
@@ -48,8 +52,9 @@ public record HardState(int term, int vote, List<Long> generations, LossWarnings
         return 3 * Integer.BYTES + generations.size() * Long.BYTES;
     }
 
+    /** 0 for a rank of which nothing is known. */
     public long generation(int rank) {
-        return generations.get(rank);
+        return rank >= 0 && rank < generations.size() ? generations.get(rank) : 0;
     }
 
     public HardState withVote(int newTerm, int newVote) {
@@ -63,6 +68,9 @@ public record HardState(int term, int vote, List<Long> generations, LossWarnings
     /** Generations only rise. */
     public HardState withGeneration(int rank, long generation) {
         List<Long> raised = new ArrayList<>(generations);
+        while (raised.size() <= rank) {
+            raised.add(0L);
+        }
         raised.set(rank, Math.max(generation(rank), generation));
         return new HardState(term, vote, List.copyOf(raised), lossWarnings);
     }

@@ -50,6 +50,10 @@ public final class Witness implements AutoCloseable {
                 .forEach(name -> memory.delete(folder.resolve(name)));
     }
 
+    public void delete() {
+        memory.delete(path);
+    }
+
     public @Nullable Testimony read() {
         return seal.open(
                 WholeFiles.read(memory, path),

@@ -3,8 +3,10 @@ package io.crossvenue.replication.node;
 import io.crossvenue.platform.Address;
 import io.crossvenue.platform.Disk;
 import io.crossvenue.replication.Membership;
+import io.crossvenue.replication.Placement;
 import io.crossvenue.replication.log.WholeFiles;
 import io.crossvenue.replication.peer.Identity;
+import io.crossvenue.replication.placement.PlacementFormat;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
@@ -18,6 +20,7 @@ import java.util.stream.Collectors;
 /** A router's data folder, held against other processes, and the file that says whose it is. */
 final class DataFolder implements AutoCloseable {
     private static final String IDENTITY = "identity";
+    private static final String PLACEMENT = "placement";
     private static final String HEADING = "crossvenue data folder, version ";
     private static final int VERSION = 3;
     private static final Pattern REPLACEMENT =
@@ -93,8 +96,8 @@ final class DataFolder implements AutoCloseable {
             throw new IllegalStateException(file + " is damaged. Delete it, and this router will ask its peers.");
         }
         if (!contents.group("place").equals(place)) {
-            throw new IllegalStateException(
-                    path + " belongs to " + contents.group("place") + ", but the configuration says " + place);
+            throw new IllegalStateException(path + " belongs to " + contents.group("place")
+                    + ", but the configuration says " + place + ". A router that is listed later needs 'added: true'.");
         }
         return contents;
     }
@@ -120,6 +123,33 @@ final class DataFolder implements AutoCloseable {
 
     private String addresses() {
         return membership.routers().stream().map(Address::toString).collect(Collectors.joining(" "));
+    }
+
+    /** Empty until an operator has changed the cluster. */
+    Optional<Placement> readPlacement() {
+        Path file = path.resolve(PLACEMENT);
+        if (!disk.exists(file)) {
+            return Optional.empty();
+        }
+        PlacementFormat.Revision stored = PlacementFormat.next(WholeFiles.read(disk, file));
+        if (stored == null) {
+            throw new IllegalStateException(
+                    file + " is damaged. Empty the whole data folder, and this router will copy all from its peers.");
+        }
+        return Optional.of(stored.placement());
+    }
+
+    void write(Placement placement) {
+        WholeFiles.replace(disk, path, PLACEMENT, PlacementFormat.encode(placement));
+    }
+
+    /** Renames the folder of a replica that has moved away, so that one which comes later starts empty. */
+    void setAside(int shard, long version) {
+        Path folder = path.resolve("shard-" + shard);
+        if (disk.exists(folder.resolve("raft"))) {
+            disk.rename(folder, path.resolve("moved-shard-" + shard + "-" + version));
+            disk.syncFolder(path);
+        }
     }
 
     void write(Identity identity) {

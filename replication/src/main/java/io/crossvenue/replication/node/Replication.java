@@ -7,6 +7,7 @@ import io.crossvenue.platform.Network;
 import io.crossvenue.replication.Membership;
 import io.crossvenue.replication.NextStep;
 import io.crossvenue.replication.Options;
+import io.crossvenue.replication.Placement;
 import io.crossvenue.replication.Replica;
 import io.crossvenue.replication.ReplicaGroup;
 import io.crossvenue.replication.ReplicaStatus;
@@ -22,6 +23,7 @@ import io.crossvenue.replication.peer.Heartbeats;
 import io.crossvenue.replication.peer.Identity;
 import io.crossvenue.replication.peer.PeerPort;
 import io.crossvenue.replication.peer.Peers;
+import io.crossvenue.replication.placement.PlacementKeeper;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,11 +50,13 @@ public final class Replication implements AutoCloseable {
     private final DataFolder folder;
     private final DiskWorker diskWorker;
     private final PeerPort port;
+    private final PlacementKeeper keeper;
     private final List<ShardReplica> replicas = new CopyOnWriteArrayList<>();
     private final List<Consumer<String>> awaitingIdentity = new ArrayList<>();
     private volatile boolean cold;
     private volatile @Nullable String cluster;
     private volatile @Nullable Identity latest;
+    private volatile @Nullable Placement latestPlacement;
 
     /**
      * Takes the data folder and binds the peer port. Call it from outside any loop.
@@ -80,9 +84,11 @@ public final class Replication implements AutoCloseable {
         Loop portLoop = host.newLoop("peers");
         diskWorker = new DiskWorker(host, portLoop, "identity");
         port = new PeerPort(host, portLoop, network, membership, this::store);
+        keeper = new PlacementKeeper(portLoop, port, membership.self(), this::write);
         try {
             // An operator may just have copied the folder here, and a vote must not rest on the page cache.
             host.disk().syncTree(dataDir);
+            folder.readPlacement().ifPresent(port.placement()::set);
             folder.openIdentity(portLoop.wallMicros(), this::write)
                     .ifPresentOrElse(
                             this::identify,
@@ -139,6 +145,10 @@ public final class Replication implements AutoCloseable {
         return port;
     }
 
+    public PlacementKeeper placementKeeper() {
+        return keeper;
+    }
+
     /** While its code is cold, this router asks for no shard back. It may still be elected. Any thread may call it. */
     public void setCold(boolean now) {
         cold = now;
@@ -173,12 +183,19 @@ public final class Replication implements AutoCloseable {
      */
     public Replica join(int shard, Loop loop, StateMachine machine) {
         String identity = cluster;
-        if (identity == null || !membership.holds(shard)) {
-            throw new IllegalStateException("router " + membership.self() + " cannot join shard " + shard + ": "
-                    + (identity == null ? "it has no identity yet" : "it is not one of its replicas"));
+        if (identity == null) {
+            throw new IllegalStateException(
+                    "router " + membership.self() + " cannot join shard " + shard + ": it has no identity yet");
         }
+        return shard == 0
+                ? keeper.join(loop, machine, both -> start(identity, shard, loop, both))
+                : start(identity, shard, loop, machine);
+    }
+
+    private ShardReplica start(String identity, int shard, Loop loop, StateMachine machine) {
         ShardReplica replica = new ShardReplica(
-                new ReplicaGroup(host, loop, membership, shard, membership.replicasOf(shard), options),
+                new ReplicaGroup(
+                        host, loop, membership, shard, port.placement().get().shard(shard), options),
                 port,
                 new LogFolder(host.disk(), dataDir, shard, new LogFormat(identity, shard, membership.replicas())),
                 new Witness(host.memory(), witnessDir, identity, membership.self(), shard),
@@ -210,6 +227,22 @@ public final class Replication implements AutoCloseable {
         diskWorker.run(() -> folder.write(Objects.requireNonNull(latest)), then);
     }
 
+    private void write(Placement placement, Runnable then) {
+        latestPlacement = placement;
+        diskWorker.run(() -> folder.write(Objects.requireNonNull(latestPlacement)), then);
+    }
+
+    /** A witness of an earlier stay would hide that a newcomer's folder is empty. */
+    private void clearMovedReplicas(String identity) {
+        Placement placement = port.placement().get();
+        for (int shard = 0; shard < membership.shards(); shard++) {
+            if (!placement.replicasOf(shard).contains(membership.self())) {
+                new Witness(host.memory(), witnessDir, identity, membership.self(), shard).delete();
+                folder.setAside(shard, placement.version());
+            }
+        }
+    }
+
     private void store(Identity identity) {
         write(identity, () -> {
             if (cluster == null) {
@@ -221,6 +254,7 @@ public final class Replication implements AutoCloseable {
     }
 
     private void identify(Identity identity) {
+        clearMovedReplicas(identity.cluster());
         port.identify(identity);
         synchronized (awaitingIdentity) {
             cluster = identity.cluster();

@@ -5,6 +5,7 @@ import io.crossvenue.replication.Replica;
 import io.crossvenue.replication.ReplicaGroup;
 import io.crossvenue.replication.ReplicaStatus;
 import io.crossvenue.replication.ReplicationEvent;
+import io.crossvenue.replication.ShardPlacement;
 import io.crossvenue.replication.StateMachine;
 import io.crossvenue.replication.copy.CopyClient;
 import io.crossvenue.replication.copy.CopyServer;
@@ -25,8 +26,11 @@ import io.crossvenue.replication.recovery.RecoveryRequest;
 import io.crossvenue.replication.recovery.RecoveryResponder;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,6 +50,9 @@ final class ShardReplica implements Replica, AutoCloseable {
     private final DiskWorker diskWorker;
     private String waitingFor = "its log to be read";
     private boolean machineIsUsed;
+    /** Rises when a start or a recovery is given up, so that nothing which was under way for it goes on. */
+    private final AtomicInteger attempt = new AtomicInteger();
+
     private @Nullable RecoveryResponder responder;
     private @Nullable Recovery recovery;
     private @Nullable DurableLog log;
@@ -72,6 +79,43 @@ final class ShardReplica implements Replica, AutoCloseable {
     void start() {
         CopyServer.serve(group, port, folder, diskWorker);
         load();
+        port.placement().follow(group.loop(), placement -> place(placement.shard(group.shard())));
+    }
+
+    /** A replica that votes and keeps its rank carries on. Any other starts again in the new epoch, if it has a place there. */
+    private void place(ShardPlacement newer) {
+        if (newer.epoch() == group.placement().epoch()) {
+            group.place(newer);
+            return;
+        }
+        if (raft != null && newer.routers().indexOf(group.self()) == group.rank()) {
+            stopServingPeers();
+            group.place(newer);
+            raft.regroup();
+            servePeers();
+            return;
+        }
+        if (raft != null) {
+            leaveRaft(() -> {});
+        } else if (log == null) {
+            attempt.incrementAndGet();
+            stopServingPeers();
+            if (recovery != null) {
+                recovery.abandon();
+                recovery = null;
+            }
+            group.loop().execute(ifCurrent(this::load));
+        }
+        group.place(newer);
+    }
+
+    private Runnable ifCurrent(Runnable task) {
+        int began = attempt.get();
+        return () -> {
+            if (attempt.get() == began) {
+                task.run();
+            }
+        };
     }
 
     /** Any thread may call it. */
@@ -84,9 +128,25 @@ final class ShardReplica implements Replica, AutoCloseable {
     }
 
     private void load() {
-        diskWorker.get(
+        if (group.rank() < 0) {
+            LOG.info("Shard {}: its replica has moved from this router", group.shard());
+            group.count(ReplicationEvent.REPLICA_MOVED_AWAY);
+            waitingFor = "nothing; it has moved to another router";
+            machine.restore(new byte[0]);
+            return;
+        }
+        waitingFor = "its log to be read";
+        onDisk(
                 () -> new Found(folder.load(() -> group.count(ReplicationEvent.TORN_TAIL_CUT)), witness.read()),
                 this::judge);
+    }
+
+    /** Work that failed is tried again later, and must not touch the folder once a later attempt has it. */
+    private <T> void onDisk(Supplier<T> work, Consumer<T> then) {
+        int began = attempt.get();
+        diskWorker.get(
+                () -> attempt.get() == began ? Optional.of(work.get()) : Optional.<T>empty(),
+                result -> result.filter(done -> attempt.get() == began).ifPresent(then));
     }
 
     @Override
@@ -158,6 +218,11 @@ final class ShardReplica implements Replica, AutoCloseable {
     }
 
     @Override
+    public long epoch() {
+        return group.placement().epoch();
+    }
+
+    @Override
     public ReplicaStatus status() {
         if (raft != null) {
             return raft.status();
@@ -225,15 +290,15 @@ final class ShardReplica implements Replica, AutoCloseable {
     private void recovered(ReplicaCopy copy, StoredLog before) {
         install(copy, before, serial -> {
             waitingFor = FINISHED_ORDERS;
-            machine.completeRecovery(() -> group.loop()
-                    .execute(() -> join(
-                            copy.log().with(Objects.requireNonNull(recovery).hardState()), serial)));
+            Runnable joinNow = ifCurrent(
+                    () -> join(copy.log().with(Objects.requireNonNull(recovery).hardState()), serial));
+            machine.completeRecovery(() -> group.loop().execute(joinNow));
         });
     }
 
     private void install(ReplicaCopy copy, StoredLog before, Consumer<Long> then) {
         waitingFor = "its log to be written";
-        diskWorker.get(() -> folder.install(copy, before.serial()), serial -> {
+        onDisk(() -> folder.install(copy, before.serial()), serial -> {
             if (copy.snapshot().exists() || machineIsUsed) {
                 machine.restore(copy.snapshot().state());
             }
@@ -259,22 +324,33 @@ final class ShardReplica implements Replica, AutoCloseable {
     /** Leaves Raft, and does what a new process would do with no witness to vouch for it. */
     private void startAgain(String why, Runnable onDisk) {
         LOG.error("Shard {}: leaving its group to recover, because {}", group.shard(), why);
+        leaveRaft(onDisk);
+    }
+
+    private void leaveRaft(Runnable onDisk) {
         RaftReplica leaving = Objects.requireNonNull(raft);
         DurableLog written = Objects.requireNonNull(log);
         raft = null;
         waitingFor = "its log to be read";
         leaving.stop();
-        Objects.requireNonNull(responder).close();
+        stopServingPeers();
         written.whenDurable(() -> {
             written.close();
             log = null;
             witness.retire();
-            diskWorker.run(onDisk, this::load);
+            diskWorker.run(onDisk, ifCurrent(this::load));
         });
     }
 
     private void servePeers() {
         responder = RecoveryResponder.serve(group, port, this::answer);
+    }
+
+    private void stopServingPeers() {
+        if (responder != null) {
+            responder.close();
+            responder = null;
+        }
     }
 
     private void answer(int router, RecoveryRequest question, Consumer<DurableState> reply) {

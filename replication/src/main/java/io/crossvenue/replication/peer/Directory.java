@@ -28,6 +28,7 @@ final class Directory {
     private final Host host;
     private final Loop clock;
     private final Membership membership;
+    private final CurrentPlacement placement;
     private final Consumer<Identity> onNews;
     private final Map<Integer, Identity.Replacement> replacements = new TreeMap<>();
     private final Map<Integer, LinkFailure> troubles = new TreeMap<>();
@@ -46,7 +47,8 @@ final class Directory {
     private boolean admitted;
     private volatile boolean isolated;
 
-    Directory(Host host, Loop clock, Membership membership, Consumer<Identity> onNews) {
+    Directory(Host host, Loop clock, Membership membership, CurrentPlacement placement, Consumer<Identity> onNews) {
+        this.placement = placement;
         this.host = host;
         this.clock = clock;
         this.membership = membership;
@@ -77,7 +79,18 @@ final class Directory {
 
     synchronized Address addressOf(int router) {
         Identity.Replacement replacement = replacements.get(router);
-        return replacement == null ? membership.routers().get(router) : replacement.address();
+        if (replacement != null) {
+            return replacement.address();
+        }
+        return router < membership.routers().size()
+                ? membership.routers().get(router)
+                : placement.get().routers().get(router).peer();
+    }
+
+    private boolean isKnown(int router) {
+        return router
+                < Math.max(
+                        membership.routers().size(), placement.get().routers().size());
     }
 
     synchronized Hello hello(int to, String service) {
@@ -99,8 +112,10 @@ final class Directory {
         int from = hello.from();
         if (!hello.shape().equals(membership.shape())) {
             return refuse("its cluster has " + membership.shape());
-        } else if (hello.to() != membership.self() || !membership.others().contains(from)) {
+        } else if (hello.to() != membership.self() || from == membership.self()) {
             return refuse("that address is router " + membership.self() + "'s");
+        } else if (!isKnown(from)) {
+            return refuse("router " + from + " has not been added to the cluster");
         } else if (identity == null) {
             // With its disk, this router has lost the addresses of replaced routers, which it must ask for the
             // identity.
@@ -193,7 +208,7 @@ final class Directory {
                     .allMatch(router -> cluster.equals(toldIdentities.get(router))
                             || troubleWith(router).text().equals(LinkFailure.ITS_DISK_IS_EMPTY));
             int tellers = Collections.frequency(toldIdentities.values(), cluster);
-            if (!learned && (unopposed || tellers >= membership.routers().size() / 2)) {
+            if (!learned && (unopposed || tellers >= membership.founders() / 2)) {
                 learned = true;
                 onNews.accept(seated(cluster));
             }
@@ -212,7 +227,7 @@ final class Directory {
     private void hear(Identity.Replacement other) {
         if (other.router() == membership.self()) {
             highestOwnSeat = Math.max(highestOwnSeat, other.seat());
-        } else if (other.router() < membership.routers().size() && other.seat() > seatOf(other.router())) {
+        } else if (isKnown(other.router()) && other.seat() > seatOf(other.router())) {
             note(other);
         }
     }

@@ -2,6 +2,7 @@ package io.crossvenue.replication.peer;
 
 import io.crossvenue.platform.Loop;
 import io.crossvenue.replication.Membership;
+import io.crossvenue.replication.Placement;
 import io.crossvenue.replication.format.BinaryFields;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -44,22 +45,23 @@ public final class Heartbeats {
 
     /** Of each pair, the lower number dials. */
     public void start(Peers peers, Membership membership) {
-        List<Integer> partners = IntStream.range(0, membership.shards())
-                .filter(membership::holds)
-                .mapToObj(membership::replicasOf)
-                .flatMap(List::stream)
-                .filter(router -> router != membership.self())
-                .distinct()
-                .toList();
-        if (!partners.isEmpty()) {
+        int self = membership.self();
+        if (membership.replicas() > 1) {
             peers.serve(SERVICE, loop, End::new);
             loop.execute(() -> {
-                partners.stream()
-                        .filter(router -> router > membership.self())
-                        .forEach(router -> peers.keepLinked(router, SERVICE, loop, new End()));
+                peers.keepLinked(placement -> partnersAbove(self, placement), SERVICE, loop, router -> new End());
                 beat();
             });
         }
+    }
+
+    private static List<Integer> partnersAbove(int self, Placement placement) {
+        return IntStream.range(0, placement.shards().size())
+                .mapToObj(shard -> placement.peersOf(shard, self))
+                .flatMap(List::stream)
+                .filter(router -> router > self)
+                .distinct()
+                .toList();
     }
 
     private long beatNs() {

@@ -5,18 +5,26 @@ import io.crossvenue.platform.Loop;
 import io.crossvenue.platform.Network;
 import io.crossvenue.replication.Membership;
 import io.crossvenue.replication.NextStep;
+import io.crossvenue.replication.Placement;
 import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A router's one port for all links with other routers. */
 public final class PeerPort implements Peers {
-    /** A link that carries nothing. Its handshake tells a new router the identity, and the others its address. */
+    /** A link that carries only news of the placement. Its handshake tells a new router the identity, and the others its address. */
     private static final String PRESENCE = "replication/presence";
 
     private final Host host;
@@ -24,7 +32,11 @@ public final class PeerPort implements Peers {
     private final Membership membership;
     private final Loop portLoop;
     private final Directory directory;
+    private final CurrentPlacement placement;
+    private final Set<Link> presences = new LinkedHashSet<>();
     private final Map<String, PeerService> services = new ConcurrentHashMap<>();
+    private Consumer<Link> onPresenceOpened = link -> {};
+    private BiConsumer<Integer, byte[]> onPresenceFrame = (router, frame) -> {};
 
     /** @param onNews told, on any thread, what to store: an identity that peers have told, or news of a replacement */
     public PeerPort(Host host, Loop portLoop, Network network, Membership membership, Consumer<Identity> onNews) {
@@ -32,7 +44,8 @@ public final class PeerPort implements Peers {
         this.network = network;
         this.membership = membership;
         this.portLoop = portLoop;
-        this.directory = new Directory(host, portLoop, membership, onNews);
+        this.placement = new CurrentPlacement(membership.firstPlacement());
+        this.directory = new Directory(host, portLoop, membership, placement, onNews);
     }
 
     /** Binds the port. Call it from outside any loop. */
@@ -40,8 +53,33 @@ public final class PeerPort implements Peers {
         serve(PRESENCE, portLoop, () -> new Presence(1));
         HandshakeAcceptor acceptor = new HandshakeAcceptor(host, portLoop, directory, services);
         network.listen(portLoop, directory.addressOf(membership.self()), acceptor::accept);
-        portLoop.execute(
-                () -> membership.others().forEach(router -> keepLinked(router, PRESENCE, portLoop, new Presence(0))));
+        portLoop.execute(() -> keepLinked(this::present, PRESENCE, portLoop, router -> new Presence(0)));
+    }
+
+    /** A router that is in the configuration may have been added since this one last heard. */
+    private List<Integer> present(Placement now) {
+        return Stream.concat(
+                        now.inUse().stream(),
+                        membership.others().stream()
+                                .filter(router -> router >= now.routers().size()))
+                .filter(router -> router != membership.self())
+                .toList();
+    }
+
+    /** Hears the presence links, on the port's loop. Call it before {@link #open}. */
+    public void onPresence(Consumer<Link> opened, BiConsumer<Integer, byte[]> received) {
+        onPresenceOpened = opened;
+        onPresenceFrame = received;
+    }
+
+    /** Sends on every presence link. Call it on the port's loop. */
+    public void tellAll(byte[] frame) {
+        List.copyOf(presences).forEach(link -> link.send(frame));
+    }
+
+    @Override
+    public CurrentPlacement placement() {
+        return placement;
     }
 
     /** Until this is called, no link to another router opens. */
@@ -64,6 +102,13 @@ public final class PeerPort implements Peers {
     @Override
     public void keepLinked(int router, String service, Loop loop, Link.Handler handler) {
         redial(router, service, loop, handler);
+    }
+
+    @Override
+    public void keepLinked(
+            Function<Placement, List<Integer>> routers, String service, Loop loop, IntFunction<Link.Handler> handlers) {
+        LinkSet links = new LinkSet(router -> redial(router, service, loop, handlers.apply(router)));
+        placement.follow(loop, now -> links.keep(routers.apply(now)));
     }
 
     /** As {@link #keepLinked}, with a way to stop. */
@@ -124,23 +169,30 @@ public final class PeerPort implements Peers {
     private final class Presence implements Link.Handler {
         private final int weight;
         private int router;
+        private @Nullable Link link;
 
         Presence(int weight) {
             this.weight = weight;
         }
 
         @Override
-        public void opened(Link link) {
-            router = link.router();
+        public void opened(Link opened) {
+            link = opened;
+            router = opened.router();
             directory.countPresence(router, weight);
+            presences.add(opened);
+            onPresenceOpened.accept(opened);
         }
 
         @Override
-        public void received(byte[] frame) {}
+        public void received(byte[] frame) {
+            onPresenceFrame.accept(router, frame);
+        }
 
         @Override
         public void closed() {
             directory.countPresence(router, -weight);
+            presences.remove(link);
         }
     }
 }

@@ -1,6 +1,10 @@
 package io.crossvenue.replication.peer;
 
 import io.crossvenue.platform.Loop;
+import io.crossvenue.replication.Placement;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 
 /**
@@ -16,6 +20,12 @@ public interface Peers {
      * {@code opened} and {@code closed} in turn, for each link that the other end accepted. Call it on that loop.
      */
     void keepLinked(int router, String service, Loop loop, Link.Handler handler);
+
+    /** As above, for whichever routers the placement calls for. When it drops one, that one's handler hears {@code closed}. */
+    void keepLinked(
+            Function<Placement, List<Integer>> routers, String service, Loop loop, IntFunction<Link.Handler> handlers);
+
+    CurrentPlacement placement();
 
     /** For fault tests: while set, nothing passes between this router and the others, and nothing says so. */
     void isolate(boolean isolated);

@@ -35,6 +35,15 @@ public final class Redial implements Link.Handler {
         }
     }
 
+    /** As {@link #stop}, but the handler hears that its link has closed. */
+    void hangUp() {
+        boolean wasOpen = link != null;
+        stop();
+        if (wasOpen) {
+            handler.closed();
+        }
+    }
+
     @Override
     public void opened(Link opened) {
         link = opened;
@@ -47,7 +56,9 @@ public final class Redial implements Link.Handler {
 
     @Override
     public void received(byte[] frame) {
-        handler.received(frame);
+        if (!stopped) {
+            handler.received(frame);
+        }
     }
 
     @Override

@@ -32,6 +32,7 @@ final class Leadership {
     private final ReplicaLinks links;
     private final DurableLog log;
     private final Applier applier;
+    private final Snapshots snapshots;
     private final IntUnaryOperator fitness;
     private final int term;
     private final Map<Integer, FollowerReplicator> feeders = new LinkedHashMap<>();
@@ -57,11 +58,22 @@ final class Leadership {
         this.links = links;
         this.log = log;
         this.applier = applier;
+        this.snapshots = snapshots;
         this.fitness = fitness;
         this.term = node.term();
         this.commitIndexAtBeat = node.last().index();
+        regroup();
+    }
+
+    /** Feeds the group's routers as they are now. */
+    void regroup() {
+        feeders.keySet().retainAll(group.others());
         group.others()
-                .forEach(router -> feeders.put(router, new FollowerReplicator(group, node, links, snapshots, router)));
+                .forEach(router -> feeders.computeIfAbsent(
+                        router, added -> new FollowerReplicator(group, node, links, snapshots, added)));
+        if (successor != null && !group.isPeer(successor.follower())) {
+            stepDown(ReplicationEvent.HANDED_OVER, "its successor has moved away");
+        }
     }
 
     int term() {

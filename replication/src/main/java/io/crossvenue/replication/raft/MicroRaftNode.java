@@ -38,12 +38,14 @@ final class MicroRaftNode {
 
     private final RaftNodeImpl raft;
     private final RaftState state;
-    private final RaftGroupMembersView members;
+
     private final LeaderClock clock = new LeaderClock();
     private final DurableLog log;
     private final EntrySlabs slabs = new EntrySlabs();
     /** When two snapshots come close together, MicroRaft moves the start of its log back over entries that it has dropped. */
     private long compactedIndex;
+
+    private RaftGroupMembersView members;
 
     /** @param raftSender told of messages in the middle of MicroRaft's work, so it must only queue them */
     MicroRaftNode(
@@ -52,15 +54,10 @@ final class MicroRaftNode {
             DurableLog log,
             Applier applier,
             BiConsumer<Integer, ReplicaMessage> raftSender) {
-        List<RaftEndpoint> endpoints =
-                group.routers().stream().<RaftEndpoint>map(RaftMember::new).toList();
+
         this.log = log;
         compactedIndex = restored.base().index();
-        members = MicroRaftTranslator.MODELS
-                .createRaftGroupMembersViewBuilder()
-                .setMembers(endpoints)
-                .setVotingMembers(endpoints)
-                .build();
+        members = viewOf(group.routers());
         raft = (RaftNodeImpl) RaftNode.newBuilder()
                 .setGroupId("shard " + group.shard())
                 .setRestoredState(restoredState(group, restored))
@@ -79,6 +76,22 @@ final class MicroRaftNode {
     void start(long commitIndex) {
         raft.start().join();
         commitUpTo(commitIndex);
+    }
+
+    /** Counts these routers from now on. Votes that it has gathered so far are given up. */
+    void regroup(List<Integer> routers) {
+        List<RaftEndpoint> before = List.copyOf(state.remoteMembers());
+        members = viewOf(routers);
+        state.installGroupMembers(members);
+        LeaderState leader = state.leaderState();
+        if (leader != null) {
+            before.stream().filter(member -> !state.isKnownMember(member)).forEach(leader::remove);
+            state.remoteMembers().stream()
+                    .filter(member -> !before.contains(member))
+                    .forEach(member -> leader.add(member, last().index(), clock.millis()));
+        } else if (isCandidate() || isCanvassing()) {
+            standDown(term());
+        }
     }
 
     void handle(int from, ReplicaMessage message) {
@@ -274,6 +287,16 @@ final class MicroRaftNode {
                         .build(),
                 marker(restored.base()),
                 MicroRaftTranslator.logEntries(restored.base(), restored.entries()));
+    }
+
+    private static RaftGroupMembersView viewOf(List<Integer> routers) {
+        List<RaftEndpoint> endpoints =
+                routers.stream().<RaftEndpoint>map(RaftMember::new).toList();
+        return MicroRaftTranslator.MODELS
+                .createRaftGroupMembersViewBuilder()
+                .setMembers(endpoints)
+                .setVotingMembers(endpoints)
+                .build();
     }
 
     private SnapshotEntry marker(Position snapshot) {

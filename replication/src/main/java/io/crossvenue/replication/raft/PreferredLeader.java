@@ -9,7 +9,7 @@ public final class PreferredLeader {
     private static final int TIMEOUTS_BETWEEN_SHARDS = 5;
     private static final int WAIT_BEATS_MAX = 1500 * ReplicaGroup.BEATS_IN_TIMEOUT;
 
-    private final boolean firstChoice;
+    private final ReplicaGroup group;
     private final BooleanSupplier cold;
     private int waitBeats;
     private int readyBeats;
@@ -17,15 +17,18 @@ public final class PreferredLeader {
     /** @param cold whether this process would lead slowly, with code that is not compiled yet */
     public PreferredLeader(ReplicaGroup group, BooleanSupplier cold) {
         this.cold = cold;
-        int routers = group.membership().routers().size();
-        // With one shard there is nothing to spread, and any change of leader costs a moment of trading.
-        firstChoice = group.rank() == 0 && group.membership().shards() > 1;
+        this.group = group;
+        int routers = group.membership().founders();
+
         waitBeats =
                 (STABLE_TIMEOUTS + group.shard() / routers * TIMEOUTS_BETWEEN_SHARDS) * ReplicaGroup.BEATS_IN_TIMEOUT;
     }
 
     /** Returns true if it is time to ask. Each request doubles the wait, so an unsteady router is soon left alone. */
     boolean beat(boolean readyFollower) {
+        // With one shard there is nothing to spread, and any change of leader costs a moment of trading.
+        boolean firstChoice = group.placement().firstChoice() == group.self()
+                && group.membership().shards() > 1;
         readyBeats = readyFollower && firstChoice && !cold.getAsBoolean() ? readyBeats + 1 : 0;
         if (readyBeats < waitBeats) {
             return false;

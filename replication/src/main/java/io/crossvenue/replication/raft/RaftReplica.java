@@ -55,7 +55,7 @@ public final class RaftReplica {
         snapshots = new Snapshots(group, folder, diskWorker, new CopyClient(group, port, folder.format(), diskWorker));
         applier = new Applier(
                 machine, restored.base(), snapshots::save, () -> log.hardState().term());
-        links = new ReplicaLinks(group, log, new Inputs());
+        links = new ReplicaLinks(group, port, log, new Inputs());
         raftSender = new RaftSender(log, links);
         node = new MicroRaftNode(group, restored, log, applier, raftSender::add);
         relay = new LogRelay(group, node, links, snapshots);
@@ -72,18 +72,26 @@ public final class RaftReplica {
         elections.start();
         node.start(commitIndex);
         advance();
-        links.open(port);
+        links.open();
         group.loop().schedule(group.beatNs(), this::beat);
     }
 
     /** Leaves Raft for good. Never call it from inside a call to the state machine. */
     public void stop() {
         stopped = true;
-        links.close(port);
+        links.close();
         elections.stop();
         snapshots.stop();
         node.standDown(node.term());
         followRole();
+    }
+
+    /** The group has other routers, and this one has kept its rank. A leader goes on leading. */
+    public void regroup() {
+        node.regroup(group.routers());
+        ifLeading(Leadership::regroup);
+        links.regroup();
+        advance();
     }
 
     /** The router's process has sent no heartbeat for too long, and nothing else for this long at least. */
@@ -292,7 +300,9 @@ public final class RaftReplica {
 
         @Override
         public void unlinked(int router) {
-            ifLeading(leading -> leading.relink(router));
+            if (group.isPeer(router)) {
+                ifLeading(leading -> leading.relink(router));
+            }
             elections.unlinked(router);
         }
 

@@ -7,9 +7,8 @@ import io.crossvenue.replication.log.DurableLog;
 import io.crossvenue.replication.log.HardState;
 import io.crossvenue.replication.log.LossWarnings;
 import io.crossvenue.replication.peer.Link;
+import io.crossvenue.replication.peer.LinkSet;
 import io.crossvenue.replication.peer.PeerPort;
-import io.crossvenue.replication.peer.Redial;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -28,7 +27,8 @@ final class ReplicaLinks {
     private final Listener listener;
     private final Map<Integer, Link> links = new TreeMap<>();
     private final Map<Integer, Long> linkedAtNs = new TreeMap<>();
-    private final List<Redial> redials = new ArrayList<>();
+    private final PeerPort port;
+    private final LinkSet redials;
     private boolean closed;
 
     /** What happens on the links. */
@@ -45,29 +45,36 @@ final class ReplicaLinks {
         void lossWarningsChanged();
     }
 
-    ReplicaLinks(ReplicaGroup group, DurableLog log, Listener listener) {
+    ReplicaLinks(ReplicaGroup group, PeerPort port, DurableLog log, Listener listener) {
+        this.port = port;
+        this.redials = new LinkSet(router -> port.redial(router, group.service(SERVICE), group.loop(), new End()));
         this.group = group;
         this.log = log;
         this.listener = listener;
     }
 
-    /** Of each pair, the lower number dials. */
-    void open(PeerPort port) {
-        String service = group.service(SERVICE);
-        port.serve(service, group.loop(), End::new);
-        group.others().stream()
-                .filter(router -> router > group.self())
-                .forEach(router -> redials.add(port.redial(router, service, group.loop(), new End())));
+    void open() {
+        port.serve(group.service(SERVICE), group.loop(), End::new);
+        regroup();
+    }
+
+    /** Keeps links to the group's routers as they are now, and to no others. Of each pair, the lower number dials. */
+    void regroup() {
+        List.copyOf(links.keySet()).stream()
+                .filter(router -> !group.isPeer(router))
+                .forEach(this::drop);
+        redials.keep(
+                group.others().stream().filter(router -> router > group.self()).toList());
     }
 
     /** The listener hears nothing more. */
-    void close(PeerPort port) {
+    void close() {
         closed = true;
         port.withdraw(group.service(SERVICE));
         List<Link> open = List.copyOf(links.values());
         links.clear();
         open.forEach(Link::close);
-        redials.forEach(Redial::stop);
+        redials.keep(List.of());
     }
 
     boolean isLinked(int router) {
@@ -114,14 +121,18 @@ final class ReplicaLinks {
     }
 
     private void hear(ReplicaMessage.Known known) {
-        BinaryFields.require(known.generations().size() == group.routers().size(), "the number of replicas is wrong");
+        BinaryFields.require(
+                known.generations().size() >= group.membership().replicas(), "the number of replicas is wrong");
         LossWarnings before = log.hardState().lossWarnings();
         log.promise(log.hardState().withLossWarnings(known.lossWarnings()));
         if (!log.hardState().lossWarnings().equals(before)) {
             tellAll();
             listener.lossWarningsChanged();
         }
-        group.routers().forEach(router -> supersede(router, known.generations().get(group.rankOf(router))));
+        // The sender may be an epoch ahead or behind, and so know more ranks or fewer.
+        group.routers().stream()
+                .limit(known.generations().size())
+                .forEach(router -> supersede(router, known.generations().get(group.rankOf(router))));
     }
 
     private void tellAll() {
@@ -146,7 +157,7 @@ final class ReplicaLinks {
     private void greeted(Link link, ReplicaMessage.Greeting greeting) {
         int router = link.router();
         supersede(group.self(), greeting.yours());
-        if (closed) {
+        if (closed || !group.isPeer(router)) {
             link.close();
         } else if (greeting.mine() < generationOf(router)) {
             group.count(ReplicationEvent.OLD_GENERATION_REFUSED);

@@ -56,6 +56,8 @@ public final class Recovery implements RecoveryResponder.Source {
     private long claim;
     /** False from a verdict until the next round, if there is one. */
     private boolean asking;
+
+    private boolean abandoned;
     /** The serial of the newest loss that was known when the last verdict had an objection. */
     private long lossWhenObjected = Long.MAX_VALUE;
 
@@ -88,6 +90,13 @@ public final class Recovery implements RecoveryResponder.Source {
     public void start() {
         rounds.open(port);
         ask();
+    }
+
+    /** Gives up, as a process that died would. Nothing is chosen afterwards. */
+    public void abandon() {
+        abandoned = true;
+        asking = false;
+        rounds.close();
     }
 
     public void vouchWithout(int router) {
@@ -153,6 +162,9 @@ public final class Recovery implements RecoveryResponder.Source {
     }
 
     private void ask() {
+        if (abandoned) {
+            return;
+        }
         asking = true;
         rounds.nextRound(claim);
         consider();
@@ -225,6 +237,9 @@ public final class Recovery implements RecoveryResponder.Source {
         int source = sources.get(random.nextInt(sources.size()));
         waitingFor = "a copy of the log of router " + source;
         copies.fetch(source, true, copy -> {
+            if (abandoned) {
+                return;
+            }
             if (copy.isPresent() && !decision.newest().isAfter(copy.get().log().last())) {
                 choose(newerSnapshotWith(copy.get()), ReplicationEvent.RECOVERED_PEER_LOG);
             } else {

@@ -17,6 +17,7 @@ public final class RecoveryResponder {
     private final ReplicaGroup group;
     private final PeerPort port;
     private final Source source;
+    private final String service;
     private final Map<Integer, Link> latest = new TreeMap<>();
     private boolean closed;
 
@@ -30,18 +31,19 @@ public final class RecoveryResponder {
         this.group = group;
         this.port = port;
         this.source = source;
+        this.service = group.serviceOfEpoch(SERVICE);
     }
 
     public static RecoveryResponder serve(ReplicaGroup group, PeerPort port, Source source) {
         RecoveryResponder responder = new RecoveryResponder(group, port, source);
-        port.serve(group.service(SERVICE), group.loop(), () -> responder.new Interview());
+        port.serve(responder.service, group.loop(), () -> responder.new Interview());
         return responder;
     }
 
     /** To its peers, a replica that starts again must look like another process. */
     public void close() {
         closed = true;
-        port.withdraw(group.service(SERVICE));
+        port.withdraw(service);
         List.copyOf(latest.values()).forEach(Link::close);
     }
 
@@ -60,6 +62,9 @@ public final class RecoveryResponder {
 
         @Override
         public void received(byte[] frame) {
+            if (closed) {
+                return;
+            }
             Link from = Objects.requireNonNull(link);
             RecoveryRequest question = RecoveryRequest.decode(frame);
             source.answer(

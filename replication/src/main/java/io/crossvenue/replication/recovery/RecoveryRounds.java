@@ -42,7 +42,8 @@ final class RecoveryRounds {
 
     void open(PeerPort port) {
         for (int router : group.others()) {
-            redials.add(port.redial(router, group.service(RecoveryResponder.SERVICE), group.loop(), new Peer(router)));
+            redials.add(port.redial(
+                    router, group.serviceOfEpoch(RecoveryResponder.SERVICE), group.loop(), new Peer(router)));
         }
         group.loop().schedule(group.beatNs(), this::refresh);
     }
@@ -114,7 +115,7 @@ final class RecoveryRounds {
         @Override
         public void received(byte[] frame) {
             RecoveryResponse received =
-                    RecoveryResponse.decode(frame, group.routers().size());
+                    RecoveryResponse.decode(frame, group.membership().replicas());
             if (received.round() == round && !closed) {
                 listener.heard(received.durableState());
                 answer = received.durableState();

@@ -7,6 +7,7 @@ import io.crossvenue.replication.Cluster;
 import io.crossvenue.replication.Membership;
 import io.crossvenue.replication.Options;
 import io.crossvenue.replication.ReplicaGroup;
+import io.crossvenue.replication.ShardPlacement;
 import io.crossvenue.replication.copy.CopyClient;
 import io.crossvenue.replication.log.DiskWorker;
 import io.crossvenue.replication.log.HardState;
@@ -133,7 +134,7 @@ class RecoveryRoundsTest {
                 host.newLoop("shard"),
                 new Membership(router, ROUTERS, 1, 3),
                 0,
-                List.of(0, 1, 2),
+                ShardPlacement.atRest(List.of(0, 1, 2)),
                 Options.DEFAULT);
     }
 

@@ -2,22 +2,26 @@ package io.crossvenue.router.archive;
 
 import io.crossvenue.platform.Loop;
 import io.crossvenue.replication.Membership;
+import io.crossvenue.replication.Placement;
 import io.crossvenue.replication.peer.Link;
 import io.crossvenue.replication.peer.Peers;
 import io.crossvenue.router.Codec;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The shard's other archives: how far each has synced, and a link on which to ask it for what is missing here. */
 final class ArchivePeers {
-    private final List<Fellow> archivePeers = new ArrayList<>();
+    private final Map<Integer, Fellow> byRouter = new HashMap<>();
     private final List<Link> askers = new ArrayList<>();
     private final Listener listener;
     private ArchiveMessage.Standing own;
+    private List<Fellow> archivePeers = List.of();
 
     /** Hears the other archives, on the shard's loop. */
     interface Listener {
@@ -39,13 +43,31 @@ final class ArchivePeers {
     void connect(Loop loop, Peers peers, Membership membership, int shard) {
         String service = "archive-" + shard;
         peers.serve(service, loop, Asker::new);
-        for (int router : membership.replicasOf(shard)) {
-            if (router != membership.self()) {
-                Fellow archivePeer = new Fellow(router);
-                archivePeers.add(archivePeer);
-                loop.execute(() -> peers.keepLinked(router, service, loop, archivePeer));
-            }
-        }
+        int self = membership.self();
+        peers.placement()
+                .follow(
+                        loop,
+                        now -> archivePeers = sources(now, shard, self).stream()
+                                .map(this::fellow)
+                                .toList());
+        loop.execute(() -> peers.keepLinked(now -> sources(now, shard, self), service, loop, this::fellow));
+    }
+
+    private Fellow fellow(int router) {
+        return byRouter.computeIfAbsent(router, Fellow::new);
+    }
+
+    private static List<Integer> sources(Placement placement, int shard, int self) {
+        return placement.shard(shard).expects(self) ? placement.replicasOf(shard) : placement.peersOf(shard, self);
+    }
+
+    /** The furthest that any archive in reach has synced, or -1 if none is in reach. */
+    long furthest() {
+        return archivePeers.stream()
+                .filter(archivePeer -> archivePeer.heard)
+                .mapToLong(archivePeer -> archivePeer.standing.synced())
+                .max()
+                .orElse(-1);
     }
 
     void announce(ArchiveMessage.Standing standing) {
@@ -59,8 +81,9 @@ final class ArchivePeers {
     /** The position that a majority has synced, this replica included. */
     long safeThrough() {
         long[] synced = new long[archivePeers.size() + 1];
-        for (int i = 0; i < archivePeers.size(); i++) {
-            synced[i] = archivePeers.get(i).standing.synced();
+        int i = 0;
+        for (Fellow archivePeer : archivePeers) {
+            synced[i++] = archivePeer.standing.synced();
         }
         synced[archivePeers.size()] = own.synced();
         Arrays.sort(synced);

@@ -133,6 +133,18 @@ public final class ShardArchive implements Archive {
         }
     }
 
+    /**
+     * For a router that has no replica yet: copies all that the replicas have synced by now.
+     *
+     * @return how far that is, or -1 if none is in reach
+     */
+    public long copyAhead() {
+        long through = archivePeers.furthest();
+        leaveToPeers(through);
+        advance();
+        return through;
+    }
+
     @Override
     public long storedThrough() {
         return stored;

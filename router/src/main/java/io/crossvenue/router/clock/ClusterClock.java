@@ -3,6 +3,7 @@ package io.crossvenue.router.clock;
 import io.crossvenue.core.Time;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.replication.Membership;
+import io.crossvenue.replication.Placement;
 import io.crossvenue.replication.peer.Link;
 import io.crossvenue.replication.peer.Peers;
 import io.crossvenue.router.Codec;
@@ -35,6 +36,7 @@ public final class ClusterClock {
     private final List<MajorityClock> shards;
     private final MajorityClock cluster;
     private final WrongClocks wrong = new WrongClocks();
+    private Placement placement;
     /** The agreed time as other routers have given it, for a process that starts while the clocks disagree. */
     private long toldOffsetMicros = MajorityClock.UNKNOWN;
 
@@ -44,6 +46,7 @@ public final class ClusterClock {
     public ClusterClock(Loop loop, Membership membership) {
         this.loop = loop;
         this.membership = membership;
+        placement = membership.firstPlacement();
         shards = IntStream.range(0, membership.shards())
                 .mapToObj(shard -> new MajorityClock(loop))
                 .toList();
@@ -54,7 +57,8 @@ public final class ClusterClock {
     /** Call it on the loop, once the cluster's identity is known. */
     public void link(Peers peers) {
         peers.serve(SERVICE, loop, Reader::new);
-        membership.others().forEach(router -> peers.keepLinked(router, SERVICE, loop, new Source()));
+        peers.placement().follow(loop, newer -> placement = newer);
+        peers.keepLinked(this::heardIn, SERVICE, loop, router -> new Source());
         tick();
     }
 
@@ -73,6 +77,10 @@ public final class ClusterClock {
         return wrong;
     }
 
+    private List<Integer> heardIn(Placement now) {
+        return Placement.without(now.inUse(), membership.self());
+    }
+
     private void tick() {
         List.copyOf(readers).forEach(this::tell);
         update();
@@ -89,13 +97,13 @@ public final class ClusterClock {
     private void update() {
         Map<Integer, Long> best = bestOffsets();
         List<Long> all = best.values().stream().sorted().toList();
-        int routers = membership.routers().size();
+        int routers = 1 + heardIn(placement).size();
         cluster.agree(all, routers, toldOffsetMicros);
         if (all.size() <= routers / 2) {
             cluster.makeDo(all.get((all.size() - 1) / 2));
         }
         for (int shard = 0; shard < shards.size(); shard++) {
-            List<Integer> replicas = membership.replicasOf(shard);
+            List<Integer> replicas = placement.replicasOf(shard);
             List<Long> heard =
                     replicas.stream().filter(best::containsKey).map(best::get).toList();
             shards.get(shard).agree(heard, replicas.size(), cluster.agreedOffsetMicros());

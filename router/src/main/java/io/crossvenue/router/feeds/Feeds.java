@@ -32,7 +32,7 @@ public final class Feeds {
     /** A venue, and how to open its feed on the loop that reads the feeds. */
     public record Source(String venue, Function<FeedSession.Listener, FeedSession> dial) {}
 
-    /** @param shards how many will join */
+    /** @param shards how many may join */
     public Feeds(Host host, Loop loop, List<Source> sources, int shards) {
         this.shards = shards;
         this.host = host;

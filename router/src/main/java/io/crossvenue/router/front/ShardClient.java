@@ -5,11 +5,13 @@ import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.platform.Host;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.replication.Membership;
+import io.crossvenue.replication.Placement;
 import io.crossvenue.replication.peer.Peers;
 import io.crossvenue.router.call.Call;
 import io.crossvenue.router.call.CallEnvelope;
 import io.crossvenue.router.call.EncodedLink;
 import io.crossvenue.router.call.Notice;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -23,6 +25,8 @@ final class ShardClient {
     private final int shard;
     private final Loop loop;
     private final Membership membership;
+    private List<Integer> placed = List.of();
+    private boolean linkedToOwn;
 
     ShardClient(Host host, Loop loop, Membership membership, int shard) {
         this.shard = shard;
@@ -35,17 +39,19 @@ final class ShardClient {
 
     void link(Peers peers, ClusterFront.OwnReplicas own) {
         links.start();
-        for (int router : membership.replicasOf(shard)) {
-            if (router == membership.self()) {
+        peers.placement().follow(loop, now -> {
+            boolean first = !linkedToOwn;
+            placed = now.replicasOf(shard);
+            linkedToOwn |= placed.contains(membership.self());
+            if (first && linkedToOwn) {
                 own.keepLinked(shard, loop, links.newHandler());
-            } else {
-                peers.keepLinked(
-                        router,
-                        CallEnvelope.service(shard),
-                        loop,
-                        EncodedLink.handler(Notice.class, links.newHandler()));
             }
-        }
+        });
+        peers.keepLinked(
+                now -> Placement.without(now.replicasOf(shard), membership.self()),
+                CallEnvelope.service(shard),
+                loop,
+                router -> EncodedLink.handler(Notice.class, links.newHandler()));
     }
 
     static Front.Accepted accepted(Notice answer) {
@@ -86,6 +92,7 @@ final class ShardClient {
 
     Stream<Front.ReplicaView> replicas() {
         return links.replicas().stream()
+                .filter(each -> placed.contains(each.link.router()))
                 .map(each -> new Front.ReplicaView(
                         shard,
                         each.link.router(),

@@ -9,12 +9,14 @@ import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.platform.Host;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.replication.Membership;
+import io.crossvenue.replication.Placement;
 import io.crossvenue.replication.Replica;
+import io.crossvenue.replication.ShardPlacement;
 import io.crossvenue.replication.node.Replication;
+import io.crossvenue.replication.peer.CurrentPlacement;
+import io.crossvenue.replication.placement.PlacementKeeper;
 import io.crossvenue.router.RouterSettings;
-import io.crossvenue.router.archive.Archive;
 import io.crossvenue.router.archive.OrderStore;
-import io.crossvenue.router.archive.ShardArchive;
 import io.crossvenue.router.call.CallEnvelope;
 import io.crossvenue.router.call.DeskNews;
 import io.crossvenue.router.call.DirectLink;
@@ -31,8 +33,11 @@ import io.crossvenue.router.shard.replica.Shard;
 import io.crossvenue.router.venues.PullReport;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One router: a thread for each shard that it holds, and a {@link Front} for each thread that serves traders. */
@@ -43,7 +48,12 @@ public final class Router {
     private final Loop control;
     private final Pull pull;
     private final DeskFollower desk;
-    private final List<Held> held = new ArrayList<>();
+    private final Map<Integer, HeldShard> held = new ConcurrentSkipListMap<>();
+    /** By shard. A front may hear of a placement before the control loop does. */
+    private final List<CompletableFuture<HeldShard>> whenHeld;
+
+    private final OrderStore.Factory stores;
+    private final Feeds feeds;
     private final CompletableFuture<String> identity = new CompletableFuture<>();
     private volatile Consumer<Order> finished = order -> {};
 
@@ -52,21 +62,6 @@ public final class Router {
 
     /** The same, for calls that need the desk. */
     private @Nullable Front deskFront;
-
-    /** A shard on this router. It exists, on its loop, once the cluster's identity is known. */
-    private static final class Held {
-        final int number;
-        final Loop loop;
-        final CompletableFuture<Shard> started = new CompletableFuture<>();
-
-        @Nullable
-        Shard shard;
-
-        Held(int number, Loop loop) {
-            this.number = number;
-            this.loop = loop;
-        }
-    }
 
     /** Call it from outside any loop. */
     public Router(Host host, RouterSettings settings, Tactics tactics, OrderStore.Factory stores) {
@@ -78,6 +73,10 @@ public final class Router {
                 settings.dataDir(),
                 settings.witnessDir(),
                 settings.replication());
+        this.stores = stores;
+        whenHeld = Stream.generate(CompletableFuture<HeldShard>::new)
+                .limit(membership.shards())
+                .toList();
         control = host.newLoop("desk");
         desk = new DeskFollower(control, this::revise);
         FolderSeal seal = new FolderSeal(host, settings.dataDir());
@@ -93,21 +92,16 @@ public final class Router {
         control.execute(() -> seal.renewOnce(control, this::trading));
         pull = new Pull(context, control, this::deskFront);
         whenIdentified(control, cluster -> context.clock().link(replication.peers()));
-        for (int number = 0; number < membership.shards(); number++) {
-            if (membership.holds(number)) {
-                Held each = new Held(number, host.newLoop("shard-" + number));
-                held.add(each);
-                context.load().pace(each.loop);
-            }
-        }
-        Feeds feeds = context.newFeeds(feedsLoop(host), held.size());
-        held.forEach(each -> whenIdentified(each.loop, cluster -> start(each, cluster, feeds, stores)));
-        whenIdentified(
-                control,
-                cluster -> membership
-                        .replicasOf(0)
-                        .forEach(router ->
-                                replication.peers().keepLinked(router, DeskNews.SERVICE, control, desk.source())));
+        CurrentPlacement placement = replication.peers().placement();
+        List<HeldShard> first = hold(placement.get());
+        feeds = context.newFeeds(feedsLoop(host), membership.shards());
+        first.forEach(this::start);
+        whenIdentified(control, cluster -> {
+            replication
+                    .peers()
+                    .keepLinked(now -> now.replicasOf(0), DeskNews.SERVICE, control, router -> desk.source());
+            placement.follow(control, now -> hold(now).forEach(this::start));
+        });
         replication.whenIdentified(identity::complete);
     }
 
@@ -129,10 +123,9 @@ public final class Router {
     @SuppressWarnings("FutureReturnValueIgnored") // The task runs on the loop, where a failure halts the process.
     private void linkToOwn(int number, Loop loop, MessageLink.Handler<Notice, CallEnvelope> handler) {
         int self = context.settings().membership().self();
-        Held own =
-                held.stream().filter(each -> each.number == number).findFirst().orElseThrow();
-        own.started.thenAccept(shard ->
-                own.loop.execute(() -> DirectLink.keepLinked(self, loop, handler, own.loop, shard::acceptFront)));
+        whenHeld.get(number)
+                .thenAccept(own -> own.started.thenAccept(shard -> own.loop.execute(
+                        () -> DirectLink.keepLinked(self, loop, handler, own.loop, shard::acceptFront))));
     }
 
     /** Hears each order that finishes on a replica here, on that shard's thread, and again when the log is replayed. */
@@ -146,6 +139,16 @@ public final class Router {
                 .thenApply(replicas -> replicas.stream()
                         .allMatch(replica -> replica.status().leader() >= 0
                                 && replica.status().leader() != replica.router()));
+    }
+
+    /** Any thread may call it. */
+    public Placement placement() {
+        return replication.peers().placement().get();
+    }
+
+    /** Shows and changes where the replicas are. */
+    public PlacementKeeper placementKeeper() {
+        return replication.placementKeeper();
     }
 
     /** For fault tests: cuts this router off from the others. */
@@ -209,7 +212,8 @@ public final class Router {
 
     public CompletableFuture<List<Front.ReplicaView>> localReplicas() {
         int self = context.settings().membership().self();
-        List<CompletableFuture<Front.ReplicaView>> views = held.stream()
+        List<CompletableFuture<Front.ReplicaView>> views = held.values().stream()
+                .filter(each -> placement().replicasOf(each.number).contains(self))
                 .map(each -> CompletableFuture.supplyAsync(
                         () -> new Front.ReplicaView(
                                 each.number,
@@ -231,36 +235,45 @@ public final class Router {
 
     /** A lone shard reads the feeds itself, since another thread would only add a wake-up for each packet. */
     private Loop feedsLoop(Host host) {
-        if (held.size() <= 1) {
-            return held.isEmpty() ? control : held.get(0).loop;
+        if (held.size() == 1) {
+            return held.values().iterator().next().loop;
         }
         Loop loop = host.newLoop("feeds");
         context.load().pace(loop);
         return loop;
     }
 
-    private void start(Held each, String cluster, Feeds feeds, OrderStore.Factory stores) {
-        RouterSettings settings = context.settings();
-        Archive archive = new ShardArchive(
-                context.host(),
+    /** Makes a thread for each shard that this router has or expects. Returns those that are new. */
+    private List<HeldShard> hold(Placement placement) {
+        int self = context.settings().membership().self();
+        List<HeldShard> added = new ArrayList<>();
+        for (int number = 0; number < placement.shards().size(); number++) {
+            ShardPlacement shard = placement.shard(number);
+            if ((shard.routers().contains(self) || shard.expects(self)) && !held.containsKey(number)) {
+                HeldShard each = new HeldShard(context, replication, number, stores);
+                held.put(number, each);
+                added.add(each);
+                whenHeld.get(number).complete(each);
+            }
+        }
+        return added;
+    }
+
+    private void start(HeldShard each) {
+        whenIdentified(
                 each.loop,
-                replication.peers(),
-                settings.membership(),
-                each.number,
-                stores,
-                settings.dataDir().resolve("shard-" + each.number).resolve("archive"),
-                settings.archive());
-        Shard shard = new Shard(
-                context,
-                each.loop,
-                new OrderIds(cluster, each.number),
-                replication,
-                feeds,
-                archive,
-                order -> finished.accept(order));
-        each.shard = shard;
-        each.started.complete(shard);
-        followDesk(each.loop, shard::deskHeard);
+                cluster -> each.start(archive -> {
+                    Shard shard = new Shard(
+                            context,
+                            each.loop,
+                            new OrderIds(cluster, each.number),
+                            replication,
+                            feeds,
+                            archive,
+                            order -> finished.accept(order));
+                    followDesk(each.loop, shard::deskHeard);
+                    return shard;
+                }));
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // The shard asks again until it sees the change.
@@ -299,7 +312,7 @@ public final class Router {
     }
 
     private void eachReplica(Consumer<Replica> action) {
-        for (Held each : held) {
+        for (HeldShard each : held.values()) {
             each.loop.execute(() -> {
                 if (each.shard != null) {
                     action.accept(each.shard.replica());

@@ -6,6 +6,8 @@ import io.crossvenue.config.RouterConfig;
 import io.crossvenue.core.venue.Guarantees;
 import io.crossvenue.platform.real.RealHost;
 import io.crossvenue.platform.real.TlsProvider;
+import io.crossvenue.replication.Placement;
+import io.crossvenue.replication.placement.PlacementKeeper;
 import io.crossvenue.router.RouterSettings;
 import io.crossvenue.router.front.Front;
 import io.crossvenue.router.node.Router;
@@ -19,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +58,9 @@ final class OwnRouter implements LocalRouter, LocalRouter.FaultHooks {
     public Map<Integer, String> urls() {
         Map<Integer, String> urls = new TreeMap<>();
         IntStream.range(0, config.routers().size()).forEach(each -> urls.put(each, config.httpUrl(each)));
+        List<Placement.Member> placed = router.placement().routers();
+        IntStream.range(urls.size(), placed.size())
+                .forEach(each -> urls.put(each, placed.get(each).url()));
         return urls;
     }
 
@@ -106,6 +112,16 @@ final class OwnRouter implements LocalRouter, LocalRouter.FaultHooks {
                 .map(RouterSettings.VenueEndpoint::guarantees)
                 .findFirst()
                 .orElse(null);
+    }
+
+    @Override
+    public CompletableFuture<PlacementKeeper.Progress> placement() {
+        return router.placementKeeper().progress();
+    }
+
+    @Override
+    public CompletableFuture<PlacementKeeper.Progress> changePlacement(UnaryOperator<Placement> command) {
+        return router.placementKeeper().change(command);
     }
 
     @Override

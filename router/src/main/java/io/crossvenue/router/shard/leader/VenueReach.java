@@ -73,9 +73,8 @@ public final class VenueReach {
 
     /** The other replicas tell of their contact as they do to any front. */
     public void start(Peers peers, int shard) {
-        membership.replicasOf(shard).stream()
-                .filter(router -> router != membership.self())
-                .forEach(router -> peers.keepLinked(router, CallEnvelope.service(shard), loop, new Roles()));
+        peers.keepLinked(
+                now -> now.peersOf(shard, membership.self()), CallEnvelope.service(shard), loop, router -> new Roles());
         loop.schedule(CHECK_NS, this::check);
     }
 

@@ -7,6 +7,7 @@ import io.crossvenue.core.ledger.LedgerState;
 import io.crossvenue.core.ledger.OrderImage;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.replication.Replica;
+import io.crossvenue.replication.peer.CurrentPlacement;
 import io.crossvenue.replication.peer.Link;
 import io.crossvenue.replication.peer.Peers;
 import io.crossvenue.router.Codec;
@@ -42,7 +43,7 @@ final class StateCheck {
     private final Loop loop;
     private final Replica replica;
     private final int shard;
-    private final List<Integer> routers;
+    private final CurrentPlacement placement;
     private final Executor worker;
     private final Set<Link> listeners = new LinkedHashSet<>();
     private final NavigableMap<Long, Long> own = new TreeMap<>();
@@ -63,13 +64,12 @@ final class StateCheck {
         this.replica = replica;
         this.ledger = ledger;
         shard = ledger.ids().shard();
-        routers = context.settings().membership().replicasOf(shard);
+        placement = peers.placement();
         worker = context.host().newWorker("hash-" + shard);
         String service = "hashes-" + shard;
         peers.serve(service, loop, Listener::new);
-        routers.stream()
-                .filter(router -> router != context.settings().membership().self())
-                .forEach(router -> peers.keepLinked(router, service, loop, new Source()));
+        int self = context.settings().membership().self();
+        peers.keepLinked(now -> now.peersOf(shard, self), service, loop, router -> new Source());
         loop.schedule(IDLE_NS, this::tick);
     }
 
@@ -86,6 +86,10 @@ final class StateCheck {
         }
     }
 
+    private int replicas() {
+        return placement.get().replicasOf(shard).size();
+    }
+
     private void tick() {
         long index = replica.status().appliedIndex();
         if (index == indexAtTick && !own.containsKey(index)) {
@@ -97,7 +101,7 @@ final class StateCheck {
 
     /** A point that comes while the worker is busy is left out, as during a replay. */
     private void measure(long index) {
-        if (hashing || index == 0 || routers.size() == 1) {
+        if (hashing || index == 0 || replicas() == 1) {
             return;
         }
         hashing = true;
@@ -135,7 +139,7 @@ final class StateCheck {
                 .filter(Objects::nonNull)
                 .filter(theirs -> !theirs.equals(mine))
                 .collect(Collectors.groupingBy(Function.identity(), Collectors.counting()));
-        if (dissent.values().stream().anyMatch(alike -> alike > routers.size() / 2)) {
+        if (dissent.values().stream().anyMatch(alike -> alike > replicas() / 2)) {
             LOG.error("ALERT on shard {}: this replica's state differs from a majority's at index {}", shard, index);
             context.host().count(RouterEvent.STATE_DIFFERED);
             restored(ledger); // Nothing that was measured so far may start a second recovery.

@@ -1,0 +1,117 @@
+package io.crossvenue.api.http;
+
+import io.crossvenue.api.ApiThread;
+import io.crossvenue.api.json.JsonFields;
+import io.crossvenue.api.json.JsonOut;
+import io.crossvenue.core.Refusal;
+import io.crossvenue.platform.Address;
+import io.crossvenue.replication.Placement;
+import io.crossvenue.replication.ShardPlacement;
+import io.crossvenue.replication.placement.PlacementKeeper.Progress;
+import io.crossvenue.replication.placement.PlacementPlanner;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Showing and changing the cluster's routers, and where its replicas are. */
+final class PlacementCalls {
+    private static final Logger LOG = LoggerFactory.getLogger(PlacementCalls.class);
+
+    private final ApiThread apiThread;
+    private final LocalRouter local;
+
+    PlacementCalls(ApiThread apiThread, LocalRouter local) {
+        this.apiThread = apiThread;
+        this.local = local;
+    }
+
+    CompletableFuture<HttpAnswer> show(HttpCall call) {
+        return local.placement().thenApplyAsync(progress -> HttpAnswer.ok(progress, this::write), apiThread.loop());
+    }
+
+    CompletableFuture<HttpAnswer> change(HttpCall call) {
+        UnaryOperator<Placement> command = command(call.body("add", "move", "retire", "replicas"));
+        LOG.info("Operator {} asks for a change to the placement", call.trader().name());
+        return local.changePlacement(command)
+                .handleAsync(
+                        (progress, failure) -> {
+                            if (failure instanceof IllegalArgumentException) {
+                                throw new Refusal(Refusal.Kind.CONFLICT, String.valueOf(failure.getMessage()));
+                            } else if (failure != null) {
+                                throw new Refusal(Refusal.Kind.OUTCOME_UNKNOWN, failure.getMessage() + "; repeat it");
+                            }
+                            return HttpAnswer.json(202, progress, this::write);
+                        },
+                        apiThread.loop());
+    }
+
+    private static UnaryOperator<Placement> command(JsonFields body) {
+        Refusal.require(
+                Stream.of("add", "move", "retire", "replicas").filter(body::has).count() == 1,
+                "give one of add, move, retire and replicas");
+        if (body.has("add")) {
+            SortedMap<Integer, Placement.Member> added = new TreeMap<>();
+            body.objects("add", List.of("id", "peer", "http"))
+                    .forEach(each -> added.put(each.count("id"), member(each)));
+            return placement -> PlacementPlanner.add(placement, added);
+        } else if (body.has("move")) {
+            JsonFields move = body.object("move", List.of("shard", "from", "to"));
+            int shard = move.count("shard");
+            int from = move.count("from");
+            int to = move.count("to");
+            return placement -> PlacementPlanner.move(placement, shard, from, to);
+        } else if (body.has("retire")) {
+            int router = body.count("retire");
+            return placement -> PlacementPlanner.retire(placement, router);
+        }
+        int replicas = body.count("replicas");
+        return placement -> PlacementPlanner.setReplicas(placement, replicas);
+    }
+
+    private static Placement.Member member(JsonFields router) {
+        String hostAndPort = "[\\w.:\\[\\]-]{1,255}:[1-9][0-9]{0,4}";
+        Refusal.require(router.text("peer").matches(hostAndPort), "peer must be host:port");
+        Refusal.require(
+                router.text("http").matches("https?://" + hostAndPort), "http must be a URL such as https://host:port");
+        try {
+            return new Placement.Member(Address.parse(router.text("peer")), router.text("http"), false);
+        } catch (IllegalArgumentException e) {
+            throw new Refusal(Refusal.Kind.INVALID, "peer: " + e.getMessage());
+        }
+    }
+
+    private void write(JsonOut out, Progress progress) {
+        Placement placement = progress.placement();
+        out.flag("moving", placement.isMoving())
+                .list(
+                        "routers",
+                        numbers(placement.routers().size()),
+                        (one, id) -> one.number("id", id)
+                                .flag("retired", placement.routers().get(id).retired())
+                                .numbers(
+                                        "shards",
+                                        numbers(placement.shards().size()).stream()
+                                                .filter(shard -> placement
+                                                        .replicasOf(shard)
+                                                        .contains(id))
+                                                .toList()))
+                .list("shards", numbers(placement.shards().size()), (one, number) -> {
+                    ShardPlacement shard = placement.shard(number);
+                    one.number("shard", number)
+                            .numbers("routers", shard.routers())
+                            .numbers("goal", shard.goal())
+                            .number("firstChoice", shard.firstChoice())
+                            .text("waitingFor", progress.waitingFor().get(number));
+                });
+    }
+
+    private static List<Integer> numbers(int count) {
+        return IntStream.range(0, count).boxed().toList();
+    }
+}

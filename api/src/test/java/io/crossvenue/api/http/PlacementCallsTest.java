@@ -1,0 +1,50 @@
+package io.crossvenue.api.http;
+
+import static io.crossvenue.api.http.ScriptedFront.ALICE;
+import static io.crossvenue.api.http.ScriptedFront.OPERATOR;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.http.HttpResponse;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class PlacementCallsTest {
+    private static final String PATH = "/v1/admin/placement";
+
+    @AutoClose
+    private final TestServer server = new TestServer();
+
+    @Test
+    void aRouterIsAddedAndAnotherRetired() throws IOException {
+        assertThat(change("{'add':[{'id':3,'peer':'d:7100','http':'https://d:8100'}]}")
+                        .statusCode())
+                .isEqualTo(202);
+        assertThat(change("{'retire':1}").statusCode()).isEqualTo(202);
+
+        assertThat(TestServer.json(server.get(PATH, OPERATOR)).at("/shards/0").toString())
+                .contains("\"routers\":[0,1,2],\"goal\":[0,3,2]");
+    }
+
+    @Test
+    void badCommandsAreRefusedWithTheirReasons() {
+        assertThat(server.call("POST", PATH, ALICE, "{\"retire\":1}").statusCode())
+                .isEqualTo(403);
+        assertThat(change("{'retire':1,'replicas':5}").body()).contains("give one of");
+        assertThat(change("{'add':[{'id':3,'peer':'d','http':'https://d:1'}]}").body())
+                .contains("peer must be");
+        assertThat(change("{'add':[{'id':3,'peer':'d:99999','http':'https://d:1'}]}")
+                        .statusCode())
+                .isEqualTo(400);
+        assertThat(change("{'add':[{'id':3,'peer':'d:1','http':'javascript:d'}]}")
+                        .body())
+                .contains("http must be");
+        HttpResponse<String> tooFew = change("{'retire':1}");
+        assertThat(tooFew.statusCode()).isEqualTo(409);
+        assertThat(tooFew.body()).contains("add a router first");
+    }
+
+    private HttpResponse<String> change(String body) {
+        return server.call("POST", PATH, OPERATOR, body.replace('\'', '"'));
+    }
+}

@@ -1,0 +1,126 @@
+package io.crossvenue.client.admin;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.crossvenue.client.ApiClient;
+import io.crossvenue.client.Printer;
+import io.crossvenue.config.RouterConfig;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Adding and retiring routers, and moving replicas. The cluster carries each change out, and the command only watches. */
+final class PlacementCommands {
+    private static final long POLL_MILLIS = 250;
+
+    private PlacementCommands() {}
+
+    @Command(name = "placement", description = "Show where each shard's replicas are, and how a move stands.")
+    static final class Show extends OperatorCommand {
+        @Override
+        protected void run(ApiClient api) throws IOException, InterruptedException {
+            show(api.get(admin("placement")), PlacementCommands::tables);
+        }
+    }
+
+    /** Asks for a change, and prints its progress until every shard is at rest. */
+    abstract static class Change extends OperatorCommand {
+        abstract ObjectNode request();
+
+        @Override
+        protected final void run(ApiClient api) throws IOException, InterruptedException {
+            JsonNode placement = api.call("POST", admin("placement"), request());
+            Set<JsonNode> told = new HashSet<>();
+            while (placement.path("moving").asBoolean()) {
+                for (JsonNode shard : placement.path("shards")) {
+                    if (!shard.path("waitingFor").asText().isEmpty() && told.add(shard)) {
+                        new Printer(err())
+                                .line(
+                                        shard,
+                                        "Shard {shard} is on {routers}, going to {goal}. It waits for {waitingFor}.");
+                    }
+                }
+                err().flush();
+                Thread.sleep(POLL_MILLIS);
+                placement = api.get(admin("placement"));
+            }
+            show(placement, PlacementCommands::tables);
+        }
+    }
+
+    @Command(name = "add-router", description = "Add routers to the cluster, and spread the replicas over all.")
+    static final class Add extends Change {
+        @Option(
+                names = "--config",
+                required = true,
+                paramLabel = "F",
+                description = "The cluster's file, which lists them.")
+        Path file = Path.of("");
+
+        @Parameters(paramLabel = "ROUTER", arity = "1..*", description = "Their ids.")
+        List<Integer> routers = List.of();
+
+        @Override
+        ObjectNode request() {
+            RouterConfig config = RouterConfig.read(file);
+            ObjectNode request = body();
+            ArrayNode added = request.putArray("add");
+            routers.forEach(id -> added.addObject()
+                    .put("id", id)
+                    .put("peer", config.peerOfAdded(id))
+                    .put("http", config.httpUrl(id)));
+            return request;
+        }
+    }
+
+    @Command(name = "move-replica", description = "Move one of a shard's replicas to another router.")
+    static final class Move extends Change {
+        @Parameters(index = "0", paramLabel = "SHARD", description = "Its number.")
+        int shard;
+
+        @Parameters(index = "1", paramLabel = "FROM", description = "The router that has the replica.")
+        int from;
+
+        @Parameters(index = "2", paramLabel = "TO", description = "The router that is to have it.")
+        int to;
+
+        @Override
+        ObjectNode request() {
+            return body().set(
+                            "move", body().put("shard", shard).put("from", from).put("to", to));
+        }
+    }
+
+    @Command(name = "retire-router", description = "Move all of a router's replicas to the others. It may be down.")
+    static final class Retire extends Change {
+        @Parameters(paramLabel = "ROUTER", description = "Its id.")
+        int router;
+
+        @Override
+        ObjectNode request() {
+            return body().put("retire", router);
+        }
+    }
+
+    @Command(name = "replicas", description = "Raise the number of replicas of each shard. It cannot be lowered again.")
+    static final class Replicas extends Change {
+        @Parameters(paramLabel = "N", description = "An odd number, such as 5.")
+        int replicas;
+
+        @Override
+        ObjectNode request() {
+            return body().put("replicas", replicas);
+        }
+    }
+
+    private static void tables(Printer out, JsonNode placement) {
+        out.table(placement.path("shards"), "shard routers goal firstChoice waitingFor")
+                .section("Routers", placement.path("routers"), "router=id shards retired");
+    }
+}

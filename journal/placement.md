@@ -1,0 +1,67 @@
+# Moving replicas while trading
+
+## The problem
+The routers and replicas of a cluster were fixed at `init`. Raft has a standard way to change members, but our
+[recovery](majority-recovery.md) of a replica that may have forgotten counts a fixed set of peers, and a restored disk would bring back an old set.
+
+## Options
+Only the chosen one was built.
+
+| Option | Why not, or why |
+|---|---|
+| MicroRaft's own change: a learner, a promotion, a removal | Its source shows that the members are log entries, in force once appended and reverted on a cut, and are kept in snapshots. A recovering replica has no log that it can trust, so it would not know whom to ask. A move passes through four voters, of which MicroRaft commits on two. It also refuses an original member as a learner, so a router could not return. Our store, feeder and snapshots bypass all of that code. |
+| Seal the log, and start a new group from it | Every step needs an election, and the new group's first start is a second kind of recovery. |
+| Edit the configuration, and restart one at a time | No one decides between two edits, and it costs a cold start on every router. |
+| **A move is a new life of a rank, on another router** | Chosen. Recovery already replaces a replica safely, with no leader. The leader stays, and its followers change under it. |
+
+## The design
+The placement is one value: the routers, and for each shard its routers by rank, its goal, and the epoch in which those routers last changed.
+Shard 0's log decides each version, by compare and set. Routers sync it to a file before they act on it, and pass it on over the presence links, so
+one that was away learns it from any other. A cluster that never changes has no such entry, file or message. A new shard would be one more item in the list.
+
+The four commands only set goals. Shard 0's leader takes the steps, from reports that routers repeat while a shard moves. So a step needs no memory, and a command no client that stays.
+
+## Why it is safe
+A step gives one rank to another router, or adds two ranks. Either way the routers that stay are a majority before and after.
+
+**A move.** The newcomer starts empty, and recovers under the leaver's rank. That is the recovery of a replaced machine, and the argument in
+[majority-recovery.md](majority-recovery.md#why-a-majority-is-enough) holds with "rank" for "replica": it has all that the leaver's word helped to decide, and any majority that
+counts the leaver afterwards has a member that first tells the counter of the newer generation. So a leaver that never hears of the move can do no harm, and Raft's links need no epoch.
+
+**Two more ranks.** Two of three and three of five need not meet. But a newcomer's recovery needs three working replicas or all four others, so
+before the first newcomer votes, all three old replicas count by five, and it has the newest of their logs and has spent its vote in their highest term.
+Until then, three of five means all of the old three. From five to seven, four of the five have changed, which leaves no majority of the old kind.
+
+**Recovery stays within one epoch.** Its service is named for the epoch. Otherwise a disk restored from before the growth could recover from two replicas, as two of three, and lose an entry that it shared
+with the two newcomers. A replica that changes epoch closes its recovery links, so the rule of the same processes still holds.
+
+**One step at a time.** A step needs every router that stays to have reported voting in the present epoch. Otherwise two moves could leave two empty newcomers with one old replica.
+
+**A newcomer is empty.** A folder or a witness from an earlier stay would make it look like a replica that has lost nothing, and its archive might hold history that was
+vouched away. Both are set aside at a start, and a router that has had the shard since its start is not given it again.
+
+**The archive** is copied before the step, up to what the replicas had synced 100 ms earlier. The recovery waits for the rest, as it always has. **The clock** of a shard follows its routers.
+
+## What it costs
+From the step until the newcomer joins, the shard has used its allowance of one lost replica. Letting the newcomer inherit the leaver's folder would close most of that gap for
+moves, but not for growth, nor when the leaver is dead. It was not built. The simulator therefore takes a disk during a change only while no other router is joining.
+
+Three routers became six at the desk's peak, on machines of 4 cores with TLS. The traders stayed on the first three. The audits were clean, and no order was refused.
+
+| Shards | Replicas moved | The command took | Longest gap in acknowledgements | In children |
+|--:|--:|--:|--:|--:|
+| 3, with no change | 0 | | 130 ms | 85 ms |
+| 3 | 3 | 7 s | 144 ms | 132 ms |
+| 6 | 9 | 12 s | 177 ms | 165 ms |
+
+Each row is one run. With all six routers, the venues and the load on one machine of 8 cores, which was then full, the gaps were 286 and 452 ms.
+
+## What the seeds found
+No seed lost or repeated an order.
+
+| Seen in | Fault | Fix |
+|---|---|---|
+| 6 of the first 60 | Shard 0's leader looked for a step only after a report of its own, and had none to make. | Any report makes it look. |
+| 5 of 500 | A front heard of a replica that the control loop had skipped, and waited for it in a loop. | It waits on a future. |
+| 2 of 2,400 | Faults of the simulated operator: it asked routers that were not added yet twelve times running, and it restarted one after the closing restore, whose archive was then compared with the history given up. | It asks members, and leaves before that restore. |
+| 1 of 500 | Two retired routers stopped dialling each other while they shared a shard, so the one that led never saw its turn to hand over. | A retired router is dialled for as long as it has a replica. |

@@ -1,0 +1,65 @@
+package io.crossvenue.replication;
+
+import io.crossvenue.platform.Address;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * The cluster's routers, and where each shard's replicas are. Shard 0's log decides each version, and every router keeps
+ * the newest that it has heard of.
+ *
+ * @param version 0 for the placement that follows from the configuration
+ * @param routers by number
+ */
+public record Placement(long version, List<Member> routers, List<ShardPlacement> shards) {
+    /**
+     * A router.
+     *
+     * @param url where traders reach it; empty for one that the cluster was made with
+     */
+    public record Member(Address peer, String url, boolean retired) {}
+
+    /** The routers that are not retired. */
+    public List<Integer> active() {
+        return IntStream.range(0, routers.size())
+                .filter(router -> !routers.get(router).retired())
+                .boxed()
+                .toList();
+    }
+
+    /** Those, and the retired ones that still have a replica. */
+    public List<Integer> inUse() {
+        return Stream.concat(active().stream(), shards.stream().flatMap(shard -> shard.routers().stream()))
+                .distinct()
+                .toList();
+    }
+
+    public ShardPlacement shard(int shard) {
+        return shards.get(shard);
+    }
+
+    public List<Integer> replicasOf(int shard) {
+        return shard(shard).routers();
+    }
+
+    /** The other replicas, as one of them sees it. A router that has no replica has none. */
+    public List<Integer> peersOf(int shard, int router) {
+        return replicasOf(shard).contains(router) ? without(replicasOf(shard), router) : List.of();
+    }
+
+    public boolean isMoving() {
+        return shards.stream().anyMatch(ShardPlacement::isMoving);
+    }
+
+    public Placement with(int shard, ShardPlacement changed) {
+        List<ShardPlacement> all = new ArrayList<>(shards);
+        all.set(shard, changed);
+        return new Placement(version, routers, List.copyOf(all));
+    }
+
+    public static List<Integer> without(List<Integer> routers, int router) {
+        return routers.stream().filter(other -> other != router).toList();
+    }
+}

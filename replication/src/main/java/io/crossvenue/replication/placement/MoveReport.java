@@ -1,0 +1,41 @@
+package io.crossvenue.replication.placement;
+
+import io.crossvenue.replication.format.BinaryFields;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/**
+ * How one router stands with a shard that is moving.
+ *
+ * @param epoch the shard's, as that router's replica has it
+ * @param percent how much of the archive it has copied
+ */
+public record MoveReport(int shard, long epoch, Stage stage, int percent) {
+    /** A router that holds a replica is in one of the first three stages, and one that expects it in the others. */
+    public enum Stage {
+        NOT_READY,
+        FOLLOWING,
+        LEADING,
+        COPYING,
+        COPIED,
+        /** It held the shard earlier, and what is left of that is set aside only at a start. */
+        NEEDS_A_RESTART
+    }
+
+    static final int BYTES = 2 * Integer.BYTES + Long.BYTES + 1;
+
+    void write(ByteBuffer to) {
+        to.putInt(shard)
+                .putLong(epoch)
+                .put((byte) List.of(Stage.values()).indexOf(stage))
+                .putInt(percent);
+    }
+
+    static MoveReport read(ByteBuffer from) {
+        return new MoveReport(
+                BinaryFields.natural(from),
+                BinaryFields.naturalLong(from),
+                BinaryFields.oneOf(from, List.of(Stage.values())),
+                BinaryFields.natural(from));
+    }
+}

@@ -1,0 +1,131 @@
+package io.crossvenue.replication.placement;
+
+import io.crossvenue.platform.Loop;
+import io.crossvenue.replication.Placement;
+import io.crossvenue.replication.Replica;
+import io.crossvenue.replication.StateMachine;
+import io.crossvenue.replication.format.BinaryFields;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the placement in shard 0's log and snapshots, unseen by that shard's state machine. Of the revisions that were
+ * made from one version, only the first to commit counts.
+ */
+public final class PlacementLog implements StateMachine {
+    private final StateMachine machine;
+    private final Loop loop;
+    private final Consumer<Placement> onDecided;
+    private @Nullable Placement decided;
+    private long leadingTerm;
+    private long proposedBase = -1;
+
+    PlacementLog(StateMachine machine, Loop loop, Consumer<Placement> onDecided) {
+        this.machine = machine;
+        this.loop = loop;
+        this.onDecided = onDecided;
+    }
+
+    /** Does nothing unless the replica leads. Any thread may call it. */
+    void propose(Replica replica, PlacementFormat.Revision revision) {
+        loop.execute(() -> {
+            if (leadingTerm > 0 && revision.base() > proposedBase && isCurrent(revision)) {
+                proposedBase = revision.base();
+                replica.propose(leadingTerm, PlacementFormat.encode(revision));
+            }
+        });
+    }
+
+    @Override
+    public void apply(long term, byte[] entry) {
+        PlacementFormat.Revision revision = PlacementFormat.next(ByteBuffer.wrap(entry));
+        if (revision == null) {
+            machine.apply(term, entry);
+        } else if (isCurrent(revision)) {
+            decide(revision.placement());
+        }
+    }
+
+    @Override
+    public Supplier<byte[]> snapshot() {
+        Supplier<byte[]> state = machine.snapshot();
+        if (decided == null) {
+            return state;
+        }
+        byte[] placement = PlacementFormat.encode(decided);
+        return () -> {
+            byte[] rest = state.get();
+            return BinaryFields.write(
+                    placement.length + rest.length, to -> to.put(placement).put(rest));
+        };
+    }
+
+    @Override
+    public void restore(byte[] snapshot) {
+        ByteBuffer from = ByteBuffer.wrap(snapshot);
+        PlacementFormat.Revision revision = PlacementFormat.next(from);
+        if (revision == null) {
+            decided = null;
+            machine.restore(snapshot);
+        } else {
+            decide(revision.placement());
+            machine.restore(Arrays.copyOfRange(snapshot, from.position(), snapshot.length));
+        }
+    }
+
+    /** A base can be newer than this log's placement, if the log was restored from a backup. */
+    private boolean isCurrent(PlacementFormat.Revision revision) {
+        return decided == null || revision.base() >= decided.version();
+    }
+
+    private void decide(Placement placement) {
+        decided = placement;
+        onDecided.accept(placement);
+    }
+
+    @Override
+    public void startLeading(long term) {
+        leadingTerm = term;
+        proposedBase = -1;
+        machine.startLeading(term);
+    }
+
+    @Override
+    public void stopLeading() {
+        leadingTerm = 0;
+        machine.stopLeading();
+    }
+
+    @Override
+    public void completeRecovery(Runnable done) {
+        machine.completeRecovery(done);
+    }
+
+    @Override
+    public String waitingFor() {
+        return machine.waitingFor();
+    }
+
+    @Override
+    public void acceptLoss() {
+        machine.acceptLoss();
+    }
+
+    @Override
+    public void mayLeadSoon() {
+        machine.mayLeadSoon();
+    }
+
+    @Override
+    public void lossWarningsChanged() {
+        machine.lossWarningsChanged();
+    }
+
+    @Override
+    public int fitness(int router) {
+        return machine.fitness(router);
+    }
+}

@@ -1,0 +1,214 @@
+package io.crossvenue.replication.placement;
+
+import io.crossvenue.replication.Membership;
+import io.crossvenue.replication.Placement;
+import io.crossvenue.replication.ShardPlacement;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.stream.IntStream;
+
+/**
+ * Turns an operator's command into new goals. A command that has been given before changes nothing. One that cannot be
+ * carried out throws {@link IllegalArgumentException}, which says why.
+ */
+public final class PlacementPlanner {
+    private final Placement before;
+    private final List<Placement.Member> routers;
+    private final List<List<Integer>> goals = new ArrayList<>();
+    private final List<Integer> firstChoices = new ArrayList<>();
+
+    private PlacementPlanner(Placement before) {
+        require(before.replicasOf(0).size() > 1, "a cluster with one replica of each shard cannot be changed");
+        this.before = before;
+        routers = new ArrayList<>(before.routers());
+        for (ShardPlacement shard : before.shards()) {
+            goals.add(new ArrayList<>(shard.goal()));
+            firstChoices.add(shard.firstChoice());
+        }
+    }
+
+    /** Adds routers, or takes retired ones back, and spreads the replicas over all. */
+    public static Placement add(Placement placement, SortedMap<Integer, Placement.Member> added) {
+        PlacementPlanner plan = new PlacementPlanner(placement);
+        added.forEach(plan::admit);
+        if (plan.routers.equals(placement.routers())) {
+            return placement;
+        }
+        plan.spreadReplicas();
+        return plan.result();
+    }
+
+    public static Placement move(Placement placement, int shard, int from, int to) {
+        PlacementPlanner plan = new PlacementPlanner(placement);
+        require(shard >= 0 && shard < plan.goals.size(), "there is no shard " + shard);
+        plan.requireKnown(from);
+        plan.requireKnown(to);
+        require(!plan.routers.get(to).retired(), "router " + to + " is retired");
+        List<Integer> goal = plan.goals.get(shard);
+        if (goal.contains(to) && !goal.contains(from)) {
+            return placement;
+        }
+        require(goal.contains(from), "shard " + shard + " is on routers " + goal + ", and not on " + from);
+        require(!goal.contains(to), "router " + to + " already has a replica of shard " + shard);
+        goal.set(goal.indexOf(from), to);
+        return plan.result();
+    }
+
+    public static Placement retire(Placement placement, int router) {
+        PlacementPlanner plan = new PlacementPlanner(placement);
+        plan.requireKnown(router);
+        Placement.Member member = plan.routers.get(router);
+        if (member.retired()) {
+            return placement;
+        }
+        plan.routers.set(router, new Placement.Member(member.peer(), member.url(), true));
+        plan.goals.forEach(goal -> {
+            if (goal.contains(router)) {
+                goal.set(goal.indexOf(router), plan.emptiestOutside(goal));
+            }
+        });
+        return plan.result();
+    }
+
+    public static Placement setReplicas(Placement placement, int replicas) {
+        int now = placement.shard(0).goal().size();
+        if (replicas == now) {
+            return placement;
+        }
+        PlacementPlanner plan = new PlacementPlanner(placement);
+        require(replicas > now, "each shard has " + now + " replicas, and that cannot be lowered");
+        require(replicas % 2 == 1, "replicas must be odd, not " + replicas);
+        for (List<Integer> goal : plan.goals) {
+            while (goal.size() < replicas) {
+                goal.add(plan.emptiestOutside(goal));
+            }
+        }
+        return plan.result();
+    }
+
+    private void admit(int number, Placement.Member member) {
+        require(
+                number >= 0 && number <= routers.size(),
+                "the next router's number is " + routers.size() + ", not " + number);
+        require(number < Membership.ROUTERS_MAX, "a cluster has at most " + Membership.ROUTERS_MAX + " routers");
+        for (int other : active()) {
+            boolean sameAddress = routers.get(other).peer().equals(member.peer());
+            require(
+                    sameAddress == (other == number),
+                    "router " + other + " is already in the cluster, at "
+                            + routers.get(other).peer());
+        }
+        if (number == routers.size()) {
+            routers.add(member);
+        } else if (routers.get(number).retired()) {
+            routers.set(number, member);
+        }
+    }
+
+    private void spreadReplicas() {
+        while (true) {
+            int from = active().stream()
+                    .max(Comparator.comparingLong(this::replicasOn))
+                    .orElseThrow();
+            int to = emptiestOutside(List.of());
+            if (replicasOn(from) - replicasOn(to) <= 1) {
+                return;
+            }
+            // The shard that has been given the fewest moves, so that each keeps a router that is warm.
+            List<Integer> goal = goals.get(shards().stream()
+                    .filter(shard ->
+                            goals.get(shard).contains(from) && !goals.get(shard).contains(to))
+                    .min(Comparator.comparingLong(this::movesOf))
+                    .orElseThrow());
+            goal.set(goal.indexOf(from), to);
+        }
+    }
+
+    private long movesOf(int shard) {
+        return goals.get(shard).stream()
+                .filter(router -> !before.replicasOf(shard).contains(router))
+                .count();
+    }
+
+    private int emptiestOutside(List<Integer> goal) {
+        return active().stream()
+                .filter(router -> !goal.contains(router))
+                .min(Comparator.comparingLong(this::replicasOn))
+                .orElseThrow(() -> new IllegalArgumentException("that would leave " + active().size()
+                        + " routers for more replicas of each shard; add a router first"));
+    }
+
+    private long replicasOn(int router) {
+        return goals.stream().filter(goal -> goal.contains(router)).count();
+    }
+
+    private Placement result() {
+        for (int shard : shards()) {
+            if (!goals.get(shard).contains(firstChoices.get(shard))) {
+                firstChoices.set(shard, goals.get(shard).get(0));
+            }
+        }
+        boolean passed = true;
+        while (passed) {
+            passed = active().stream().anyMatch(router -> passALead(router, leadsOf(router) - 2, new HashSet<>()));
+        }
+        return new Placement(
+                before.version(),
+                List.copyOf(routers),
+                shards().stream().map(this::placed).toList());
+    }
+
+    /** Passes one of the router's leads along a chain of replicas, to a router that has no more than this many. */
+    private boolean passALead(int router, long leadsMax, Set<Integer> visited) {
+        visited.add(router);
+        for (int shard : shards()) {
+            for (int other : firstChoices.get(shard) == router ? goals.get(shard) : List.<Integer>of()) {
+                if (!visited.contains(other) && (leadsOf(other) <= leadsMax || passALead(other, leadsMax, visited))) {
+                    firstChoices.set(shard, other);
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    private long leadsOf(int router) {
+        return firstChoices.stream().filter(first -> first == router).count();
+    }
+
+    /** Orders the goal so that every router which has a replica now keeps its rank. */
+    private ShardPlacement placed(int shard) {
+        ShardPlacement now = before.shard(shard);
+        List<Integer> goal = goals.get(shard);
+        Iterator<Integer> newcomers =
+                goal.stream().filter(router -> !now.routers().contains(router)).iterator();
+        List<Integer> ranked = new ArrayList<>();
+        now.routers().forEach(router -> ranked.add(goal.contains(router) ? router : newcomers.next()));
+        newcomers.forEachRemaining(ranked::add);
+        return new ShardPlacement(
+                now.epoch(), now.routers(), now.joining(), List.copyOf(ranked), firstChoices.get(shard));
+    }
+
+    private List<Integer> shards() {
+        return IntStream.range(0, goals.size()).boxed().toList();
+    }
+
+    private List<Integer> active() {
+        return new Placement(0, routers, List.of()).active();
+    }
+
+    private void requireKnown(int router) {
+        require(router >= 0 && router < routers.size(), "there is no router " + router);
+    }
+
+    private static void require(boolean condition, String complaint) {
+        if (!condition) {
+            throw new IllegalArgumentException(complaint);
+        }
+    }
+}

@@ -1,0 +1,144 @@
+package io.crossvenue.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossvenue.platform.Loop;
+import io.crossvenue.replication.peer.Link;
+import io.crossvenue.virtual.Storage;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** One shard begins on routers 0, 1 and 2 of five. Each test takes a step by hand. */
+class MoveTest {
+    private final Cluster cluster =
+            new Cluster(1, 5, 1, 3, Cluster.SMALL).startAll().commit(50).warm();
+
+    @Test
+    void theLeaderLeadsOnAndTheNewcomerCountsInPlaceOfTheOneThatLeft() {
+        long term = cluster.status(0).term();
+        place(1, 0, 1, 3);
+        awaitReady(3);
+
+        cluster.host(1).kill();
+        cluster.commit(20);
+        assertThat(cluster.status(0).term()).isEqualTo(term);
+        cluster.host(3).kill();
+        assertThat(cluster.commitsAnything()).isFalse();
+    }
+
+    @Test
+    void aLeaderThatMovesAwayIsSucceeded() {
+        place(1, 3, 1, 2);
+        awaitReady(3);
+
+        assertThat(cluster.commit(20).leader()).isNotEqualTo(0);
+        assertThat(cluster.count(ReplicationEvent.REPLICA_MOVED_AWAY)).isEqualTo(1);
+    }
+
+    @Test
+    void aNewcomerHasNoVoteUntilAllThatStayHaveHeardOfIt() {
+        cluster.host(1).kill();
+        place(1, 0, 1, 3);
+        assertThat(cluster.commitsAnything()).isFalse();
+
+        cluster.start(1);
+        awaitReady(3);
+        cluster.commit(20);
+    }
+
+    @Test
+    void ofFiveReplicasAnyThreeCommitAndNoTwo() {
+        place(1, 0, 1, 2, 3, 4);
+        awaitReady(3);
+        awaitReady(4);
+        List.of(2, 3, 4).forEach(router -> cluster.host(router).kill());
+        assertThat(cluster.commitsAnything()).isFalse();
+
+        cluster.host(0).kill();
+        List.of(3, 4).forEach(cluster::start);
+        cluster.commit(20);
+    }
+
+    @Test
+    void aRestoredReplicaAndTheOneThatLeftUnawareMakeNoMajority() {
+        Storage.Image backup = cluster.machine(1).disk().copy();
+        cluster.host(2).kill();
+        place(1, 0, 1, 3);
+        awaitReady(3);
+        cluster.commit(20);
+        List.of(0, 1, 3, 4).forEach(router -> cluster.host(router).kill());
+        cluster.machine(1).disk().restore(backup);
+
+        List.of(1, 2).forEach(cluster::start);
+        assertThat(cluster.commitsAnything()).isFalse();
+
+        List.of(0, 3).forEach(cluster::start);
+        awaitReady(1);
+        assertThat(placementAt(2).replicasOf(0)).containsExactly(0, 1, 3);
+    }
+
+    /** Otherwise a restored replica could recover from two of five, taking them for two of three. */
+    @Test
+    void aRecoveryOfAnEarlierEpochGetsNoAnswer() {
+        assertThat(answers("replication/recovery/0")).isTrue();
+        place(1, 0, 1, 2, 3, 4);
+        awaitReady(4);
+
+        assertThat(answers("replication/recovery/0")).isFalse();
+        assertThat(answers("replication/recovery/0/1")).isTrue();
+    }
+
+    @Test
+    void aRouterThatGetsItsShardBackStartsFromAnEmptyFolder() {
+        place(1, 0, 1, 3);
+        awaitReady(3);
+        cluster.host(2).kill();
+        cluster.start(2);
+        cluster.world.runFor(Duration.ofSeconds(1));
+        assertThat(cluster.machine(2).disk().files()).noneMatch(file -> file.startsWith("/data/shard-0"));
+        assertThat(cluster.machine(2).memory().files()).isEmpty();
+
+        place(2, 0, 2, 3);
+        awaitReady(2);
+        cluster.host(3).kill();
+        cluster.commit(20);
+    }
+
+    private void place(long epoch, Integer... routers) {
+        ShardPlacement step = new ShardPlacement(epoch, List.of(routers), List.of(), List.of(routers), routers[0]);
+        CompletableFuture<?> done = cluster.run(4).replication.placementKeeper().change(now -> now.with(0, step));
+        cluster.await(done::isDone);
+        assertThat(done).isCompleted();
+    }
+
+    private Placement placementAt(int router) {
+        return cluster.run(router).replication.peers().placement().get();
+    }
+
+    private void awaitReady(int router) {
+        cluster.await(
+                () -> cluster.ledger(router) != null && cluster.status(router).ready());
+    }
+
+    private boolean answers(String service) {
+        List<Link> opened = new ArrayList<>();
+        Loop loop = cluster.host(1).newLoop("asker");
+        loop.execute(() -> cluster.run(1).replication.peers().keepLinked(0, service, loop, new Link.Handler() {
+            @Override
+            public void opened(Link link) {
+                opened.add(link);
+            }
+
+            @Override
+            public void received(byte[] frame) {}
+
+            @Override
+            public void closed() {}
+        }));
+        cluster.world.runFor(Duration.ofMillis(200));
+        return !opened.isEmpty();
+    }
+}
