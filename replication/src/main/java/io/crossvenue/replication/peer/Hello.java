@@ -16,10 +16,11 @@ import java.nio.ByteBuffer;
  *       append, 3 appended, 4 mismatch, 5 request vote, 6 vote, 7 take over, 8 offer, 9 reclaim, 10 known generations
  *       and loss warnings, 11 committed, 12 want log, 13 log tail, 14 successors.
  *   <li>{@code replication/heartbeat}: The age of the sender's process in nanoseconds, as 8 bytes, every 10 ms.
- *   <li>{@code replication/recovery/N}: {@code RecoveryRequest} and {@code RecoveryResponse}.
+ *   <li>{@code replication/recovery/N}: {@code RecoveryRequest} and {@code RecoveryResponse}. After a change of routers,
+ *       the name ends with a slash and the shard's epoch.
  *   <li>{@code replication/copy/N}: A sealed snapshot and batch, in pieces of 512 KiB that the receiver asks for one
  *       by one.
- *   <li>{@code replication/presence}: None. Its handshake spreads the identity and new addresses.
+ *   <li>{@code replication/presence}: Placements, proposals of them, and {@code MoveReport}. Its handshake spreads the identity and new addresses.
  * </ul>
  *
  * @param identity of its cluster; empty if it has an empty disk and wants to be told
