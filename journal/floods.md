@@ -69,10 +69,51 @@ clients open thousands of connections, and the load itself sent up to 0.6 s late
 
 On one machine of 8 cores, `desk-peak` from cold, `failover` and `minority` refused nothing. `outage` got slower: normal came 4 to 6 s later than without these changes, in two pairs of runs,
 with 112 and 871 refused against 60 and 1,709. Taking turns made the busiest traders' orders wait for the whole backlog and time out, so a leader's first 10,000 orders now go in as they came.
-Whether that mends it is not known: the machines slowed down by too much to compare, and every variant then refused 5,000 to 7,000.
+
+## After an outage
+
+The inherited backlog counted as a flood's pace. In that false flood a cold leader, whose reports are always behind, let in one order a turn, through windows of 16: less than the peak.
+Now the pace is counted afresh while a leader is new, a flood's slice keeps to 1,000 a second, and a window stays at 32 (64 against delay).
+
+On one machine of 8 cores, alternately, these are the seconds from the kill to normal, with the orders refused. Other commits lie between the two columns too.
+
+| | Before these changes | After |
+|---|--:|--:|
+| `outage`, without the three mends | Over 24 (6,411); 13 (2,612) | 19 (4,274); 13 (80) |
+| `outage`, with them | Over 24 (5,541); over 24 (3,422) | 15 (105); 18 (142); unpaired, 12 (96) |
+| `chaos`, its last kill, with them | 17 (3,850 in the run) | 21 (543) |
+
+## The probe that moved the traders
+
+The guess was that final states waited in the routers. They mostly did not: late in the failed run, an `ioc` order ended 35 / 115 ms after its acknowledgement. The late orders were
+acknowledged late, having been in doubt. And the cancels that took seconds came with traders leaving a router.
+
+`/v1/ready` took several queued tasks on several threads. In a flood that passed the 150 ms after which traders move, and each move brings handshakes and puts orders in doubt.
+A flooded thread now answers at once from its last check, if that is under 1 s old (`LastReady`). Reading less from flooding connections was not built: an order that waits 6 s in its client is in doubt too.
+
+A flood is also declared with 500 waiting, if they came fast enough, since clients have too few connections at first to queue 1,500. The first refusal came after 193 to 345 ms, against 247 to 592.
+
+One run a row, on separate machines as above. `orders.repeatInFlood` has queueing clients try every router after a flood's 429, as they did after a 503.
+
+| Design | Clients | Each refusal | Cancel | Audit |
+|---|---|--:|--:|---|
+| `5805d33e` again | Drop | 7 / 438 | 71 / 1,894 | Clean |
+| Wider windows (`31a96d17`) | Drop | 27 / 564 | 156 / 3,431 | Clean |
+| And a flood declared sooner | Drop | 38 / 910 | 209 / 5,371 | Clean |
+| And the quick probe (`69f09612`, kept) | Drop | 8 / 249 | 73 / 586 | Clean |
+| The same with windows of 16 | Drop | 7 / 272 | 66 / 629 | Clean |
+| Windows of 16, slow probe | Queue, repeat | 1,532 / 10,829 | 884 / 23,969 | Failed: 9,841 `late-final` |
+| Wider windows, slow probe | Queue, repeat | | | Not run: 84,000 still open |
+| `69f09612` | Queue, repeat | 900 / 10,490 | 380 / 4,954 | Clean; drained 15 s after the traffic |
+
+The aims of 50 and 250 ms are still missed, mostly in the first two seconds, when the load also sends up to 0.5 s late. Later seconds give 53 to 141 and 139 to 327.
+
+429 stays. Programs already had to bear it on any submit, with the same `Retry-After`, and those that follow the docs then make a third as many attempts. The clients that queue were
+normal at once with it, and stay overloaded for over 20 s when they try every router.
 
 ## Left
 
 - Only a leader declares a flood. If API threads fill first, as they may with many shards, orders wait in sockets and no window narrows.
 - Refusals for the venues' message limits, the log and memory still fall on all traders alike.
 - A FIX order in doubt is repeated by its router until it is taken or stale, so a few enter seconds late.
+- Nothing bounds the orders in doubt of clients that never drop and give no `enterBy`. Each must be taken, so slower machines can still fail the audit. A saved, final refusal would be cheaper than an order.
