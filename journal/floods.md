@@ -93,7 +93,7 @@ A flooded thread now answers at once from its last check, if that is under 1 s o
 
 A flood is also declared with 500 waiting, if they came fast enough, since clients have too few connections at first to queue 1,500. The first refusal came after 193 to 345 ms, against 247 to 592.
 
-One run a row, on separate machines as above. `orders.repeatInFlood` has queueing clients try every router after a flood's 429, as they did after a 503.
+One run a row, on separate machines as above, but with half of the load beside the venues. `orders.repeatInFlood` has queueing clients try every router after a flood's 429, as they did after a 503.
 
 | Design | Clients | Each refusal | Cancel | Audit |
 |---|---|--:|--:|---|
@@ -105,11 +105,12 @@ One run a row, on separate machines as above. `orders.repeatInFlood` has queuein
 | Windows of 16, slow probe | Queue, repeat | 1,532 / 10,829 | 884 / 23,969 | Failed: 9,841 `late-final` |
 | Wider windows, slow probe | Queue, repeat | | | Not run: 84,000 still open |
 | `69f09612` | Queue, repeat | 900 / 10,490 | 380 / 4,954 | Clean; drained 15 s after the traffic |
+| The same, with the load on one machine, 2 s late | Queue, repeat | 5,209 / 23,160 | 970 / 5,813 | **Failed:** 4,832 `late-final`, and a second kind |
 
 The aims of 50 and 250 ms are still missed, mostly in the first two seconds, when the load also sends up to 0.5 s late. Later seconds give 53 to 141 and 139 to 327.
 
-429 stays. Programs already had to bear it on any submit, with the same `Retry-After`, and those that follow the docs then make a third as many attempts. The clients that queue were
-normal at once with it, and stay overloaded for over 20 s when they try every router.
+429 stays. Programs already had to bear it on any submit, with the same `Retry-After`, and those that follow the docs then make a third as many attempts. Clients that queue were
+normal at once with it at `5805d33e`, and stay overloaded for over 20 s when they try every router.
 
 ## Left
 
