@@ -16,6 +16,8 @@ final class ChildEnds {
     private static final String INVALID = "invalid";
     /** A resting child that its venue drops sooner than this has failed, as if it had been rejected. */
     private static final long SHORT_LIFE_MICROS = 1_000_000;
+    /** Half the default cap, so that a tighter one stays exact and the usual order logs nothing more. */
+    private static final int FILLED_CHILDREN_COUNTED = 250;
 
     private final Proposals proposals;
     private final Liquidity liquidity;
@@ -81,7 +83,7 @@ final class ChildEnds {
         }
         // A venue's trouble must not use up an order's children.
         boolean trouble = refused || dropped || child.state() == ChildState.ABANDONED;
-        if ((OrderWork.patient(order.terms()) && trouble) || progressNearCap(order, child)) {
+        if ((OrderWork.patient(order.terms()) && trouble) || isProgress(order, child)) {
             proposals.propose(new Command.Spare(order.number(), ""));
         }
         if (withdrawn || (asked && child.intent().resting() && child.state() == ChildState.ABANDONED)) {
@@ -90,15 +92,10 @@ final class ChildEnds {
     }
 
     /** A large standing order takes each refill with a child of its own. That is no churn, and must not pause it. */
-    private boolean progressNearCap(Order order, Child child) {
+    private static boolean isProgress(Order order, Child child) {
         return child.filled() > 0
                 && !order.terms().immediate()
-                && 2 * (order.childrenMax() - order.children().size())
-                        < proposals
-                                .ledger()
-                                .desk()
-                                .limitsOf(order.key().trader())
-                                .childrenCap();
+                && order.children().size() > FILLED_CHILDREN_COUNTED;
     }
 
     private void learnTerms(Order order, Child child, @Nullable Book book) {
