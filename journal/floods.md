@@ -101,13 +101,16 @@ One run a row, on separate machines as above, but with half of the load beside t
 | Wider windows (`31a96d17`) | Drop | 27 / 564 | 156 / 3,431 | Clean |
 | And a flood declared sooner | Drop | 38 / 910 | 209 / 5,371 | Clean |
 | And the quick probe (`69f09612`, kept) | Drop | 8 / 249 | 73 / 586 | Clean |
+| The same again | Drop | 8 / 320 | 65 / 1,030 | Clean |
 | The same with windows of 16 | Drop | 7 / 272 | 66 / 629 | Clean |
 | Windows of 16, slow probe | Queue, repeat | 1,532 / 10,829 | 884 / 23,969 | Failed: 9,841 `late-final` |
 | Wider windows, slow probe | Queue, repeat | | | Not run: 84,000 still open |
 | `69f09612` | Queue, repeat | 900 / 10,490 | 380 / 4,954 | Clean; drained 15 s after the traffic |
-| The same, with the load on one machine, 2 s late | Queue, repeat | 5,209 / 23,160 | 970 / 5,813 | **Failed:** 4,832 `late-final`, and a second kind |
+| The same, with the load on one machine, 2 s late | Queue, repeat | 5,209 / 23,160 | 970 / 5,813 | **Failed:** 4,832 `late-final`, 350 `not-final` |
 
-The aims of 50 and 250 ms are still missed, mostly in the first two seconds, when the load also sends up to 0.5 s late. Later seconds give 53 to 141 and 139 to 327.
+With everything on 4 cores and clients that queue and repeat, the load ran out of heap with 284,000 orders open.
+
+The aims of 50 and 250 ms are still missed, mostly in the first two seconds, when the load also sends up to 0.5 s late. In the first kept run, later seconds give 53 to 141 and 139 to 327.
 
 429 stays. Programs already had to bear it on any submit, with the same `Retry-After`, and those that follow the docs then make a third as many attempts. Clients that queue were
 normal at once with it at `5805d33e`, and stay overloaded for over 20 s when they try every router.
