@@ -52,12 +52,13 @@ Three routers became six at the desk's peak, on machines of 4 cores with TLS. Th
 |--:|--:|--:|--:|--:|
 | 3, with no change | 0 | | 130 ms | 85 ms |
 | 3 | 3 | 7 s | 144 ms | 132 ms |
+| 3 | 3 | 5 s | 53 ms | 51 ms |
 | 6 | 9 | 12 s | 177 ms | 165 ms |
 
-Each row is one run. With all six routers, the venues and the load on one machine of 8 cores, which was then full, the gaps were 286 and 452 ms.
+Each row is one run, and a gap is that of the whole desk, not of one shard. With all six routers, the venues and the load on one machine of 8 cores, which was then full, the gaps were 286 and 452 ms.
 
 ## What the seeds found
-No seed lost or repeated an order.
+No seed lost or repeated an order. After these fixes, 3,200 fresh seeds passed, each with changes.
 
 | Seen in | Fault | Fix |
 |---|---|---|
