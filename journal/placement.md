@@ -30,7 +30,8 @@ counts the leaver afterwards has a member that first tells the counter of the ne
 
 **Two more ranks.** Two of three and three of five need not meet. But a newcomer's recovery needs three working replicas or all four others, so
 before the first newcomer votes, all three old replicas count by five, and it has the newest of their logs and has spent its vote in their highest term.
-Until then, three of five means all of the old three. From five to seven, four of the five have changed, which leaves no majority of the old kind.
+Until then, three of five means all of the old three.
+From five to seven the argument fails, so that is refused: see [the review](#an-independent-check).
 
 **Recovery stays within one epoch.** Its service is named for the epoch. Otherwise a disk restored from before the growth could recover from two replicas, as two of three, and lose an entry that it shared
 with the two newcomers. A replica that changes epoch closes its recovery links, so the rule of the same processes still holds.
@@ -66,3 +67,9 @@ No seed lost or repeated an order. After these fixes, 3,200 fresh seeds passed, 
 | 5 of 500 | A front heard of a replica that the control loop had skipped, and waited for it in a loop. | It waits on a future. |
 | 2 of 2,400 | Faults of the simulated operator: it asked routers that were not added yet twelve times running, and it restarted one after the closing restore, whose archive was then compared with the history given up. | It asks members, and leaves before that restore. |
 | 1 of 500 | Two retired routers stopped dialling each other while they shared a shard, so the one that led never saw its turn to hand over. | A retired router is dialled for as long as it has a replica. |
+
+## An independent check
+| Found by reading | Shown by | Fix |
+|---|---|---|
+| From five replicas to seven, the newcomers need only four of the five. If the fifth leads and has not stored the placement yet, it still commits on three, since Raft's links carry no epoch. | A scripted run held up the leader's peer thread, and cut it and two followers from the other four. Both sides led, and a committed entry was lost. | Only three to five is allowed. There the first newcomer needs every old replica. |
+| A command that failed over to a router with an older placement took that for the end of the change, and told the operator to stop a router that still had replicas. | A test with a stand-in router | Answers carry the version, and the command passes over older ones. |

@@ -14,6 +14,7 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -116,6 +117,19 @@ class FlakyRouterTest {
 
         assertThat(run.err()).contains("order A is named twice");
         assertThat(run.exit()).isEqualTo(2);
+    }
+
+    @Test
+    void aRouterThatHasNotHeardOfAChangeDoesNotEndTheWaitForIt() throws IOException {
+        Iterator<String> answers = List.of(
+                        "{\"version\":5,\"moving\":true}",
+                        "{\"version\":0,\"moving\":false}",
+                        "{\"version\":7,\"moving\":false}")
+                .iterator();
+
+        CommandRun run = run("admin retire-router 1 --json", exchange -> answer(exchange, 200, answers.next()));
+
+        assertThat(run.out()).contains("\"version\":7");
     }
 
     private HttpHandler savingAKey(int status) {

@@ -88,7 +88,8 @@ final class PlacementCalls {
 
     private void write(JsonOut out, Progress progress) {
         Placement placement = progress.placement();
-        out.flag("moving", placement.isMoving())
+        out.number("version", placement.version())
+                .flag("moving", placement.isMoving())
                 .list(
                         "routers",
                         numbers(placement.routers().size()),

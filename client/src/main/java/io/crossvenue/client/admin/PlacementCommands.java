@@ -48,7 +48,11 @@ final class PlacementCommands {
                 }
                 err().flush();
                 Thread.sleep(POLL_MILLIS);
-                placement = api.get(admin("placement"));
+                // A router that has been away or cut off may still have the placement from before the change.
+                JsonNode answer = api.get(admin("placement"));
+                if (answer.path("version").asLong() >= placement.path("version").asLong()) {
+                    placement = answer;
+                }
             }
             show(placement, PlacementCommands::tables);
         }
@@ -108,9 +112,9 @@ final class PlacementCommands {
         }
     }
 
-    @Command(name = "replicas", description = "Raise the number of replicas of each shard. It cannot be lowered again.")
+    @Command(name = "replicas", description = "Raise each shard from three replicas to five, for good.")
     static final class Replicas extends Change {
-        @Parameters(paramLabel = "N", description = "An odd number, such as 5.")
+        @Parameters(paramLabel = "N", description = "It must be 5.")
         int replicas;
 
         @Override

@@ -17,6 +17,9 @@ import java.util.stream.IntStream;
  * carried out throws {@link IllegalArgumentException}, which says why.
  */
 public final class PlacementPlanner {
+    /** Beyond five, newcomers could recover without the leader, which would go on counting the smaller majority. */
+    private static final int RAISED_MAX = 5;
+
     private final Placement before;
     private final List<Placement.Member> routers;
     private final List<List<Integer>> goals = new ArrayList<>();
@@ -83,6 +86,7 @@ public final class PlacementPlanner {
         PlacementPlanner plan = new PlacementPlanner(placement);
         require(replicas > now, "each shard has " + now + " replicas, and that cannot be lowered");
         require(replicas % 2 == 1, "replicas must be odd, not " + replicas);
+        require(replicas <= RAISED_MAX, "replicas can be raised only from 3 to " + RAISED_MAX);
         for (List<Integer> goal : plan.goals) {
             while (goal.size() < replicas) {
                 goal.add(plan.emptiestOutside(goal));

@@ -65,6 +65,7 @@ class PlacementTest {
         assertThatThrownBy(() -> PlacementPlanner.retire(three, 0)).hasMessageContaining("add a router first");
         assertThatThrownBy(() -> PlacementPlanner.setReplicas(three, 5)).hasMessageContaining("add a router first");
         assertThatThrownBy(() -> PlacementPlanner.setReplicas(three, 4)).hasMessageContaining("odd");
+        assertThatThrownBy(() -> PlacementPlanner.setReplicas(first(7, 1), 7)).hasMessageContaining("only from 3 to 5");
         assertThatThrownBy(() -> PlacementPlanner.setReplicas(three, 1)).hasMessageContaining("cannot be lowered");
         assertThatThrownBy(() -> PlacementPlanner.add(three, members(4))).hasMessageContaining("number is 3");
         assertThatThrownBy(() -> PlacementPlanner.move(three, 0, 0, 1)).hasMessageContaining("already has");
