@@ -48,8 +48,20 @@ listed their children, or 8 s have passed, and they always pass: a cold leader r
 | Ports closed until orders can be taken, or 12 s; two cuts 45 s apart | 19 to 20 | Not before the next cut. The lists took as long, and the storm came afterwards. |
 | **The first, and a restart's list is waited for 3 s a page, and compared a page at a time;** one cut | 20.3 | 38 s |
 
-A page that took over half a second used to end the wait for the list, and each resting child was then asked about: 14,000 queries at one venue. What is left to try is
-reading a restart's pages without `MeteredNetwork`'s limit, refusing at the fronts while the shard is closed, and a snapshot after less log.
+A page that took over half a second used to end the wait for the list, and each resting child was then asked about: 14,000 queries at one venue.
+
+Two more things slowed the lists, and were changed together. `MeteredNetwork` gave a venue as little as 0.3 ms a turn, to protect orders that could not be taken anyway; while the shard
+is closed it now gives 20 ms. And a page was asked for again after about 50 ms, which is less than a cold leader takes over one; the wait now follows the last page's time.
+
+These are three cuts each, on other machines with four cores a router, by SIGKILL with the witness removed, and with 35,000 to 42,000 orders open. **The old code also met
+the target there,** so they do not show that the 38 s is mended. The old code's later cuts were also slower to find a leader, which the change does not touch.
+
+| | Lists, s | First child, s | Normal, s | Refused |
+|---|--:|--:|--:|--:|
+| Before | 5.7, 4.0, 5.2 | 14.5, 16.1, 15.2 | 18.5, 20.2, 18.2 | 7,045, 8,671, 7,964 |
+| **After** | 3.8, 4.4, 3.0 | 11.5, 13.0, 13.4 | 17.5, 19.2, 16.2 | 2,040, 2,156, 869 |
+
+Not tried: overlapping pages, refusing at the fronts while the shard is closed, and a snapshot after less log.
 
 ## Results
 Separate machines, at the peak, with TLS. Both audits passed every run.
@@ -61,7 +73,16 @@ Separate machines, at the peak, with TLS. Both audits passed every run.
 | Three shards, at the end of [Three's timetable](fault-checks.md#the-repeat-for-030), with no outside client | 12.0 | 26.5 |
 
 In the last, the slowest machine won all three shards, and lost one for a moment to a needless election. A first choice that is still replaying 200 ms after
-another loses its shard, and now gets it back later than it did. A longer wait for it in a first election was not tried.
+another loses its shard, and now gets it back later than it did. Two ways to keep it were measured and dropped. Each had six kills of all for 4 s, with three shards and the
+whole lab on one 8-core machine.
+
+| First election after a start | Won by the first choice | Normal, s |
+|---|--:|--:|
+| **As it is** | 8 of 18 | 11 to 24, median 15 |
+| The others wait 1 s longer | 9 of 18 | 13 to 17, median 15 |
+| The same, and a first choice with a shorter log fetches the rest | 7 of the 16 that we read | 15 to 23, median 18 |
+
+The routers' starts ended up to 3 s apart there, so a second is too little, and a longer wait would hold up every start with a router missing. Neither was run on separate machines.
 
 The ten faults of one router had gaps of 83 ms at most in acknowledgements and 165 in children, and were normal within 1.5 s.
 
