@@ -113,7 +113,7 @@ With everything on 4 cores and clients that queue and repeat, the load ran out o
 The aims of 50 and 250 ms are still missed, mostly in the first two seconds, when the load also sends up to 0.5 s late. In the first kept run, later seconds give 53 to 141 and 139 to 327.
 
 429 stays. Programs already had to bear it on any submit, with the same `Retry-After`, and those that follow the docs then make a third as many attempts. Clients that queue were
-normal at once with it at `5805d33e`, and stay overloaded for over 20 s when they try every router.
+normal within 1 s with it (`repeatInFlood=false`: refusals 10 / 1,562, audit clean), and stay overloaded for over 20 s when they try every router.
 
 ## Left
 
