@@ -78,6 +78,25 @@ class ChangeTest {
     }
 
     @Test
+    void aFillIsToldUnderItsOwnTermsAfterTheyWereTrimmed() {
+        String before = alice.cursor;
+        cluster.report("a", ChildState.CANCELLED, 0, 0);
+        alice.send("G", "11=r1|41=a|" + BUY_100.replace("38=100", "38=500").replace("0.55", "0.71"));
+        cluster.fill("a", "alder", 6_500, 300, 0);
+        for (int n = 2; n <= 5; n++) {
+            alice.send("G", "11=r" + n + "|41=r" + (n - 1) + "|" + BUY_100.replace("38=100", "38=40" + n));
+            cluster.trim("a");
+        }
+        String fill = "150=F 38=500 44=0.71 14=300 151=200";
+        assertThat(alice.heard(150, 38, 44, 14, 151)).contains(fill);
+
+        RawTrader later = bench.logOn("alice", before);
+
+        assertThat(later.heard(150, 38, 44, 14, 151))
+                .endsWith("150=D 38=500 44=0.71 14=0 151=500", fill, "150=5 38=405 44=0.55 14=300 151=105");
+    }
+
+    @Test
     void aCancelTakesNoClOrdIdFromAnOrder() {
         alice.send("F", CANCEL);
         alice.send("D", "11=c|" + BUY_100);

@@ -15,8 +15,11 @@ import io.crossvenue.core.order.Trimmed;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -104,10 +107,25 @@ public final class Trimming {
         }
         draft.trimmed = new Trimmed(before.children(), before.amendments() + dropped, before.listings(), ids);
         draft.amendments = List.copyOf(order.amendmentsFrom(draft.trimmed.amendments()));
-        draft.timeline = new Timeline(
-                draft.timeline.firstVersion(),
-                List.copyOf(steps.subList(first, steps.size())),
-                draft.timeline.cancelId());
+        draft.timeline =
+                new Timeline(draft.timeline.firstVersion(), stepsLeft(order, steps, first), draft.timeline.cancelId());
+    }
+
+    /** An older step stays if a trade came under its terms, or the trade would be told under terms that it breaks. */
+    private static List<OrderStep> stepsLeft(Order order, List<OrderStep> steps, int first) {
+        NavigableSet<Long> trades = new TreeSet<>();
+        order.fills().forEach(fill -> trades.add(fill.version()));
+        order.corrections().forEach(correction -> trades.add(correction.trade().version()));
+        return IntStream.range(0, steps.size())
+                .filter(i -> i >= first
+                        || !trades.subSet(
+                                        steps.get(i).version(),
+                                        true,
+                                        steps.get(i + 1).version(),
+                                        true)
+                                .isEmpty())
+                .mapToObj(steps::get)
+                .toList();
     }
 
     /** Of the items that may go, only the newest so many stay. */

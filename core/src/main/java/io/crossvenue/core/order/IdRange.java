@@ -11,6 +11,9 @@ public record IdRange(String prefix, long from, long to, int count) {
     /** Random numbers never rise so many times in a row. */
     private static final int COUNTER_MIN = 20;
 
+    /** How far behind an id may be before the range is known for a counter. */
+    private static final int OVERTAKEN_MAX = 20;
+
     private static final int RANGES_MAX = 8;
     private static final int DIGITS_MAX = 18;
 
@@ -30,16 +33,22 @@ public record IdRange(String prefix, long from, long to, int count) {
         } else if (next.size() == RANGES_MAX) {
             next.remove(Collections.min(next, Comparator.comparingInt(IdRange::count)));
         }
-        next.add(
-                earlier == null || earlier.to >= one.to
-                        ? one
-                        : new IdRange(one.prefix, earlier.from, one.to, earlier.count + 1));
+        next.add(earlier == null ? one : earlier.followedBy(one));
         return List.copyOf(next);
     }
 
     public boolean covers(String id) {
         IdRange one = count < COUNTER_MIN ? null : of(id);
         return one != null && one.prefix.equals(prefix) && one.to >= from && one.to <= to;
+    }
+
+    /** Requests that are in flight together arrive in any order, which must not pass for a counter that has begun again. */
+    private IdRange followedBy(IdRange one) {
+        if (one.to > to) {
+            return new IdRange(prefix, from, one.to, count + 1);
+        }
+        boolean overtaken = to - one.to < OVERTAKEN_MAX || (count >= COUNTER_MIN && one.to >= from);
+        return overtaken ? new IdRange(prefix, Math.min(from, one.to), to, count) : one;
     }
 
     private static @Nullable IdRange of(String id) {

@@ -7,7 +7,7 @@ import java.util.List;
  * any later state shows what happened in which order. It is stored, so components are only ever added, at the end.
  *
  * @param firstVersion 0 for an order that was entered before timelines were kept, which has no steps
- * @param steps oldest first, without {@link OrderStep#first} and those of amendments that were trimmed
+ * @param steps oldest first, without {@link OrderStep#first} and those of trimmed amendments under which nothing traded
  * @param cancelId the trader's id for its request to cancel; empty if it gave none
  */
 public record Timeline(long firstVersion, List<OrderStep> steps, String cancelId) {

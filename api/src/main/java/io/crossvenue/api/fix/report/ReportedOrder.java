@@ -239,6 +239,14 @@ public final class ReportedOrder {
     }
 
     private void tellTerms(List<ExecutionReport> reports, OrderStep next, boolean ends) {
+        if (replaced < next.replaced() && next.replaced() <= order.trimmed().amendments()) {
+            // The amendment's id is gone, but a trade needs its terms.
+            replaced = next.replaced();
+            requested = Math.max(requested, replaced);
+            terms = terms.with(next.size(), next.limit());
+            reports.add(
+                    stepEvent(ExecType.RESTATED, "restated:" + replaced, next.atMicros(), clOrdId(), null, "replaced"));
+        }
         while (replaced < next.replaced()) {
             // One report stands for all the amendments that were trimmed before they could be told.
             replaced = Math.max(replaced, order.trimmed().amendments());
@@ -266,6 +274,8 @@ public final class ReportedOrder {
 
     private void tellOpen(List<ExecutionReport> reports, OrderStep next) {
         long at = next.atMicros();
+        requested =
+                Math.max(requested, Math.min(next.requested(), order.trimmed().amendments()));
         while (requested < next.requested()) {
             requested++;
             reports.add(stepEvent(
