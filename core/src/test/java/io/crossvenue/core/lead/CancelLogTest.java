@@ -96,6 +96,27 @@ class CancelLogTest {
     }
 
     @Test
+    void aForgottenCancelOfAnOrderThatWaitsForTheSweepDoesNotStopTradingAgain() {
+        long last = 0;
+        for (int i = 0; i < 600; i++) {
+            last = shard.restOnA();
+            shard.waitMillis(2);
+        }
+        confirmCancel();
+        assertThat(shard.ledger.history().loss()).isNotEmpty();
+        shard.change(new DeskChange.SetKill(Kill.DESK, true));
+        shard.change(new DeskChange.SetKill(Kill.DESK, false));
+        assertThat(shard.order(last).stop()).as("the sweep has yet to reach it").isNull();
+
+        confirmCancel(shard.a.child().childId());
+        assertThat(shard.ledger.history().loss()).isEmpty();
+
+        shard.waitMillis(1_000);
+        assertThat(shard.order(last).status()).isEqualTo(Status.CANCELLED);
+        assertThat(shard.order(last).children()).hasSize(1);
+    }
+
+    @Test
     void switchesFromBeforeTheLossDoNotLiftIt() {
         shard.leader.propose(new Command.HistoryLost(1, 0, "a disk was vouched away"));
         for (boolean on : List.of(true, false)) {
@@ -212,16 +233,12 @@ class CancelLogTest {
     }
 
     private void confirmCancel() {
+        confirmCancel(shard.a.orders.get(0).childId());
+    }
+
+    private void confirmCancel(String childId) {
         long now = shard.a.now();
         shard.a.says(new VenueReport.Found(
-                shard.a.orders.get(0).childId(),
-                now,
-                0,
-                now,
-                CANCELLED,
-                0,
-                List.of(),
-                VenueReport.Trouble.NONE,
-                VenueReport.Found.REQUESTED));
+                childId, now, 0, now, CANCELLED, 0, List.of(), VenueReport.Trouble.NONE, VenueReport.Found.REQUESTED));
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.crossvenue.core.Fees;
 import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.desk.VenueTerms;
+import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildState;
@@ -102,6 +103,21 @@ class EarlyWithdrawalsTest {
         shard.commit();
 
         assertThat(withdrawn()).hasSizeGreaterThan(3_000);
+    }
+
+    @Test
+    void aWithdrawnOrderIsNotDecidedForAgainBeforeItsExpiry() {
+        List<Long> orders = rest(10, 3_000, expiry);
+        orders.forEach(number -> shard.leader.propose(new Command.MarkHeld(number, Hold.EXPIRING)));
+        runUntil(expiry - 15 * SECOND);
+        assertThat(orders).allMatch(number -> shard.order(number).free() == 100);
+
+        shard.entriesWanted = 0;
+        runUntil(expiry - SECOND);
+        assertThat(shard.entriesWanted).isZero();
+
+        runUntil(expiry + SECOND);
+        assertThat(orders).allMatch(number -> shard.order(number).status() == Status.EXPIRED);
     }
 
     private static TestShard withLimit(int messagesPerSec) {

@@ -59,6 +59,9 @@ final class TestShard implements Leader.Listener, Ledger.Listener {
     /** While set, entries wait in the log uncommitted. */
     boolean logStalled;
 
+    /** The leader asks for one whenever it has an order to decide for. */
+    int entriesWanted;
+
     private final Deque<CommandBatch> uncommitted = new ArrayDeque<>();
     private final List<Order> accepted = new ArrayList<>();
     private final List<Runnable> awaitingCommit = new ArrayList<>();
@@ -200,7 +203,9 @@ final class TestShard implements Leader.Listener, Ledger.Listener {
     }
 
     @Override
-    public void entryWanted() {}
+    public void entryWanted() {
+        entriesWanted++;
+    }
 
     @Override
     public void whenCommitted(Runnable task) {
