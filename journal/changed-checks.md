@@ -79,3 +79,38 @@ It is still looser than the promise in three ways:
 - The promise allows such a fill only on a `none` venue, and the audit is not told finalities. The simulated venues of the other two kinds refuse such a child, unless the router gave it too late a last time of entry.
 - It takes the router's word for when the child left.
 - A late fill counts only once the shard has served that venue in three whole seconds since the expiry, and never once a cancel has reached the venue. So a clean audit does not show that no child filled late. Both were so before this change.
+
+## The fourth review
+Every test, audit, draw and scenario that changed after c728f146 was compared with what it replaced. No older scenario's values changed.
+
+| Check | What had changed | Verdict |
+|---|---|---|
+| `EarlyWithdrawalsTest` | It allowed 1,000 to 2,750 withdrawals, where it had allowed a range of 20. | Weaker, and mended: a range of 20 again, worked out from the leader's rate. Its spread orders still sit exactly at the bound. |
+| `fill-after-expiry` | Nothing, but children now carry their expiry to some venues. | Stricter: see below. On other venues it is as loose as the third review found it. |
+| `SimRouter.contest` | No second disk is taken while an erased old machine may have a router's place. | Narrower, by a case that the promises exclude. |
+| The draws of `expiry` and `reduces` | Each applies to six venues in ten, so cancels at an expiry or an amendment are drawn less often. | Narrower. With neither, and without `contest`, seeds 861001 to 864000 pass at f1c4713b. |
+| `SimCluster.mayForget` | The usual faults take no disk while replicas move. | No older draw is lost in a seed with no move. `Growth` takes disks itself meanwhile. |
+| `InvariantChecker.denied` | It allows `FLOODED`. | As strict: the same refusal was `UNAVAILABLE`. The message rate's 429 for a repeat is still condemned. |
+| The load after a 429 | An order in doubt is repeated, where it was given up. A flood's refusal gets one try under `dropAfterMs`, where a 503 got three. | Stricter on doubt. `flood.yaml` makes fewer attempts than it did, so its figures compare with older ones only under `orders.repeatInFlood`. |
+| `StandingStateTest.restMany` | The clock is slow while its orders rest. | As strict. It keeps early withdrawal out of tests of the pace at an expiry, whose figures are unchanged. |
+| `ChildPlannerTest` | Its set-up waits 5 ms, and one reject comes after 30 ms. | Different by design: the same assertions for a late re-route, and a new test for an early one. |
+| `AmendingTest` | The bound of 1,000 amendments is gone. | As strict: the same figures now bound those that wait. |
+| The outside check's `CANCEL_HOLDS` | It allows as many unlisted children as the order says it has trimmed. | Exact for an order that was never trimmed. Otherwise it goes by count, and by the router's word. |
+| The outside check's `PromiseTest` | It looks for a promise's wording in Javadoc, no longer in the manual. | As strict about spoiled records. Nothing now ties the manual to the list. |
+| Holdings at the end of a seed | Only the archives of a shard's present replicas are compared. | The same until a replica moves. |
+| `OrderTableTest`, `FloodTest`, `OrderQueueTest`, `ThrottleTest`, `FeedReaderTest`, `AdapterContract`, `ReleaseIT` | New signatures, and more assertions. | As strict, or stricter. |
+
+### Expiries at venues
+On a venue that takes expiries, an outage or a cancel no longer excuses a resting child's late fill. The first bound was 100 ms, and 2 of 7,800 seeds failed it at 2dfde3e7.
+- In 867089 two clocks of three were slow, which the promises exclude. The simulator now tells the audit when that may have been so, and the older rule then applies alone.
+- In 868249 no clock was wrong, yet just after a partition a child got an expiry 124 ms late. The shard's time was evidently behind, as it is when
+  the others' readings are old. `MajorityClock` now waits 300 ms before it follows others back, unless its own clock went back too.
+  `StaleReadingsTest` shows the step and its cure. The seed itself draws differently since, and was not played on the cure.
+
+The bound is now 200 ms, since two agreements of 100 ms can add up: that of the routers' clocks, and that of the venue's with theirs.
+
+### An order at its cap on children
+Three runs of `ten-desks` paused an order at 505 to 515 children. Their records were gone, but the simulator gave the same counts with `refillMs: 100` and sizes up to a p99 of 60,000:
+five orders in three seeds. It was no loop. Nine children in ten were takers that filled, one for each refill that the large order saw.
+The order then rested nowhere until it expired. Now, past 250 children, those of a standing order that fill spend none of the cap.
+The first form excused them from half of any cap, and `HttpApiTest` showed that this broke a cap of 1. An `ioc` order still ends at its cap.

@@ -81,7 +81,7 @@ public final class Audit {
         byKey.drain(new Submits(byOrder, figures, orphans, violations)::join);
 
         Promises promises = new Promises(run, options, violations);
-        ExpiryCheck expiry = new ExpiryCheck(options.clockSlackMicros());
+        ExpiryCheck expiry = new ExpiryCheck(options);
         byOrder.drain(lines -> {
             Parent parent = new Parent(lines, violations);
             promises.check(parent);
@@ -102,8 +102,13 @@ public final class Audit {
      *
      * @param allowPaused orders left paused, even if the client's record does not say that its scenario allows them
      * @param clockSlackMicros how far the client's clock may be from the venues'
+     * @param majorityClockWrong a majority of some shard's clocks may have been wrong, so expiries were not exact
      */
-    public record Options(boolean allowPaused, long clockSlackMicros) {
+    public record Options(boolean allowPaused, long clockSlackMicros, boolean majorityClockWrong) {
         public static final Options STRICT = new Options(false, 0);
+
+        public Options(boolean allowPaused, long clockSlackMicros) {
+            this(allowPaused, clockSlackMicros, false);
+        }
     }
 }

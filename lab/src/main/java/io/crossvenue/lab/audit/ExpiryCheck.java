@@ -22,10 +22,11 @@ final class ExpiryCheck {
     /** A new leader needs a moment to learn what became of its children. */
     private static final int SECONDS_SERVED_MIN = 3;
 
-    /** A router takes a venue's clock to agree with its own if they are this close. */
-    private static final long CLOCKS_AGREE_MICROS = 100_000;
+    /** Clocks within 100 ms are taken to agree: a shard's with each other, and then a venue's with theirs. */
+    private static final long CLOCKS_AGREE_MICROS = 200_000;
 
     private final long slackMicros;
+    private final boolean exact;
     private final Set<String> takeExpiries = new HashSet<>();
     private final List<LateFill> lateAtRest = new ArrayList<>();
     private final Map<Route, NavigableSet<Long>> secondsServed = new HashMap<>();
@@ -45,8 +46,9 @@ final class ExpiryCheck {
         }
     }
 
-    ExpiryCheck(long slackMicros) {
-        this.slackMicros = slackMicros;
+    ExpiryCheck(Audit.Options options) {
+        slackMicros = options.clockSlackMicros();
+        exact = !options.majorityClockWrong();
     }
 
     void add(Parent parent) {
@@ -61,7 +63,7 @@ final class ExpiryCheck {
                         .computeIfAbsent(Route.of(submit, child), first -> new TreeSet<>())
                         .add(child.order.t / SECOND_MICROS);
             }
-            if (child.order.expireAt != 0) {
+            if (exact && child.order.expireAt != 0) {
                 takeExpiries.add(child.order.venue);
             }
             if (submit.expireAt != 0) {

@@ -42,6 +42,7 @@ final class SimRouter {
     private @Nullable VirtualHost process;
     private int holds;
     private long skewMillis;
+    private boolean wasSkewed;
     private boolean forgetful;
     private int rivals;
     private boolean archiveDamaged;
@@ -191,8 +192,13 @@ final class SimRouter {
     }
 
     Runnable skew(long millis) {
+        wasSkewed = true;
         addSkew(millis);
         return () -> addSkew(-millis);
+    }
+
+    boolean wasSkewed() {
+        return wasSkewed;
     }
 
     /** Changes the disk of a router that is down. */

@@ -112,7 +112,10 @@ public final class Simulation {
         if (quiesced && !aged) {
             restore.perhapsRestore(found);
         }
-        Report report = Audit.of(folder, Audit.Options.STRICT, found);
+        boolean majorityClockWrong =
+                cluster.routers.stream().filter(SimRouter::wasSkewed).count()
+                        > setup.scenario().cluster().replicasOfEachShard() / 2;
+        Report report = Audit.of(folder, new Audit.Options(false, 0, majorityClockWrong), found);
         return new SimResult(report, story, world.countsByEvent(), world.fingerprint());
     }
 
