@@ -47,8 +47,20 @@ The first design was kept. The second put kill switches and expiries in the thre
 | Fills after the expiry, and the latest in ms | 4 (11), 7 (13) | 0, 9 (20) |
 | `price-fall`: p99 acknowledgement | 42, 107 | 105, 32 |
 
-The second looks a little better for expiries, but it also changes the kill switch's pace, and `mass-kill` was not measured with it. So there are still two slicers.
-With the first, on four crowded cores, the switch ended its orders in 7 s, and the p99 acknowledgement was 81 ms.
+Both were run again on `90acd375`, the second as `507df1da` rebased. Each run had 7 or 8 cores of the same kind of machine, and passed the audit.
+
+| p99 acknowledgement in ms, unless marked | Own slices | One budget, half the windows |
+|---|--:|--:|
+| `mass-expiry`, seeds 97011 to 97013 | 21, 20, 39 | 21, 24, 20 |
+| `price-fall`, the same seeds | 97, 103, 95 | 104, 114, 81 |
+| `mass-kill`, seeds 97031, 97032, 97041 and 97042: the timed part | 48, 53, 52, 41 | 27, 35, 27, 33 |
+| While the orders were ending | 52, 62, 60, 43 | 29, 46, 32, 36 |
+| Until the last had ended, in s | 6.2, 5.9, 6.5, 8.3 | 7.3, 6.6, 7.2, 9.5 |
+
+Neither brings `price-fall` under 50 ms. The second brings `mass-kill` under it, for a second more. But that comparison flatters it: a failover ran on the machine's
+other half beside the first design's `mass-kill`, and nothing beside the second's. The first stays, because its slices were added when overloaded leaders
+[let children fill after their expiry](compiling.md#results), and the second has not been run in an outage or a flood. So there are still two slicers.
+
 On venues that keep expiries, the late fills can only be of children that take or were rounded up. They were not traced. On the others, most orders are still withdrawn up to about 22 s early.
 
 At `e182cd5f`, on a slower machine of 8 cores and seed 96003, one run of each passed the audit. `mass-expiry` had no fill after the expiry, and a p99 acknowledgement of 27 ms.
