@@ -24,6 +24,10 @@ An order keeps its last 1,000 amendments, which is all that a program of an earl
 a day. Ids that count upwards fold into a range instead, so their repeats are refused for ever. A random id that is repeated after 1,000
 later amendments counts as new. It is checked like any other, and can only bring back terms that the trader once asked for.
 
+Two faults showed when this was tried from outside. One pair of ids that arrived out of turn began the range again, so a repeat of the fourth of 1,300
+amendments moved a quote from 0.03 to 0.09. A range now survives that. And a FIX session that logged on after 1,200 replacements was told a fill made under a limit of 0.3124
+as if the limit were 0.02, the order's first. Steps under which something traded now stay, and are told as a Restated. Their ClOrdIDs are still lost: keeping them needs a new stored field.
+
 Fills still grow, up to the cap of 10,000 that stops any order.
 
 ## Small updates

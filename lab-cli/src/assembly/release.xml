@@ -55,6 +55,7 @@
         <include>sample-adapter/src/**</include>
         <include>sample-adapter/trial/**</include>
         <include>scenarios/**</include>
+        <include>venue-fix/src/main/resources/feed.xml</include>
       </includes>
       <!-- What init may have made from the example. -->
       <excludes>
