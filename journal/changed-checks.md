@@ -101,13 +101,13 @@ Every test, audit, draw and scenario that changed after c728f146 was compared wi
 | `OrderTableTest`, `FloodTest`, `OrderQueueTest`, `ThrottleTest`, `FeedReaderTest`, `AdapterContract`, `ReleaseIT` | New signatures, and more assertions. | As strict, or stricter. |
 
 ### Expiries at venues
-On a venue that takes expiries, an outage or a cancel no longer excuses a resting child's late fill. The first bound was 100 ms, and 2 of 7,800 seeds failed it at 2dfde3e7.
+On a venue that takes expiries, an outage or a cancel no longer excuses a resting child's late fill. The bound is 100 ms, and 2 of 7,800 seeds failed it at 2dfde3e7.
 - In 867089 two clocks of three were slow, which the promises exclude. The simulator now tells the audit when that may have been so, and the older rule then applies alone.
 - In 868249 no clock was wrong, yet just after a partition a child got an expiry 124 ms late. The shard's time was evidently behind, as it is when
   the others' readings are old. `MajorityClock` now waits 300 ms before it follows others back, unless its own clock went back too.
-  `StaleReadingsTest` shows the step and its cure. The seed itself draws differently since, and was not played on the cure.
+  `StaleReadingsTest` shows the step and its cure. The seed passes at that commit with the cure, but its run then differs, so that proves little.
 
-The bound is now 200 ms, since two agreements of 100 ms can add up: that of the routers' clocks, and that of the venue's with theirs.
+The bound was briefly 200 ms, since the routers' agreement with each other and with a venue can add up. That would have hidden this very fault, so it is 100 again.
 
 ### An order at its cap on children
 Three runs of `ten-desks` paused an order at 505 to 515 children. Their records were gone, but the simulator gave the same counts with `refillMs: 100` and sizes up to a p99 of 60,000:

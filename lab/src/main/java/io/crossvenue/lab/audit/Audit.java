@@ -102,9 +102,9 @@ public final class Audit {
      *
      * @param allowPaused orders left paused, even if the client's record does not say that its scenario allows them
      * @param clockSlackMicros how far the client's clock may be from the venues'
-     * @param majorityClockWrong a majority of some shard's clocks may have been wrong, so expiries were not exact
+     * @param majorityClockSlow a majority of some shard's clocks may have been slow, so expiries were not exact
      */
-    public record Options(boolean allowPaused, long clockSlackMicros, boolean majorityClockWrong) {
+    public record Options(boolean allowPaused, long clockSlackMicros, boolean majorityClockSlow) {
         public static final Options STRICT = new Options(false, 0);
 
         public Options(boolean allowPaused, long clockSlackMicros) {

@@ -22,8 +22,8 @@ final class ExpiryCheck {
     /** A new leader needs a moment to learn what became of its children. */
     private static final int SECONDS_SERVED_MIN = 3;
 
-    /** Clocks within 100 ms are taken to agree: a shard's with each other, and then a venue's with theirs. */
-    private static final long CLOCKS_AGREE_MICROS = 200_000;
+    /** A router takes a venue's clock to agree with its own if they are this close. */
+    private static final long CLOCKS_AGREE_MICROS = 100_000;
 
     private final long slackMicros;
     private final boolean exact;
@@ -48,7 +48,7 @@ final class ExpiryCheck {
 
     ExpiryCheck(Audit.Options options) {
         slackMicros = options.clockSlackMicros();
-        exact = !options.majorityClockWrong();
+        exact = !options.majorityClockSlow();
     }
 
     void add(Parent parent) {

@@ -42,7 +42,7 @@ final class SimRouter {
     private @Nullable VirtualHost process;
     private int holds;
     private long skewMillis;
-    private boolean wasSkewed;
+    private boolean wasSlow;
     private boolean forgetful;
     private int rivals;
     private boolean archiveDamaged;
@@ -192,13 +192,13 @@ final class SimRouter {
     }
 
     Runnable skew(long millis) {
-        wasSkewed = true;
+        wasSlow |= millis < 0;
         addSkew(millis);
         return () -> addSkew(-millis);
     }
 
-    boolean wasSkewed() {
-        return wasSkewed;
+    boolean wasSlow() {
+        return wasSlow;
     }
 
     /** Changes the disk of a router that is down. */

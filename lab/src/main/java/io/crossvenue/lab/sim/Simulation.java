@@ -112,10 +112,10 @@ public final class Simulation {
         if (quiesced && !aged) {
             restore.perhapsRestore(found);
         }
-        boolean majorityClockWrong =
-                cluster.routers.stream().filter(SimRouter::wasSkewed).count()
+        boolean majorityClockSlow =
+                cluster.routers.stream().filter(SimRouter::wasSlow).count()
                         > setup.scenario().cluster().replicasOfEachShard() / 2;
-        Report report = Audit.of(folder, new Audit.Options(false, 0, majorityClockWrong), found);
+        Report report = Audit.of(folder, new Audit.Options(false, 0, majorityClockSlow), found);
         return new SimResult(report, story, world.countsByEvent(), world.fingerprint());
     }
 

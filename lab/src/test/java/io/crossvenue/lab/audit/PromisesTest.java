@@ -80,12 +80,12 @@ class PromisesTest {
     /** L expires at 1 s, and was asked to cancel. No order reaches birch after that, as in an outage. */
     @ParameterizedTest
     @CsvSource({
-        "1000001, 1200, false",
-        "1000001, 1201, true",
-        "2000000, 2200, false",
-        "2000000, 2201, true",
-        "0, 1200, false",
-        "0, 1201, true"
+        "1000001, 1100, false",
+        "1000001, 1101, true",
+        "2000000, 2100, false",
+        "2000000, 2101, true",
+        "0, 1100, false",
+        "0, 1101, true"
     })
     void onAVenueThatTakesExpiriesALateFillAtRestHasNoExcuse(long childExpiry, long fillMs, boolean condemned) {
         String terms = "'contract':'C0','side':'buy','size':5,'price':'0.50','timeInForce':'gtd','expireTime':";
