@@ -228,6 +228,23 @@ class WrongClockTest {
         assertThat(slow.router.clockMicros()).isCloseTo(now(), within(SECOND_MICROS));
     }
 
+    /** The pauses end at every point between two readings. */
+    @Test
+    void readingsThatWaitedThroughAPauseDoNotSetTheTimeBack() {
+        Routers.Node paused = routers.follower();
+        for (long pauseMillis = 600; pauseMillis < 800; pauseMillis += 30) {
+            routers.runFor(2_000);
+            paused.host.pause();
+            routers.runFor(pauseMillis);
+            paused.host.resume();
+
+            for (int i = 0; i < 40; i++) {
+                routers.runFor(10);
+                assertThat(paused.router.clockMicros()).isCloseTo(now(), within(1_000L));
+            }
+        }
+    }
+
     @Test
     void aWrongClockRaisesOneAlertAndCountsUntilItIsSetRight() {
         Routers.Node slow = routers.follower();

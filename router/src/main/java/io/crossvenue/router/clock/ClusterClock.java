@@ -8,9 +8,6 @@ import io.crossvenue.replication.peer.Link;
 import io.crossvenue.replication.peer.Peers;
 import io.crossvenue.router.Codec;
 import io.crossvenue.router.call.Inbox;
-import java.util.ArrayDeque;
-import java.util.Collections;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -18,21 +15,15 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 
-/**
- * Tells the other routers what this one's wall clock reads, and hears theirs. A clock is kept as its offset from this
- * process's monotonic clock. A reading is old when it arrives, so an offset can be too small and never too large.
- */
+/** Tells the other routers what this one's wall clock reads, and hears theirs. */
 public final class ClusterClock {
     private static final String SERVICE = "clock";
-    private static final long READ_EVERY_NS = 200 * Time.MILLIS;
-
-    /** Of this many readings, the one with the largest offset is used, because it was delayed least. */
-    private static final int READINGS_KEPT = 3;
+    static final long READ_EVERY_NS = 200 * Time.MILLIS;
 
     private final Loop loop;
     private final Membership membership;
     private final Set<Link> readers = new LinkedHashSet<>();
-    private final Map<Integer, Deque<Long>> offsetsMicros = new HashMap<>();
+    private final Map<Integer, PeerClock> others = new HashMap<>();
     private final List<MajorityClock> shards;
     private final MajorityClock cluster;
     private final WrongClocks wrong = new WrongClocks();
@@ -112,7 +103,7 @@ public final class ClusterClock {
 
     private Map<Integer, Long> bestOffsets() {
         Map<Integer, Long> best = new HashMap<>();
-        offsetsMicros.forEach((router, offsets) -> best.put(router, Collections.max(offsets)));
+        others.forEach((router, clock) -> best.put(router, clock.offsetMicros()));
         best.put(membership.self(), offsetOf(loop.wallMicros()));
         return best;
     }
@@ -135,18 +126,17 @@ public final class ClusterClock {
             if (reading.agreedMicros() != 0) {
                 toldOffsetMicros = Math.max(toldOffsetMicros, offsetOf(reading.agreedMicros()));
             }
-            Deque<Long> offsets = offsetsMicros.computeIfAbsent(link.router(), router -> new ArrayDeque<>());
-            offsets.addLast(offsetOf(reading.wallMicros()));
-            if (offsets.size() > READINGS_KEPT) {
-                offsets.removeFirst();
-            } else if (offsets.size() == 1) {
+            boolean first = !others.containsKey(link.router());
+            others.computeIfAbsent(link.router(), router -> new PeerClock())
+                    .heard(offsetOf(reading.wallMicros()), loop.nowNs());
+            if (first) {
                 update(); // A new leader may be waiting for this first reading.
             }
         }
 
         @Override
         protected void unlinked(Link link) {
-            offsetsMicros.remove(link.router());
+            others.remove(link.router());
         }
     }
 
