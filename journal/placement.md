@@ -73,3 +73,22 @@ No seed lost or repeated an order. After these fixes, 3,200 fresh seeds passed, 
 |---|---|---|
 | From five replicas to seven, the newcomers need only four of the five. If the fifth leads and has not stored the placement yet, it still commits on three, since Raft's links carry no epoch. | A scripted run held up the leader's peer thread, and cut it and two followers from the other four. Both sides led, and a committed entry was lost. | Only three to five is allowed. There the first newcomer needs every old replica. |
 | A command that failed over to a router with an older placement took that for the end of the change, and told the operator to stop a router that still had replicas. | A test with a stand-in router | Answers carry the version, and the command passes over older ones. |
+
+Then the manual was followed on real processes, with TLS, three shards and 100 to 200 orders a second, beside the outside client. Each cluster was made by 0.2.0, traded on it, and was upgraded.
+All processes shared one overloaded machine of 8 cores, so the runs say nothing of speed.
+
+| Runs | What was done | Orders of the load |
+|--:|---|--:|
+| 2 | Three routers were added, killing the newcomer, the command and shard 0's leader. A replica was moved, killing the leaver. A dead router was retired, and came back with its old view. Three replicas became five, killing a leader, a newcomer and the command. All were killed and lost their witnesses. Two disks were wiped in turn. | 27,675 and 54,912 |
+| 1 | Three were added and the first three retired, killing a leader in each retirement. With the new three down, two retired routers were started on backups from before, and refused orders. The new three came back without witnesses, and one was wiped. | 16,460 |
+
+The audits were clean. The checker found 44 promises held in each run, and two untested (busts, and the venues' expiry). At first it reported answers without a majority, because the script had marked
+whole changes as outages. The verdict is for the same records, with only the time marked in which every replica was down.
+In the last run, 100 submits made on 0.2.0 were repeated after the retirements, and again after the wipe, and each got its first order. Between those, 60 of 100 did: 40 went to the two
+restored routers, whose old file names no router that was running. Their answers were not kept.
+
+A shard paused for 3 to 6 s when one of its old replicas was killed while a newcomer joined, or two of the three at once, until one was back.
+
+Not mended, and found only by reading:
+- A router that copied an archive ahead, and never got the replica, keeps that copy. If the shard then gives up history that the copy has, and the folder is not emptied, a later move would bring it back.
+- With two of five replicas dead, neither can be retired, since all that stay must be ready. One must first be replaced under its own number.
