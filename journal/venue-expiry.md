@@ -16,6 +16,27 @@
 
 An amendment cannot change an expiry, so a child's never goes out of date.
 
+## Expiries that were sent too late
+
+A child's expiry is moved by the gap between the venue's clock and the shard's. So a shard whose time is slow takes the venue to be ahead, and the child keeps that error.
+At 118e40bb, 6 of 16,000 campaign seeds failed `fill-after-expiry`, and nothing else failed. With three that were found earlier, they have two causes.
+
+| Cause | Seeds, and the fill's lateness in ms | Cure |
+|---|---|---|
+| Old readings of right clocks | 772001 (110), 4013513 (142), 4022281 (128); 7310009 (152) at 414fc3d8 | In the router |
+| Most of the shard's clocks were slow | 3001931 (655), 4000230 (160), 4005815 (218), 4006891 (251), and probably 4010540 (256) | None. The promises exclude it. |
+
+**Old readings.** A router used the best of each other's last three readings. After a pause or a partition, those that had waited came together and pushed out the timely ones,
+so every other clock seemed up to 200 ms slow. Now readings that arrive within 100 ms count as one (`PeerClock`). With that alone, 772001 and 7310009 send the same child with the exact expiry.
+`MajorityClock` also [waits before it follows others back](changed-checks.md#expiries-at-venues), which covers a new link's first reading. That alone cured 772001 too, but let the time step back by up to 50 ms.
+
+With both, 1,000 seeds were played with no clock skewed, and each router's time was compared with the truth. It was over 100 ms slow once, by 242 ms, on a router that had heard only one other.
+
+**Slow majorities.** A new leader cannot tell these from a venue whose clock is ahead. In 4010540 two clocks were skewed one after the other, but the first router lost power while it was wrong, so its last reading would still have voted.
+The simulator's excuse is wider than the cause: once enough routers have been slow at any time in a seed, that whole seed is judged by the older rule alone.
+
+At 92207b8f all of these seeds pass, and so do 21,000 fresh ones. Some now run differently, so they prove less than `WrongClockTest` does.
+
 ## Venues that take none
 
 Single runs of seed 96003, with three routers, the venues and the load on four crowded cores. The traders log on a few seconds before the expiry.
