@@ -65,3 +65,14 @@ pairs on a full machine of 8 cores had p99s of 87, 74 and 138 ms, against 77, 76
 A ledger's work on a parent takes 3 µs with warm caches, and about 10 on a router. From 12,000 to 20,000 parents a second, the shards' threads went only from 3.0 cores to 3.8.
 So we think that most of their cost goes with turns and not with orders: system calls, wake-ups, and the cold caches after each. No layout of the data would remove that.
 The run at 13,000 had two stalls of seconds while RocksDB was flushing and compacting. We did not establish that as their cause.
+
+## The whole, afterwards
+Eight machines of 8 cores each ran `c728f146` and `38ea03c2`, in varied order.
+
+| | `c728f146` | `38ea03c2` |
+|---|--:|--:|
+| `order-path` at 4,000 a second: p99 to done, median and range, ms | 33 (14 to 84) | 36 (21 to 96) |
+| A bystander's p99 acknowledgement beside 2,000 amendments a second | 36 (15 to 84) | 42 (10 to 102) |
+| The same beside an order with 60,000 fills | 27 (24 to 52) | 40 (31 to 50) |
+
+So at that rate nothing was gained, and the last row got worse on seven machines of the eight. We did not find why. Two single runs of it on other such machines gave 63 and 73 ms.

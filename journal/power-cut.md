@@ -82,7 +82,7 @@ whole lab on one 8-core machine.
 | The others wait 1 s longer | 9 of 18 | 13 to 17, median 15 |
 | The same, and a first choice with a shorter log fetches the rest | 7 of the 16 that we read | 15 to 23, median 18 |
 
-The routers' starts ended up to 3 s apart there, so a second is too little, and a longer wait would hold up every start with a router missing. Neither was run on separate machines.
+The routers' starts ended up to 3 s apart there, so a second is too little, and a longer wait would hold up every start with a router missing. Neither was run on separate machines. Both are in commit `d6090394`, and the closed ports in `6ee34fdb`.
 
 The ten faults of one router had gaps of 83 ms at most in acknowledgements and 165 in children, and were normal within 1.5 s.
 

@@ -67,3 +67,16 @@ With TLS, six handshakes stood between the election and the logons, on the threa
 On separate machines, three SIGTERMs beside 23,000 to 26,000 resting orders left 69, 84 and 91 ms without a child, against 152 before. **The target of 50 ms is missed.**
 The first logon still comes 30 to 50 ms after the election, behind the copy of the ledger and the repeated calls. In the next second, while 600 traders moved,
 there were gaps of up to 199 ms. Sending the traders away before the handover was not measured.
+
+## A suspected regression on a full machine
+With 100,000 resting orders on a full 8-core machine, four of five runs after `c728f146` went over a second without an acknowledgement, and none of five before. In the one whose logs we read,
+that followed a needless election as the load cancelled 80,000 orders at its end. We suspected the compilers' new settings, and ran three builds in varied order on each of eight such machines.
+Each run was `standing-failover.yaml` cut to 40 s, with a kill and a pause. All passed the audit.
+
+| | Median p99 to done, ms | Runs with a gap of over 1 s |
+|---|--:|--:|
+| `c728f146` | 846 | 2 of 8 |
+| `38ea03c2` | 829 | 2 of 8 |
+| The same, with three niced compilers | 1,111 | 0 of 8 |
+
+So no regression is shown, and the settings stay. The long gaps are real in both builds, and not mended. Cancels go first, so a storm of them probably starves new orders.

@@ -68,7 +68,7 @@ The first design was kept. The second put kill switches and expiries in the thre
 | Fills after the expiry, and the latest in ms | 4 (11), 7 (13) | 0, 9 (20) |
 | `price-fall`: p99 acknowledgement | 42, 107 | 105, 32 |
 
-Both were run again on `90acd375`, the second as `507df1da` rebased. Each run had 7 or 8 cores of the same kind of machine, and passed the audit.
+Both were run again on `90acd375`, the second as `d6199ca3`. Each run had 7 or 8 cores of the same kind of machine, and passed the audit.
 
 | p99 acknowledgement in ms, unless marked | Own slices | One budget, half the windows |
 |---|--:|--:|
