@@ -287,7 +287,7 @@ Handover and the second Three ran while a router did not touch its heap at the s
 
 These runs do not show five routers, an upgrade, or anything in the earlier list but a standing book and paused routers.
 
-## The last code of 0.3.0
+## The repeat at 29823c7
 
 Three, Ten and Standing were played again on the same machines, by [the timetables above](#the-repeat-for-030), with fresh seeds.
 Every run that was started is listed. Two failed because of the set-up, and each was then played once more, at the later commit.
@@ -329,6 +329,53 @@ The client's FIX engine logged "Logon state is not valid for message (MsgType=8)
 The cause is in the client. When it drops a connection on purpose, QuickFIX/J forgets the Logon and still handles the reports that it had queued.
 Two stock QuickFIX/J 2.3.1 engines, with no router, log the same line on such a drop.
 
+## With quoting, expiries at venues and growth
+
+The client now also amends quotes in batches, 150 times each and with old batches repeated, follows a second stream of small updates, records books,
+and has an accent in every id. Five more promises judge these, which makes 46. They were written from the docs and `openapi.json`.
+
+Three, Ten and Standing were played by the same timetables, on another five machines of the same sizes, with TLS and at the peak. Clocks were set to within
+a few milliseconds before each Three. Every run that was started is listed, and none was repeated.
+
+| Faults | Commit | Seed | The client's orders: sent, entered | The load's refused, in its timed part | Promises | Both audits |
+|---|---|--:|--:|--:|---|---|
+| Three, with the earlier client | f1c4713b | 67818 | 8,315, 6,325 | 9,086 | All 41 held | Clean |
+| Standing | c728f146 | 41871 | No client | 17,134 | | Clean |
+| Standing | 414fc3d8 | 41871 | No client | 10,003 | | Clean |
+| Three, where three venues reduce and three take expiries | 414fc3d8 | 950180 | 8,418, 6,328 | 9,200 | All 46 held | Clean |
+| Ten | 368bc0d3 | 874803 | 10,056, 7,762 | 2,178 | 44 held, 2 untested | Clean |
+| Three | 92207b8f | 701847 | 8,316, 6,246 | 9,629 | 45 held, 1 untested | Clean |
+| Ten | 92207b8f | 558113 | 9,830, 7,639 | 1,660 | 44 held, 2 untested | Clean |
+
+Ten has no busts, and only the one run had venues that take expiries or reduce. They made 1,051 reductions in it.
+
+| Fault | Run | Longest gap in acknowledgements; in children | Until normal | Target |
+|---|---|--:|--:|---|
+| Ten faults of one router | Ten, 368bc0d3 | 255 ms; 548 ms, and else 106 and 194 | 5 s once, and else 3 s at most | 250 ms and 3 s: both missed once |
+| The same, all ten the leader's | Ten, 92207b8f | 112 ms; 173 ms | 7 s once, and else 1 s at most | The gap met; the 3 s missed once |
+| The leader paused | Ten, 368bc0d3 | 193 ms; 243 ms | Not in the 15 s before the next pause, and then at once | |
+| | Ten, 92207b8f | 78 ms; 125 ms | At once | |
+| Any fault of a minority, or two routers cut from the venues | Three: f1c4713b, 414fc3d8, 92207b8f | Under 75 ms; 558, 626, 632 ms | 4 s at most. At 92207b8f a heal was followed by 12 bad seconds, which ran into the next partition | |
+| No quorum for 9 s | The same | 15.8, 16.5, 16.2 s; 17.0, 17.1, 17.4 s | 24, 26, 26 s | |
+| Power cut of all for 4 s | The same | 12.0, 12.4, 12.5 s; 13.0, 12.7, 13.1 s | 28, 22, 25 s | 20 s: missed |
+| | Ten: 368bc0d3, 92207b8f | 12.0, 12.0 s; 12.5, 12.1 s | 27, 24 s | Missed |
+| The same beside a standing book | Standing, c728f146 | 17.2 s; 24.7 s | 44 s | 30 s: missed |
+| | Standing, 414fc3d8 | 15.8 s; 22.3 s | 35 s | Missed |
+
+- **Standing has not become slower.** The 27 s above came from other machines. Side by side, the older code took 9 s longer, and had two needless elections.
+- **Ten's three slow spells all began when router 2 took the lead.** In the longest, its compiler took 0.7 of a core and its shard 0.6, with 0.8 idle.
+  Its machine seemed the slowest. The cause was not proven.
+- In the last Three, the slowest acknowledged `ioc` order took 25.5 s to end.
+
+Growth was checked once, on one machine with no load, shortly after 29544481. While the client traded on three shards, three routers were added, and one of the first
+was killed and retired. Then five replicas were asked for: one shard got them, and two waited for restarts, as the docs say. Of 3,423 orders 2,680 entered; 45 promises held, and there was no outage to test the last.
+
+| # | What happened | Since |
+|--:|---|---|
+| 16 | In the new client's first local run `SMALL_UPDATES` broke, on 115 messages. A bust of an order that had ended brought all its fills again on the same connection, though the docs said that those were left out. A program that appended them would book them twice. | `fillsBefore` was right, and the docs now say to go by it. The check allows that one repeat, and no other. |
+
+These runs do not show that a reduced child keeps its place in the queue, only that the venue holds no more than the new size. The client does not flood.
+
 ## Samples tried by hand on 0.3.0
 
 Earlier faults were tried again on real processes, on one machine, with two venues and a still market. The driver was a script that shares no code with the tests:
@@ -367,7 +414,7 @@ Not tried here: a power cut just after a copied folder's first start.
   still took 20 to 40 s when the load stopped, 40 s after the cut. The routers' warm-up ran for 8 to 10 s of that, beside
   recovery; in `chaos.yaml` it ran for up to 24 s. The shares of the warm-up, TLS and the load itself were not separated.
   At 0cece4b a router ends its warm-up once it leads open orders, and the repeat's recovery was no faster.
-  For 0.3.0 it took [19 to 44 s](#the-repeat-for-030), and three runs ended before they had recovered, two of them on [its last code](#the-last-code-of-030). Beside a standing book, the new leader gave 1.1 cores to its JIT compilers, 0.8 to the API and 0.4 to its shard.
+  For 0.3.0 it took [19 to 44 s](#the-repeat-for-030), and three runs ended before they had recovered, two of them in [the later repeat](#the-repeat-at-29823c7). Beside a standing book, the new leader gave 1.1 cores to its JIT compilers, 0.8 to the API and 0.4 to its shard.
 - A router that was behind honoured a revoked key for books, quotes, a new stream and an operator's lists. Mended at ed19e95;
   `CutOffRouterKeyTest` checks it on real routers.
 - Routers sometimes log a stack trace from Netty or Vert.x as connections come and go in a storm. No wrong answer came of it.
