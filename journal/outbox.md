@@ -29,3 +29,13 @@ Fewer connections make fewer statements, syncs and messages to standbys for the 
 fell behind, probably because one server process does all of its work. Two had a lower median than four in every round, and never fell behind, so two it is.
 
 Twelve cores and higher rates were not measured, and there four may win again. `OUTBOX_CONNECTIONS=4 rival/compare` runs it.
+
+## Against Crossvenue, on a busy machine
+`SEED=95100 RAMP_SEC=40 rival/compare 10000` at `34953360`, on 12 cores, while the test suite ran on the other 20 and shared the disk. So the times only rank the two.
+
+| p50 / p99 to done, ms | Round 1 | Round 2 | Round 3 |
+|---|--:|--:|--:|
+| Crossvenue | 26 / 83 | 22 / 54 | 39 / 263, with refusals |
+| The outbox | 11 / 54 | 9.5 / 51 | 8.2 / 47 |
+
+The outbox was ahead in every round. On a quieter machine at `0ff7ed3f`, against four connections, the p99s were level: 18 to 24 ms against 21 to 28.
