@@ -115,3 +115,18 @@ One run of `sick-venue` had a p99 of 69.9 ms.
 `no-claims` has a p99 of 63 ms, and its resting orders fill 0.9% less. Two designs were tried for the first four rows, beside the longer wait. Asking for five times what is
 shown changed nothing. Stepping aside at no cost gained 0.3 ± 0.15% for 1.2 ms, and making it free within the horizon gained nothing on the standing book.
 Waiting for new size does gain: `workForMs: 300` adds 2.3% to the surplus. But that is the simulated books refilling, so it stays the trader's choice.
+
+## On 32 cores
+0.2.0 against `92207b8f`, alternately, on the same seeds. The first three pairs passed both audits. They showed no gain, and the host was busy during two of them,
+so three more were run, with the lab's audit alone. All six are here.
+
+| Seed | p99 to done, ms | Time that the cores waited for their host, s |
+|--:|--:|--:|
+| 830721 | 58.3 → 59.9 | 34 → 54, with a run of `failover` |
+| 830722 | 57.5 → 75.1 | 85 → 85, likewise |
+| 830723 | 57.0 → 53.0 | 7 → 2, likewise |
+| 830731 | 61.7 → 54.8 | 5 → 1 |
+| 830732 | 59.4 → 54.8 | 6 → 10 |
+| 830733 | 61.1 → 54.4 | 3 → 1 |
+
+On a quiet host the gain is 4 to 7 ms. The new code may suffer more from a busy one; two pairs cannot tell.
