@@ -5,17 +5,11 @@ import io.crossvenue.core.order.Order;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 
 /** The orders that something has happened to, in turn for a decision, and the pace at which large jobs add to them. */
 final class Decisions {
     /** In one turn, so that Raft's heartbeats and new orders get theirs. */
     static final int PER_TURN = 250;
-
-    private static final long ENDINGS_SLICE_NS = 2 * Time.MILLIS;
-
-    /** Bounds a slice where the clock cannot: in the simulator, work takes no time. */
-    private static final int ENDINGS_SLICE_STEPS = 1_000;
 
     private static final long PATIENCE_NS = 25 * Time.MILLIS;
 
@@ -54,8 +48,8 @@ final class Decisions {
         this.proposals = proposals;
         this.time = time;
         this.listener = listener;
-        endings = new PacedJobs(time, this::inOwnSlices, this::attend, unfinishedMax, PATIENCE_NS);
-        closings = new PacedJobs(time, time::inSlices, this::attend, unfinishedMax / 2, MOVING_PATIENCE_NS);
+        endings = new PacedJobs(time, time::inSlices, this::attend, Math.max(2, unfinishedMax / 2), PATIENCE_NS);
+        closings = new PacedJobs(time, time::inSlices, this::attend, Math.max(2, unfinishedMax / 4), MOVING_PATIENCE_NS);
         sweeps = new PacedJobs(time, time::inSlices, this::attend, unfinishedMax, PATIENCE_NS);
         reviews = new PacedJobs(time, time::inSlices, this::attend, unfinishedMax / 2, MOVING_PATIENCE_NS);
     }
@@ -127,17 +121,6 @@ final class Decisions {
             lastQueue = (lastQueue + 1) % queues.size();
         } while (queues.get(lastQueue).isEmpty());
         return queues.get(lastQueue).iterator().next();
-    }
-
-    /** The thread's budget for large jobs is one slice in a turn, which is too little for these once turns are long. */
-    private void inOwnSlices(BooleanSupplier step) {
-        long beganNs = time.nowNs();
-        for (int steps = 1; step.getAsBoolean(); steps++) {
-            if (steps == ENDINGS_SLICE_STEPS || time.nowNs() - beganNs >= ENDINGS_SLICE_NS) {
-                time.after(0, () -> inOwnSlices(step));
-                return;
-            }
-        }
     }
 
     private void releaseIfCancelled(long number, Routing routing) {

@@ -20,7 +20,7 @@ public record MeteredNetwork(Network real, LongSupplier nowNs, ReportBacklog bac
     static final int PIECE_BYTES = 4 << 10;
 
     /** After this long no further piece is begun. */
-    static final long TURN_NS = 300_000;
+    static final long TURN_NS = 150_000;
 
     /** Where turns are long, a connection that is behind gets this part of the time that it waited, up to a bound. */
     static final int WAIT_PER_PART = 16;
