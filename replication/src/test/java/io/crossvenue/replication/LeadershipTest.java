@@ -230,6 +230,32 @@ class LeadershipTest {
     }
 
     @Test
+    void aFirstChoiceThatStartsALittleAfterTheOthersStillGetsItsShard() {
+        Cluster cluster = new Cluster(1, 3, 3, 3, Cluster.SMALL).startAll().awaitReady().warm();
+        IntStream.range(0, 3).forEach(router -> cluster.host(router).kill());
+
+        cluster.start(1);
+        cluster.start(2);
+        cluster.world.runFor(Duration.ofMillis(700));
+        cluster.start(0);
+
+        assertThat(IntStream.range(0, 3).map(cluster.awaitReady()::leader)).containsExactly(0, 1, 2);
+    }
+
+    @Test
+    void aFirstChoiceThatStartsWithAShorterLogFetchesTheRestAndStillGetsItsShard() {
+        Cluster cluster = new Cluster(1, 3, 3, 3, Cluster.SMALL).startAll().awaitReady().warm();
+        cluster.host(0).kill();
+        cluster.commit(10);
+        cluster.host(1).kill();
+        cluster.host(2).kill();
+
+        cluster.startAll().awaitReady();
+
+        assertThat(IntStream.range(0, 3).map(cluster::leader)).containsExactly(0, 1, 2);
+    }
+
+    @Test
     void aFirstChoiceAsksForNoShardBackWhileItIsCold() {
         Cluster cluster = new Cluster(1, 3, 2, 3, Cluster.SMALL).startAll().awaitReady();
         cluster.host(0).kill();

@@ -16,6 +16,8 @@ public final class MassStatus {
     private static final long ASK_AGAIN_NS = 50 * Time.MILLIS;
     private static final int DOUBLINGS_MAX = 4;
 
+    private static final long PAGE_TIME_MAX_NS = 250 * Time.MILLIS;
+
     /** Reading a page takes the thread that trading needs. */
     private static final long BETWEEN_LOGON_PAGES_NS = 5 * Time.MILLIS;
 
@@ -31,6 +33,10 @@ public final class MassStatus {
 
     private Time.Alarm alarm = Time.Alarm.NONE;
     private long requests;
+    private long askedNs;
+
+    /** What this list's last page took. A busy leader that asked again sooner would read every page several times. */
+    private long pageTimeNs;
 
     /** How many lists have been begun. */
     private long turns;
@@ -92,6 +98,7 @@ public final class MassStatus {
             return;
         }
         stopAsking();
+        pageTimeNs = Math.min(time.nowNs() - askedNs, PAGE_TIME_MAX_NS);
         asOfMicros = Math.min(asOfMicros, page.asOfMicros());
         poller.resting.listGoesOn(reading.urgent());
         poller.listed(page);
@@ -119,6 +126,7 @@ public final class MassStatus {
     private void begin() {
         stopAsking();
         turns++;
+        pageTimeNs = 0;
         Reader reading = current();
         VenueConnection session = poller.session();
         if (reading != null && session != null && !session.guarantees().listsOrders()) {
@@ -142,7 +150,8 @@ public final class MassStatus {
         VenueConnection session = poller.session();
         if (session != null) {
             poller.scheduler.page(reading.urgent(), () -> {
-                long delayNs = ASK_AGAIN_NS + 2 * poller.timing.roundTripNs(0.9);
+                askedNs = asked == 0 ? time.nowNs() : askedNs;
+                long delayNs = ASK_AGAIN_NS + 2 * Math.max(poller.timing.roundTripNs(0.9), pageTimeNs);
                 alarm = time.after(delayNs << Math.min(asked, DOUBLINGS_MAX), () -> ask(reading, cursor, asked + 1));
                 session.list(requestId, sinceMicros, cursor);
             });

@@ -95,6 +95,19 @@ class AfterLogonTest {
     }
 
     @Test
+    void afterASlowPageTheNextIsNotAskedForAgainAsSoon() {
+        shard.leader.gateway("A").massStatus().read(new Collecting(new ArrayList<>(), true));
+        shard.waitMillis(120);
+        venue.lists(List.of(), 0, 7);
+        venue.pageRequests.clear();
+
+        shard.waitMillis(200);
+        assertThat(venue.pageRequests).isEmpty();
+        shard.waitMillis(200);
+        assertThat(venue.pageRequests).hasSize(1);
+    }
+
+    @Test
     void anUrgentListIsWaitedForLongerPageByPage() {
         rest(4);
         venue.drop();

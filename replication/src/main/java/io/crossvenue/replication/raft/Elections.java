@@ -23,6 +23,9 @@ final class Elections {
     private static final int LOOKS_IN_TURN = 20;
     private static final int DOUBLINGS_MAX = 5;
 
+    /** Routers that start together end their replays this far apart. */
+    private static final int FIRST_CHOICE_TIMEOUTS = 5;
+
     private final ReplicaGroup group;
     private final MicroRaftNode node;
     private final ReplicaLinks links;
@@ -51,6 +54,9 @@ final class Elections {
     private boolean awaitsTurn;
     private int canvasses;
 
+    /** Until the first election after a start, the first choice is waited for, and may fetch entries that it lacks. */
+    private boolean spreading;
+
     private record Early(ReplicaMessage.RequestVote request, long atNs) {}
 
     /** @param advance to be run after a timer has moved the node */
@@ -76,7 +82,9 @@ final class Elections {
     /** Replicas that start together leave the first choice time to win, which spreads the shards' leaders. */
     void start() {
         awaitsTurn = true;
-        standIn(group.rank() * group.timeoutNs());
+        spreading = group.membership().shards() > 1;
+        boolean waits = spreading && group.rank() > 0;
+        standIn((group.rank() + (waits ? FIRST_CHOICE_TIMEOUTS : 0)) * group.timeoutNs());
     }
 
     void stop() {
@@ -136,6 +144,7 @@ final class Elections {
         }
         knownTerm = node.term();
         awaitsTurn = false;
+        spreading = false;
         canvasses = 0;
         gaveWayTo.clear();
         if (knownLeader >= 0) {
@@ -164,7 +173,7 @@ final class Elections {
     /** Returns false if the request gets no answer. */
     private boolean weigh(int from, ReplicaMessage.RequestVote request) {
         if (node.last().isAfter(request.last())) {
-            if (awaitsTurn && gaveWayTo.isEmpty()) {
+            if (awaitsTurn && gaveWayTo.isEmpty() && !spreading) {
                 // The asker cannot win, so its turn need not be waited out.
                 standIn(Math.max(0, turnOf(group.self()) - turnOf(from) - 1) * turnNs());
                 awaitsTurn = false;
@@ -191,7 +200,7 @@ final class Elections {
     void refused(int from, ReplicaMessage.Vote vote) {
         if (knownLeader < 0 && vote.term() > node.term() + 1) {
             node.standDown(vote.term());
-        } else if (knownLeader < 0 && isStalled()) {
+        } else if (knownLeader < 0 && (isStalled() || (spreading && group.rank() == 0))) {
             relay.ask(from);
         }
     }

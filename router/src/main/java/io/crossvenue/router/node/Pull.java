@@ -61,6 +61,6 @@ final class Pull {
                 cluster,
                 shard,
                 context.settings().membership().shards(),
-                context.dialer(loop, shard, venue, terms.logonName(), new ReportBacklog(loop::nowNs)));
+                context.dialer(loop, shard, venue, terms.logonName(), new ReportBacklog(loop::nowNs, () -> false)));
     }
 }

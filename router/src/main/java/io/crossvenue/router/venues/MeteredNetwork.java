@@ -27,6 +27,9 @@ public record MeteredNetwork(Network real, LongSupplier nowNs, ReportBacklog bac
 
     private static final long TURN_MAX_NS = 5_000_000;
 
+    /** While all orders wait for the venues' lists. It holds a page in cold code, and still leaves Raft its beats. */
+    static final long AWAITED_TURN_NS = 20_000_000;
+
     /** A child's answers are several times its own length. They are not timed, so they keep up with any rate of orders. */
     static final int BYTES_PER_BYTE_SENT = 8;
 
@@ -139,7 +142,7 @@ public record MeteredNetwork(Network real, LongSupplier nowNs, ReportBacklog bac
         private void handOver(ByteBuffer bytes) {
             long beganNs = nowNs.getAsLong();
             long waitedNs = behind ? beganNs - handedOverNs : 0;
-            long partNs = Math.max(TURN_NS, Math.min(TURN_MAX_NS, waitedNs / WAIT_PER_PART));
+            long partNs = backlog.isAwaited() ? AWAITED_TURN_NS : Math.max(TURN_NS, Math.min(TURN_MAX_NS, waitedNs / WAIT_PER_PART));
             long mostBytes = PIECE_BYTES + BYTES_PER_BYTE_SENT * sentSinceTurn;
             sentSinceTurn = 0;
             while (bytes.hasRemaining() && !readingPaused && !closedHere) {

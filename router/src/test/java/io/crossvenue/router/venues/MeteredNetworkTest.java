@@ -31,6 +31,7 @@ class MeteredNetworkTest {
     private Loop loop;
     private ReportBacklog backlog;
     private long waitedNs;
+    private boolean awaited;
     /** What the router's handler takes for each piece. */
     private long pieceNs = MeteredNetwork.TURN_NS;
 
@@ -77,6 +78,14 @@ class MeteredNetworkTest {
         assertThat(mostPiecesInATurn()).isEqualTo(1);
         pieceNs = 0;
         assertThat(mostPiecesInATurn()).isGreaterThan(5);
+    }
+
+    @Test
+    void whileOrdersWaitForTheVenuesATurnIsLongerButStillEnds() {
+        awaited = true;
+        assertThat(mostPiecesInATurn()).isGreaterThan(5);
+        pieceNs = MeteredNetwork.AWAITED_TURN_NS;
+        assertThat(mostPiecesInATurn()).isEqualTo(1);
     }
 
     @Test
@@ -179,7 +188,7 @@ class MeteredNetworkTest {
         VirtualHost client = world.machine("router").start();
         server.network(null).listen(server.newLoop("main"), ADDRESS, () -> venue);
         loop = client.newLoop("main");
-        backlog = new ReportBacklog(loop::nowNs);
+        backlog = new ReportBacklog(loop::nowNs, () -> awaited);
         new MeteredNetwork(client.network(null), () -> router.pieces.size() * pieceNs + waitedNs, backlog)
                 .connect(loop, ADDRESS, router);
         settle();

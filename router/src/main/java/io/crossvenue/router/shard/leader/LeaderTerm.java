@@ -36,7 +36,7 @@ public final class LeaderTerm implements Leader.Listener, Time {
     private static final int IN_FLIGHT_MAX = 5_000;
 
     public final Leader leader;
-    public final ReportBacklog reports = new ReportBacklog(this::nowNs);
+    public final ReportBacklog reports;
 
     private final RouterContext context;
     private final Loop loop;
@@ -72,6 +72,7 @@ public final class LeaderTerm implements Leader.Listener, Time {
         clock = context.clock().ofShard(shard);
         entryTimer = new EntryTimer(this, context.load()::gapNs, this::propose);
         leader = new Leader(committed, market, context.settings().membership().shards(), this, context.tactics(), this);
+        reports = new ReportBacklog(loop::nowNs, () -> leader.ahead().history().restart().closed());
         // Not in this turn: a leader that has just stepped down has yet to send its successor the word.
         after(0, () -> inSlices(leader::prepareNext));
     }
