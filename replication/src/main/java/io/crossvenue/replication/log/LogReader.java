@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class LogReader {
     private final LogFormat format;
     private final Splice entries = new Splice(Position.START);
+    private final ByteBuffer zeros = ByteBuffer.allocate(64 << 10);
     private LogBatch newest;
     private long serial;
     private boolean damaged;
@@ -72,14 +73,24 @@ final class LogReader {
     }
 
     private boolean holdsAnotherBatch(ByteBuffer rest) {
-        for (int at = rest.position(); at < rest.limit(); at++) {
-            if (rest.get(at) != 0) {
-                torn = true;
-                if (format.nextBatch(rest.position(at)) != null) {
-                    return true;
-                }
+        for (int at = skipZeros(rest, rest.position()); at < rest.limit(); at = skipZeros(rest, at + 1)) {
+            torn = true;
+            if (format.nextBatch(rest.position(at)) != null) {
+                return true;
             }
         }
         return false;
+    }
+
+    /** Most of a segment is preallocated zeros, and code that is not compiled yet is slow to look at each. */
+    private int skipZeros(ByteBuffer bytes, int from) {
+        for (int at = from; at < bytes.limit(); at += zeros.limit()) {
+            int length = Math.min(zeros.limit(), bytes.limit() - at);
+            int first = bytes.slice(at, length).mismatch(zeros.slice(0, length));
+            if (first >= 0) {
+                return at + first;
+            }
+        }
+        return bytes.limit();
     }
 }
