@@ -230,6 +230,19 @@ class LeadershipTest {
     }
 
     @Test
+    void aFirstChoiceAsksForNoShardBackWhileItIsCold() {
+        Cluster cluster = new Cluster(1, 3, 2, 3, Cluster.SMALL).startAll().awaitReady();
+        cluster.host(0).kill();
+        cluster.warm().start(0);
+
+        cluster.run(0).replication.setCold(true);
+        assertThat(cluster.awaitReady().warm().warm().warm().leader(0)).isNotIn(-1, 0);
+
+        cluster.run(0).replication.setCold(false);
+        assertThat(cluster.warm().warm().leader(0)).isZero();
+    }
+
+    @Test
     void aFirstChoiceThatIsLessFitGivesUpTheLeadAndAsksForItOnlyOnceItIsFitAgain() {
         Cluster cluster = new Cluster(1, 3, 2, 3, Cluster.SMALL).startAll().awaitReady();
         HashChain first = cluster.ledger(0);

@@ -50,6 +50,7 @@ public final class Replication implements AutoCloseable {
     private final PeerPort port;
     private final List<ShardReplica> replicas = new CopyOnWriteArrayList<>();
     private final List<Consumer<String>> awaitingIdentity = new ArrayList<>();
+    private volatile boolean cold;
     private volatile @Nullable String cluster;
     private volatile @Nullable Identity latest;
 
@@ -138,6 +139,11 @@ public final class Replication implements AutoCloseable {
         return port;
     }
 
+    /** While its code is cold, this router asks for no shard back. It may still be elected. Any thread may call it. */
+    public void setCold(boolean now) {
+        cold = now;
+    }
+
     /** Tells the cluster's identity once, on any thread: at once if the disk has it, else when peers have told it. */
     public void whenIdentified(Consumer<String> listener) {
         String known;
@@ -176,7 +182,8 @@ public final class Replication implements AutoCloseable {
                 port,
                 new LogFolder(host.disk(), dataDir, shard, new LogFormat(identity, shard, membership.replicas())),
                 new Witness(host.memory(), witnessDir, identity, membership.self(), shard),
-                machine);
+                machine,
+                () -> cold);
         replicas.add(replica);
         replica.start();
         return replica;

@@ -17,6 +17,7 @@ import io.crossvenue.replication.log.ReplicaCopy;
 import io.crossvenue.replication.log.StoredLog;
 import io.crossvenue.replication.log.Witness;
 import io.crossvenue.replication.peer.PeerPort;
+import io.crossvenue.replication.raft.PreferredLeader;
 import io.crossvenue.replication.raft.RaftReplica;
 import io.crossvenue.replication.recovery.DurableState;
 import io.crossvenue.replication.recovery.Recovery;
@@ -24,6 +25,7 @@ import io.crossvenue.replication.recovery.RecoveryRequest;
 import io.crossvenue.replication.recovery.RecoveryResponder;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -40,6 +42,7 @@ final class ShardReplica implements Replica, AutoCloseable {
     private final LogFolder folder;
     private final Witness witness;
     private final StateMachine machine;
+    private final BooleanSupplier cold;
     private final DiskWorker diskWorker;
     private String waitingFor = "its log to be read";
     private boolean machineIsUsed;
@@ -50,7 +53,8 @@ final class ShardReplica implements Replica, AutoCloseable {
 
     private record Found(StoredLog stored, Witness.@Nullable Testimony testimony) {}
 
-    ShardReplica(ReplicaGroup group, PeerPort port, LogFolder folder, Witness witness, StateMachine machine) {
+    ShardReplica(ReplicaGroup group, PeerPort port, LogFolder folder, Witness witness, StateMachine machine, BooleanSupplier cold) {
+        this.cold = cold;
         this.group = group;
         this.port = port;
         this.folder = folder;
@@ -236,7 +240,7 @@ final class ShardReplica implements Replica, AutoCloseable {
     private void join(LogBatch installed, long serial) {
         recovery = null;
         log = new DurableLog(group, folder, diskWorker, witness, installed, serial);
-        raft = new RaftReplica(group, port, folder, diskWorker, log, installed, machine);
+        raft = new RaftReplica(group, port, folder, diskWorker, log, installed, machine, new PreferredLeader(group, cold));
         raft.start(installed.commitIndex(), () -> {
             group.count(ReplicationEvent.SUPERSEDED);
             startAgain(

@@ -1,18 +1,22 @@
 package io.crossvenue.replication.raft;
 
 import io.crossvenue.replication.ReplicaGroup;
+import java.util.function.BooleanSupplier;
 
 /** When a shard's first choice of leader asks to lead again, so that leaders stay spread over the routers. */
-final class PreferredLeader {
+public final class PreferredLeader {
     private static final int SETTLE_TIMEOUTS = 50;
     private static final int TIMEOUTS_BETWEEN_SHARDS = 5;
     private static final int WAIT_BEATS_MAX = 1500 * ReplicaGroup.BEATS_IN_TIMEOUT;
 
     private final boolean firstChoice;
+    private final BooleanSupplier cold;
     private int waitBeats;
     private int readyBeats;
 
-    PreferredLeader(ReplicaGroup group) {
+    /** @param cold whether this process would lead slowly, with code that is not compiled yet */
+    public PreferredLeader(ReplicaGroup group, BooleanSupplier cold) {
+        this.cold = cold;
         int routers = group.membership().routers().size();
         // With one shard there is nothing to spread, and any change of leader costs a moment of trading.
         firstChoice = group.rank() == 0 && group.membership().shards() > 1;
@@ -22,7 +26,7 @@ final class PreferredLeader {
 
     /** Returns true if it is time to ask. Each request doubles the wait, so an unsteady router is soon left alone. */
     boolean beat(boolean readyFollower) {
-        readyBeats = readyFollower && firstChoice ? readyBeats + 1 : 0;
+        readyBeats = readyFollower && firstChoice && !cold.getAsBoolean() ? readyBeats + 1 : 0;
         if (readyBeats < waitBeats) {
             return false;
         }

@@ -45,11 +45,13 @@ public final class RaftReplica {
             DiskWorker diskWorker,
             DurableLog log,
             LogBatch restored,
-            StateMachine machine) {
+            StateMachine machine,
+            PreferredLeader preferredLeader) {
         this.group = group;
         this.port = port;
         this.log = log;
         this.machine = machine;
+        this.preferredLeader = preferredLeader;
         snapshots = new Snapshots(group, folder, diskWorker, new CopyClient(group, port, folder.format(), diskWorker));
         applier = new Applier(
                 machine, restored.base(), snapshots::save, () -> log.hardState().term());
@@ -58,7 +60,6 @@ public final class RaftReplica {
         node = new MicroRaftNode(group, restored, log, applier, raftSender::add);
         relay = new LogRelay(group, node, links, snapshots);
         elections = new Elections(group, node, links, log, relay, this::settle);
-        preferredLeader = new PreferredLeader(group);
     }
 
     /** Joins the group. If it hears of a newer life of this router, it runs the task, which must {@link #stop} it. */

@@ -173,6 +173,11 @@ public final class Router {
         return context.clock().wrong().warnings().size();
     }
 
+    /** See {@link Replication#setCold}. */
+    public void setCold(boolean cold) {
+        replication.setCold(cold);
+    }
+
     /** Lets the successor of each shard that this router leads dial the venues. Follow it with {@link #handOver}. */
     public void announceHandOver() {
         eachReplica(Replica::announceHandOver);

@@ -2,6 +2,7 @@ package io.crossvenue.server.process;
 
 import io.crossvenue.router.rehearsal.Rehearsal;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,8 @@ final class BackgroundRehearsal implements AutoCloseable {
     /** Nothing waits for it, and its failure would cost only speed, so it is not on one of the host's threads. */
     private final Thread thread = new Thread(this::run, "rehearsal");
 
+    private final CompletableFuture<Void> ended = new CompletableFuture<>();
+
     private volatile @Nullable BooleanSupplier resumesWhen;
     private @Nullable SpareTime spareTime;
 
@@ -35,6 +38,12 @@ final class BackgroundRehearsal implements AutoCloseable {
         resumesWhen = routerIsReady;
     }
 
+    /** Runs the task once the rehearsal has ended, or has had a minute. */
+    @SuppressWarnings("FutureReturnValueIgnored")
+    void whenWarm(Runnable task) {
+        ended.completeOnTimeout(null, 1, TimeUnit.MINUTES).thenRun(task);
+    }
+
     private void run() {
         try {
             long startNs = System.nanoTime();
@@ -46,6 +55,8 @@ final class BackgroundRehearsal implements AutoCloseable {
             LOG.debug("The rehearsal was ended early");
         } catch (RuntimeException e) {
             LOG.warn("The rehearsal failed, so this router's first takeover will be slower", e);
+        } finally {
+            ended.complete(null);
         }
     }
 

@@ -77,6 +77,8 @@ public final class RouterProcess implements AutoCloseable {
         host.useTls(TlsProvider.fastest(settings.dataDir()));
         Router router = new Router(host, settings, Tactics.STANDARD, this::openStore);
         stops.addLast(router::close);
+        router.setCold(true);
+        rehearsal.whenWarm(() -> router.setCold(false));
         Metrics metrics = new Metrics(host::counts);
         stops.addLast(metrics::close);
         router.onFinished(order -> {
