@@ -79,6 +79,8 @@ final class Elections {
         standIn(group.rank() * group.timeoutNs());
     }
 
+    Runnable soon = () -> {};
+
     void stop() {
         turn.cancel();
     }
@@ -204,6 +206,9 @@ final class Elections {
         standIn(turnOf(group.self()) * turnNs());
         LOG.warn("Shard {}: its leader, router {}, {}", group.shard(), lostLeader, how);
         group.count(event);
+        if (Boolean.getBoolean("cold.dial") && turnOf(group.self()) == 0) {
+            soon.run();
+        }
         // Followers notice a few milliseconds apart. The first need not wait a beat to ask again.
         for (Map.Entry<Integer, Early> each : early.entrySet()) {
             if (group.loop().nowNs() - each.getValue().atNs <= group.beatNs()) {

@@ -5,7 +5,7 @@ import java.util.function.BooleanSupplier;
 
 /** When a shard's first choice of leader asks to lead again, so that leaders stay spread over the routers. */
 public final class PreferredLeader {
-    private static final int SETTLE_TIMEOUTS = 50;
+    private static final int SETTLE_TIMEOUTS = Integer.getInteger("cold.settle", 50);
     private static final int TIMEOUTS_BETWEEN_SHARDS = 5;
     private static final int WAIT_BEATS_MAX = 1500 * ReplicaGroup.BEATS_IN_TIMEOUT;
 

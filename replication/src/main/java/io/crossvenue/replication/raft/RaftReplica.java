@@ -60,6 +60,7 @@ public final class RaftReplica {
         node = new MicroRaftNode(group, restored, log, applier, raftSender::add);
         relay = new LogRelay(group, node, links, snapshots);
         elections = new Elections(group, node, links, log, relay, this::settle);
+        elections.soon = machine::mayLeadSoon;
     }
 
     /** Joins the group. If it hears of a newer life of this router, it runs the task, which must {@link #stop} it. */

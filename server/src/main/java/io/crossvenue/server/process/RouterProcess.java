@@ -57,6 +57,7 @@ public final class RouterProcess implements AutoCloseable {
     public static RouterProcess start(Path file, @Nullable Integer id) {
         RouterProcess process = new RouterProcess();
         try {
+            LOG.info("main, uptime {}", java.lang.management.ManagementFactory.getRuntimeMXBean().getUptime());
             process.rehearsal.start();
             RouterConfig config = RouterConfig.read(file);
             process.open(config, config.self(id));
@@ -105,7 +106,17 @@ public final class RouterProcess implements AutoCloseable {
         stops.push(http::close);
         endSeconds(http.apiThreads().get(0).loop(), metrics);
 
+        LOG.info("API built, uptime {}", java.lang.management.ManagementFactory.getRuntimeMXBean().getUptime());
         awaitReplay(router);
+        LOG.info("Replayed");
+        if (Boolean.getBoolean("cold.ready")) {
+            ApiThread first = http.apiThreads().get(0);
+            long until = System.nanoTime() + REPLAY_PATIENCE_NS;
+            while (System.nanoTime() < until && !java.util.concurrent.CompletableFuture.supplyAsync(() -> first.front().ready() && !first.front().reopening(), first.loop()).join()) {
+                LockSupport.parkNanos(POLL_NS);
+            }
+        }
+        if (Boolean.getBoolean("cold.norehearsal")) rehearsal.close();
         rehearsal.giveWayUntil(() -> all(router, ReplicaStatus::ready));
         FixAcceptor fix = FixAcceptor.start(host, http.apiThreads(), entry.fix(), fixTls, connections.fix());
         stops.push(fix::close);
