@@ -36,6 +36,6 @@ class StoredFormatTest {
                         .decode(WholeFiles.read(cluster.host(0).disk(), Cluster.DATA.resolve("identity")))
                         .toString())
                 .as("so that the release that wrote it now refuses it")
-                .startsWith("crossvenue data folder, version 3\n");
+                .startsWith("crossvenue data folder, version 4\n");
     }
 }

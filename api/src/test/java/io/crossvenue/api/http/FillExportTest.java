@@ -222,6 +222,7 @@ class FillExportTest {
                 corrections.length == 0 ? null : new End(2, 10),
                 Timeline.NONE,
                 List.of(),
-                Trimmed.NONE);
+                Trimmed.NONE,
+                0);
     }
 }

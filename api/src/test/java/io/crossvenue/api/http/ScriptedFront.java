@@ -114,7 +114,8 @@ final class ScriptedFront implements Front {
                 null,
                 Timeline.NONE,
                 List.of(),
-                Trimmed.NONE);
+                Trimmed.NONE,
+                0);
     }
 
     static CompletableFuture<Page> page(Long next, Order... orders) {

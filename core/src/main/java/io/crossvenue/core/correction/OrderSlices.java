@@ -79,6 +79,7 @@ public final class OrderSlices {
                 order.end(),
                 order.timeline(),
                 words,
-                order.trimmed());
+                order.trimmed(),
+                order.amendedAtMicros());
     }
 }

@@ -6,18 +6,20 @@ package io.crossvenue.core.desk;
  * @param number from 1, with no gaps
  * @param token tells a repeat of one request from a second request
  * @param parentHash of the {@link DeskVersion} that it follows; 0 in revisions of the first release
+ * @param dateMicros the earliest moment at which its request can have reached a router; 0 if it has none
  */
-public record Revision(int number, long token, String by, long atMicros, DeskChange change, long parentHash) {
+public record Revision(
+        int number, long token, String by, long atMicros, DeskChange change, long parentHash, long dateMicros) {
     /** One that may follow any desk with the number before its own. */
     public Revision(int number, long token, String by, long atMicros, DeskChange change) {
-        this(number, token, by, atMicros, change, 0);
+        this(number, token, by, atMicros, change, 0, 0);
     }
 
     public static Revision following(DeskVersion parent, long token, String by, long atMicros, DeskChange change) {
-        return new Revision(parent.revision() + 1, token, by, atMicros, change, parent.hash());
+        return new Revision(parent.revision() + 1, token, by, atMicros, change, parent.hash(), 0);
     }
 
     public Revision with(DeskChange other) {
-        return new Revision(number, token, by, atMicros, other, parentHash);
+        return new Revision(number, token, by, atMicros, other, parentHash, dateMicros);
     }
 }

@@ -18,6 +18,7 @@ public final class ChildFormat {
     private static final int EXPIRES = 2;
     private static final int LATE = 4;
     private static final int REDUCING = 8;
+    private static final int FINALITY = 16;
 
     private ChildFormat() {}
 
@@ -29,13 +30,17 @@ public final class ChildFormat {
                 .code((intent.resting() ? RESTS : 0)
                         | (expires ? EXPIRES : 0)
                         | (intent.expiresLate() ? LATE : 0)
-                        | (intent.askedSize() != 0 ? REDUCING : 0));
+                        | (intent.askedSize() != 0 ? REDUCING : 0)
+                        | (intent.finality() != null ? FINALITY : 0));
         out.time(intent.lastEntryMicros(), baseMicros).number(intent.tick()).text(intent.fence());
         if (expires) {
             out.time(intent.expireMicros(), baseMicros);
         }
         if (intent.askedSize() != 0) {
             out.number(intent.askedSize());
+        }
+        if (intent.finality() != null) {
+            out.code(StoredCodes.FINALITY.of(intent.finality()));
         }
     }
 
@@ -44,7 +49,7 @@ public final class ChildFormat {
         int price = in.intNumber();
         long size = in.number();
         int flags = in.code();
-        ByteReader.require(flags <= (RESTS | EXPIRES | LATE | REDUCING), "an intent has an unknown flag");
+        ByteReader.require(flags <= (RESTS | EXPIRES | LATE | REDUCING | FINALITY), "an intent has an unknown flag");
         return new Intent(
                 listing,
                 price,
@@ -55,7 +60,8 @@ public final class ChildFormat {
                 in.name(),
                 (flags & EXPIRES) == 0 ? 0 : in.time(baseMicros),
                 (flags & LATE) != 0,
-                (flags & REDUCING) == 0 ? 0 : in.number());
+                (flags & REDUCING) == 0 ? 0 : in.number(),
+                (flags & FINALITY) == 0 ? null : StoredCodes.FINALITY.read(in));
     }
 
     static void listing(ByteWriter out, Listing listing) {

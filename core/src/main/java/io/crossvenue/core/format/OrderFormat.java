@@ -15,7 +15,7 @@ import io.crossvenue.core.order.Timeline;
 import io.crossvenue.core.order.Trimmed;
 import java.util.List;
 
-/** The binary form of an order. It is stored, so once it is released a change needs a new {@link #VERSION}. */
+/** The binary form of an order. It is stored, so it changes only as {@link StoredCodes} allows. */
 public final class OrderFormat {
     /** The first byte of everything in the binary formats. Version 1 is CBOR. */
     public static final int VERSION = 2;
@@ -23,6 +23,8 @@ public final class OrderFormat {
     // The bits of an order's flags.
     private static final int UNANSWERED = 1;
     private static final int TRIMMED = 2;
+    private static final int ID_HASHES = 4;
+    private static final int AMENDED_AT = 8;
 
     private OrderFormat() {}
 
@@ -60,7 +62,10 @@ public final class OrderFormat {
         out.list(order.amendments(), RequestFormat::amendment).optional(order.amending(), RequestFormat::terms);
         boolean trimmed = !order.trimmed().equals(Trimmed.NONE);
         out.code(StoredCodes.STOP.of(order.stop()))
-                .code((order.unanswered() ? UNANSWERED : 0) | (trimmed ? TRIMMED : 0));
+                .code((order.unanswered() ? UNANSWERED : 0)
+                        | (trimmed ? TRIMMED : 0)
+                        | (order.trimmed().idHashes().isEmpty() ? 0 : ID_HASHES)
+                        | (order.amendedAtMicros() == 0 ? 0 : AMENDED_AT));
         out.number(order.childrenMax());
         out.code(StoredCodes.STATUS.of(order.status()));
         out.list(order.fills(), (to, fill) -> ChildFormat.fill(to, fill, order));
@@ -82,6 +87,9 @@ public final class OrderFormat {
         if (trimmed) {
             trimmed(out, order.trimmed());
         }
+        if (order.amendedAtMicros() != 0) {
+            out.time(order.amendedAtMicros(), base);
+        }
     }
 
     public static Order read(ByteReader in) {
@@ -97,7 +105,7 @@ public final class OrderFormat {
         Terms amending = in.optional(RequestFormat::terms);
         Stop stop = StoredCodes.STOP.readOptional(in);
         int flags = in.code();
-        ByteReader.require(flags <= (UNANSWERED | TRIMMED), "an order has an unknown flag");
+        ByteReader.require(flags <= (UNANSWERED | TRIMMED | ID_HASHES | AMENDED_AT), "an order has an unknown flag");
         return new Order(
                 id,
                 number,
@@ -125,7 +133,8 @@ public final class OrderFormat {
                 in.optional(from -> new End(from.number(), from.number())),
                 new Timeline(version - in.number(), in.list(from -> step(from, base, version)), in.text()),
                 in.list(ChildFormat::word),
-                (flags & TRIMMED) == 0 ? Trimmed.NONE : trimmed(in));
+                (flags & TRIMMED) == 0 ? Trimmed.NONE : trimmed(in, (flags & ID_HASHES) != 0),
+                (flags & AMENDED_AT) == 0 ? 0 : in.time(base));
     }
 
     private static void trimmed(ByteWriter out, Trimmed trimmed) {
@@ -136,14 +145,18 @@ public final class OrderFormat {
                         .number(ids.from())
                         .number(ids.to())
                         .number(ids.count()));
+        if (!trimmed.idHashes().isEmpty()) {
+            out.list(trimmed.idHashes(), ByteWriter::signed);
+        }
     }
 
-    private static Trimmed trimmed(ByteReader in) {
+    private static Trimmed trimmed(ByteReader in, boolean hashed) {
         return new Trimmed(
                 in.intNumber(),
                 in.intNumber(),
                 in.list(ChildFormat::listing),
-                in.list(from -> new IdRange(from.text(), from.number(), from.number(), from.intNumber())));
+                in.list(from -> new IdRange(from.text(), from.number(), from.number(), from.intNumber())),
+                hashed ? in.list(ByteReader::signed) : List.of());
     }
 
     private static void step(ByteWriter out, OrderStep step, Order order) {

@@ -1,5 +1,6 @@
 package io.crossvenue.core.format;
 
+import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Correction;
 import io.crossvenue.core.order.Hold;
@@ -20,8 +21,9 @@ import io.crossvenue.core.order.TimeInForce;
  *   <li>Version 1 is for whatever is rare, and is all that releases up to 0.2.0 stored. It is CBOR, with a Java record
  *       as an array of its components. Add components only at the end. A new command needs nothing more.
  *   <li>Version 2 is for log entries, snapshots and orders. It is written out by hand in {@code core.format} and
- *       {@code router.format}, and holds rare commands as version 1. Once it is released, any change but an enum's new
- *       constant needs a new version.
+ *       {@code router.format}, and holds rare commands as version 1. It may gain an enum's constant, a command's code,
+ *       or a part behind a new flag, so that what was stored keeps its bytes. The data folder's version must rise with
+ *       those, to keep earlier releases out. Any other change needs a new version here.
  * </ul>
  *
  * <p>{@code BinaryFormatsTest} fails if a format leaves out a component, and {@code StoredFormatsTest} opens each
@@ -51,6 +53,7 @@ public final class StoredCodes {
     public static final EnumCodes<PassedOver.Why> PASSED_OVER = new EnumCodes<>(
             PassedOver.Why.class,
             "NOT_CHOSEN POST_ONLY SWITCHED_OFF HALTED NO_CONTACT OWN_ORDER_AHEAD CLAIMED TERMS OWN_ORDER");
+    public static final EnumCodes<Finality> FINALITY = new EnumCodes<>(Finality.class, "ORDERED DEADLINE NONE");
 
     private StoredCodes() {}
 }

@@ -10,6 +10,7 @@ import io.crossvenue.core.gateway.QueryPace;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.ledger.CommandBatch;
 import io.crossvenue.core.ledger.Ledger;
+import io.crossvenue.core.ledger.LedgerRules;
 import io.crossvenue.core.ledger.RiskCheck;
 import io.crossvenue.core.market.Market;
 import io.crossvenue.core.order.Amendment;
@@ -184,6 +185,7 @@ public final class Leader {
             toWatch = toInherit;
             restingOrders.start();
             proposals.propose(new Command.SliceKills(true));
+            proposals.propose(new Command.AdoptRules(LedgerRules.CURRENT));
             if (inheritedMany) {
                 time.after(RECONSIDER_MANY_AFTER_NS, reconsidering::start);
             } else {

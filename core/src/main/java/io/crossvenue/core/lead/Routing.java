@@ -356,7 +356,8 @@ final class Routing {
                             gateway.fence(),
                             expiry.micros(),
                             expiry.late(),
-                            0)));
+                            0,
+                            null)));
         } catch (Refusal bug) {
             events.accept(RoutingEvent.INTENT_REFUSED);
             scheduler.later(order, work, Gateway.STUCK_NS);

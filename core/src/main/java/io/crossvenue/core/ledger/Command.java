@@ -57,8 +57,16 @@ public sealed interface Command {
         }
     }
 
-    /** New terms, to take effect when they safely can. */
-    record Amend(long order, Amendment amendment, Checked checked, String by) implements Command {}
+    /**
+     * New terms, to take effect when they safely can.
+     *
+     * @param dateMicros the earliest moment at which the request can have reached a router; 0 if it has none
+     */
+    record Amend(long order, Amendment amendment, Checked checked, String by, long dateMicros) implements Command {
+        public Amend(long order, Amendment amendment, Checked checked, String by) {
+            this(order, amendment, checked, by, 0);
+        }
+    }
 
     /** The terms that an order is changing to take effect, if none of its unsettled children could break them. */
     record EnactAmendment(long order) implements Command {}
@@ -145,6 +153,9 @@ public sealed interface Command {
 
     /** From here on a kill switch only starts one of the {@link KillSweeps}, and so does a loss of history if it says so. */
     record SliceKills(boolean losses) implements Command {}
+
+    /** From here on the ledger follows these rules. Earlier entries replay under those that they were written for. */
+    record AdoptRules(LedgerRules rules) implements Command {}
 
     /** The next of the {@link KillSweeps} stops at most this many orders. */
     record SweepKills(int orders) implements Command {}

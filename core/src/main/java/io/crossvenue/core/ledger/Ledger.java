@@ -57,6 +57,7 @@ public final class Ledger {
     private long version;
     private long evictedThrough;
     private long clockMicros;
+    private LedgerRules rules;
 
     /** Hears what commands do. */
     public interface Listener {
@@ -83,8 +84,22 @@ public final class Ledger {
         this(
                 ids,
                 new LedgerState(
-                        0, 0, 0, List.of(), List.of(), List.of(), List.of(), 0, null, null, List.of(), null, null,
-                        List.of(), null),
+                        0,
+                        0,
+                        0,
+                        List.of(),
+                        List.of(),
+                        List.of(),
+                        List.of(),
+                        0,
+                        null,
+                        null,
+                        List.of(),
+                        null,
+                        null,
+                        List.of(),
+                        null,
+                        LedgerRules.UP_TO_0_3),
                 listener);
     }
 
@@ -114,6 +129,7 @@ public final class Ledger {
         version = state.version();
         evictedThrough = state.evictedThrough();
         clockMicros = state.clockMicros();
+        rules = state.rules();
     }
 
     /** The state as it is now. This call is quick, and leaves the work to whichever thread asks the supplier. */
@@ -144,7 +160,8 @@ public final class Ledger {
                 history.state(),
                 followUps(),
                 tombstones.all(),
-                kills());
+                kills(),
+                rules);
     }
 
     /** Quick, because it shares the orders and copies only arrays of numbers. */
@@ -204,6 +221,10 @@ public final class Ledger {
         if (enterBy != 0 && enterBy < clockMicros) {
             throw new Refusal(Kind.NEVER_ENTERED, "enterBy has passed: the order was never entered, and never will be");
         }
+    }
+
+    public LedgerRules rules() {
+        return rules;
     }
 
     public KillSweeps kills() {
@@ -313,6 +334,10 @@ public final class Ledger {
             return HistoryCommands.apply(history, orders, step, atMicros);
         } else if (command instanceof Command.SliceKills slice) {
             return sweeper.slice(slice);
+        } else if (command instanceof Command.AdoptRules adopt) {
+            boolean newer = !rules.atLeast(adopt.rules());
+            rules = newer ? adopt.rules() : rules;
+            return newer;
         } else if (command instanceof Command.SweepKills sweep) {
             return sweeper.sweep(sweep.orders(), atMicros);
         } else if (command instanceof Command.SkipTo skip) {
@@ -401,7 +426,8 @@ public final class Ledger {
                 null,
                 submit.keepsTimeline() ? Timeline.from(version + 1) : Timeline.NONE,
                 List.of(),
-                Trimmed.NONE));
+                Trimmed.NONE,
+                0));
         return true;
     }
 

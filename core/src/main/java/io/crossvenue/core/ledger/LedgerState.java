@@ -34,8 +34,10 @@ public record LedgerState(
         @Nullable HistoryState history,
         @Nullable FollowUps followUps,
         List<Tombstones.Tombstone> tombstones,
-        @Nullable KillSweeps kills) {
+        @Nullable KillSweeps kills,
+        LedgerRules rules) {
     public LedgerState {
+        rules = Objects.requireNonNullElse(rules, LedgerRules.UP_TO_0_3);
         tombstones = Objects.requireNonNullElse(tombstones, List.of());
         sessions = Objects.requireNonNullElse(sessions, List.of());
     }
@@ -56,6 +58,7 @@ public record LedgerState(
                 history,
                 followUps,
                 tombstones,
-                kills);
+                kills,
+                rules);
     }
 }

@@ -38,6 +38,7 @@ final class OrderDraft extends TradeDraft {
     List<Note> notes;
     Timeline timeline;
     Trimmed trimmed;
+    long amendedAtMicros;
 
     OrderDraft(Order old, long atMicros, long version) {
         super(old, atMicros, version);
@@ -52,6 +53,7 @@ final class OrderDraft extends TradeDraft {
         notes = old.notes();
         timeline = old.timeline();
         trimmed = old.trimmed();
+        amendedAtMicros = old.amendedAtMicros();
     }
 
     void replace(Child child) {
@@ -96,7 +98,8 @@ final class OrderDraft extends TradeDraft {
                 old.isFinal() ? old.ended() : null,
                 timeline,
                 words(),
-                trimmed));
+                trimmed,
+                amendedAtMicros));
     }
 
     private Status status(boolean settled, long free) {

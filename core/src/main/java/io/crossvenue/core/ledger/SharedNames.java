@@ -36,6 +36,7 @@ final class SharedNames {
                         intent.fence(),
                         intent.expireMicros(),
                         intent.expiresLate(),
-                        intent.askedSize());
+                        intent.askedSize(),
+                        intent.finality());
     }
 }

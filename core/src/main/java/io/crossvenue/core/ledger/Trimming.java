@@ -83,7 +83,8 @@ public final class Trimming {
                                 .map(child -> child.intent().listing()))
                 .distinct()
                 .toList();
-        draft.trimmed = new Trimmed(before.children() + dropped, before.amendments(), listings, before.ids());
+        draft.trimmed = new Trimmed(
+                before.children() + dropped, before.amendments(), listings, before.ids(), before.idHashes());
         draft.children = left;
         draft.childrenMax -= dropped;
     }
@@ -105,7 +106,8 @@ public final class Trimming {
         for (Amendment amendment : draft.amendments.subList(0, dropped)) {
             ids = IdRange.plus(ids, amendment.id());
         }
-        draft.trimmed = new Trimmed(before.children(), before.amendments() + dropped, before.listings(), ids);
+        draft.trimmed = new Trimmed(
+                before.children(), before.amendments() + dropped, before.listings(), ids, before.idHashes());
         draft.amendments = List.copyOf(order.amendmentsFrom(draft.trimmed.amendments()));
         draft.timeline =
                 new Timeline(draft.timeline.firstVersion(), stepsLeft(order, steps, first), draft.timeline.cancelId());

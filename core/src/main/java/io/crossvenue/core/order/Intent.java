@@ -1,6 +1,8 @@
 package io.crossvenue.core.order;
 
+import io.crossvenue.core.desk.Finality;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A child as the planner proposes it.
@@ -12,6 +14,7 @@ import java.util.Objects;
  * @param expireMicros when the venue ends it by itself, on that venue's clock; else 0
  * @param expiresLate that time had to be rounded up, so the child still needs a cancel when its order expires
  * @param askedSize the smaller size that its venue may have been asked for, and has not confirmed; else 0
+ * @param finality its venue's when it left; null if a release up to 0.3.0 sent it
  */
 public record Intent(
         Listing listing,
@@ -23,13 +26,14 @@ public record Intent(
         String fence,
         long expireMicros,
         boolean expiresLate,
-        long askedSize) {
+        long askedSize,
+        @Nullable Finality finality) {
     public Intent {
         fence = Objects.requireNonNullElse(fence, ""); // Format version 1 has none.
     }
 
     public Intent(Listing listing, int price, long size, boolean resting, long lastEntryMicros) {
-        this(listing, price, size, resting, lastEntryMicros, 0, "", 0, false, 0);
+        this(listing, price, size, resting, lastEntryMicros, 0, "", 0, false, 0, null);
     }
 
     /** With that size, and with this one asked for if it is smaller. */
@@ -44,7 +48,8 @@ public record Intent(
                 fence,
                 expireMicros,
                 expiresLate,
-                asked < confirmed ? asked : 0);
+                asked < confirmed ? asked : 0,
+                finality);
     }
 
     /** The least that its size can be at its venue. */

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param end null unless it has gained a correction or a word since it became final
  * @param words what venues have said of the children that an operator gave fills, from which their corrections follow
  * @param hold why some of it is at no venue
+ * @param amendedAtMicros the latest date of an accepted amendment, or 0
  */
 public record Order(
         String id,
@@ -46,7 +47,8 @@ public record Order(
         @Nullable End end,
         Timeline timeline,
         List<VenueWord> words,
-        Trimmed trimmed) {
+        Trimmed trimmed,
+        long amendedAtMicros) {
 
     /** An order with this many fills is stopped. It keeps them all, and those that its children still get. */
     public static final int FILLS_CAP = 10_000;
@@ -212,7 +214,8 @@ public record Order(
                 end,
                 other,
                 words,
-                rest);
+                rest,
+                amendedAtMicros);
     }
 
     public OrderKey keyOf(Amendment amendment) {

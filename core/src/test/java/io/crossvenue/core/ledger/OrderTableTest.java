@@ -199,7 +199,8 @@ class OrderTableTest {
                 null,
                 Timeline.NONE,
                 List.of(),
-                Trimmed.NONE);
+                Trimmed.NONE,
+                0);
     }
 
     private void put(Order order) {

@@ -261,7 +261,7 @@ class StoredFormatsTest {
         assertThat(StandardCharsets.UTF_8
                         .decode(WholeFiles.read(disk, config.dataDir(0).resolve("identity")))
                         .toString())
-                .startsWith("crossvenue data folder, version 3\n");
+                .startsWith("crossvenue data folder, version 4\n");
         return routers;
     }
 

@@ -27,6 +27,7 @@ public final class EntryFormat {
     private static final int ANNOTATE = 11;
     private static final int MARK_UNANSWERED = 12;
     private static final int SAVE_SESSIONS = 13;
+    private static final int DATED_AMEND = 14;
 
     private EntryFormat() {}
 
@@ -57,7 +58,12 @@ public final class EntryFormat {
             out.code(STOP_ORDER).number(stop.order()).code(StoredCodes.STOP.of(stop.why()));
             out.text(stop.by()).optionalText(stop.cancelId());
         } else if (command instanceof Command.Amend amend) {
-            RequestFormat.amendment(out.code(AMEND).number(amend.order()), amend.amendment());
+            if (amend.dateMicros() == 0) {
+                out.code(AMEND);
+            } else {
+                out.code(DATED_AMEND).time(amend.dateMicros(), atMicros);
+            }
+            RequestFormat.amendment(out.number(amend.order()), amend.amendment());
             checked(out, amend.checked());
             out.text(amend.by());
         } else if (command instanceof Command.EnactAmendment enact) {
@@ -102,7 +108,8 @@ public final class EntryFormat {
                         in.flag());
             case STOP_ORDER ->
                 new Command.StopOrder(in.number(), StoredCodes.STOP.read(in), in.text(), in.optionalText());
-            case AMEND -> new Command.Amend(in.number(), RequestFormat.amendment(in), checked(in), in.text());
+            case AMEND -> amend(in, 0);
+            case DATED_AMEND -> amend(in, in.time(atMicros));
             case ENACT_AMENDMENT -> new Command.EnactAmendment(in.number());
             case CANCEL_CHILD -> new Command.CancelChild(in.number(), in.text());
             case SPARE -> new Command.Spare(in.number(), in.text());
@@ -114,6 +121,10 @@ public final class EntryFormat {
             case OTHER -> Cbor.decode(in.block(), Command.class);
             default -> throw new EncodingException("a command is unknown");
         };
+    }
+
+    private static Command amend(ByteReader in, long dateMicros) {
+        return new Command.Amend(in.number(), RequestFormat.amendment(in), checked(in), in.text(), dateMicros);
     }
 
     private static void checked(ByteWriter out, Command.Checked checked) {

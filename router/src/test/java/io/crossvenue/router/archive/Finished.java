@@ -87,7 +87,8 @@ public final class Finished {
                 order.ended(),
                 order.timeline(),
                 List.of(),
-                Trimmed.NONE);
+                Trimmed.NONE,
+                0);
     }
 
     /** What T0 holds after the first n. */
@@ -162,6 +163,7 @@ public final class Finished {
                 null,
                 Timeline.NONE,
                 List.of(),
-                Trimmed.NONE);
+                Trimmed.NONE,
+                0);
     }
 }

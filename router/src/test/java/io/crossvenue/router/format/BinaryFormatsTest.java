@@ -79,7 +79,8 @@ class BinaryFormatsTest {
             null,
             Timeline.from(1),
             List.of(),
-            Trimmed.NONE);
+            Trimmed.NONE,
+            0);
 
     @Test
     void anyOrderComesBackAsCborWouldBringIt() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.core.desk.DeskVersion;
 import io.crossvenue.core.ledger.Ledger;
+import io.crossvenue.core.ledger.LedgerRules;
 import io.crossvenue.core.ledger.LedgerState;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderIds;
@@ -55,7 +56,8 @@ class OrderListsTest implements OrderLists.Stored, MessageLink<Notice> {
                 null,
                 null,
                 List.of(),
-                null);
+                null,
+                LedgerRules.CURRENT);
         Ledger ledger = new Ledger(new OrderIds("K7Q2M9XA", 0), state, order -> {});
         lists = new OrderLists(host, new CommittedLedger(() -> ledger), new StreamFollowers(), this);
     }
