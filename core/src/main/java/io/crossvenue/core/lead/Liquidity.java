@@ -98,17 +98,37 @@ final class Liquidity {
 
     /**
      * The furthest price of YES, as a cost, that is short of the other side on every book that passes the test. A halted
-     * venue's prices are frozen, and nobody can trade on them.
+     * venue's prices are frozen, and nobody can trade on them. A broken feed's last prices count, until its venue is switched off.
      */
     long shortOfMarket(String contract, Side side, Predicate<Book> counts) {
         long reach = Long.MAX_VALUE;
         for (Book book : books(contract)) {
-            Ladder ladder = book.side(side.opposite());
-            if (ladder.depth() > 0 && !book.feed().halted() && counts.test(book)) {
-                reach = Math.min(reach, side.cost(ladder.price(0)) - 1);
+            int best = book.bestPrice(side.opposite());
+            if (best != 0 && (book.stale() ? mayTrade(book) : !book.feed().halted()) && counts.test(book)) {
+                reach = Math.min(reach, side.cost(best) - 1);
             }
         }
         return reach;
+    }
+
+    /**
+     * The same for venues whose feeds have yet to show the contract at all. Their prices may be anything that does not
+     * cross the other books, so only this side's best price on those is known to be short of them.
+     */
+    long shortOfUnseen(String contract, Side side) {
+        boolean unseen = false;
+        long best = side.cost(side == Side.BUY ? 0 : Dollars.ONE);
+        for (Book book : books(contract)) {
+            unseen |= !book.seen() && mayTrade(book);
+            if (book.bestPrice(side) != 0 && !book.stale() && !book.feed().halted()) {
+                best = Math.max(best, side.cost(book.bestPrice(side)));
+            }
+        }
+        return unseen ? best : Long.MAX_VALUE;
+    }
+
+    private boolean mayTrade(Book book) {
+        return proposals.ledger().mayRouteTo(book.venue()) && !book.feed().halted();
     }
 
     OwnOrders own(String contract) {
@@ -149,7 +169,7 @@ final class Liquidity {
     }
 
     Availability availability(Book book) {
-        if (!proposals.ledger().mayRouteTo(book.venue()) || book.feed().halted()) {
+        if (!mayTrade(book)) {
             return Availability.AWAY;
         }
         Availability session = gateway(book).availability();
@@ -322,6 +342,7 @@ final class Liquidity {
             for (Book book : books(order.key().contract())) {
                 if (book.venue().equals(ours.venue())) {
                     book.watchLevel(ours.side(), ours.price());
+                    book.rests(ours.side(), ours.price(), child.atRisk());
                 }
             }
         }

@@ -180,6 +180,7 @@ final class RestingPlacement {
         if (terms.options().postOnly()) {
             // Short of every venue's other side, since a price through another venue's is a gift to whoever sees both.
             reach = Math.min(reach, liquidity.shortOfMarket(book.contract(), side, other -> true));
+            reach = Math.min(reach, liquidity.shortOfUnseen(book.contract(), side));
         }
         return liquidity.boldestPrice(terms, book, (int) side.cost(reach), true, size);
     }

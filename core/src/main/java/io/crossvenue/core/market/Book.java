@@ -20,7 +20,18 @@ public final class Book {
     private final Outcome listed;
     private final Ladder bids = new Ladder(true);
     private final Ladder asks = new Ladder(false);
+    private final LastPrice lastBid = new LastPrice(Side.BUY);
+    private final LastPrice lastAsk = new LastPrice(Side.SELL);
     private State state = State.AWAITED;
+
+    /** The best prices when the feed last broke, or 0. */
+    private int staleBid;
+
+    private int staleAsk;
+    /** The feed's batch that brings the snapshot after that break. */
+    private long staleThroughBatch = -1;
+
+    private boolean seen;
 
     private ListingTerms published = ListingTerms.NONE;
     /** The largest tick that every price shown so far is on. */
@@ -115,6 +126,37 @@ public final class Book {
         return maker == Side.BUY ? bids : asks;
     }
 
+    /** Whether the feed has ever sent a snapshot of it. */
+    public boolean seen() {
+        return seen;
+    }
+
+    /** Whether its feed has broken, and has not sent a whole snapshot since. Nothing is planned on stale prices. */
+    public boolean stale() {
+        return seen && (state == State.AWAITED || feed.batches() <= staleThroughBatch);
+    }
+
+    /** For checks: this side's best price, the desk's own included, or the last one while the book is stale. Else 0. */
+    public int bestPrice(Side maker) {
+        Ladder ladder = side(maker);
+        int shown = ladder.depth() == 0 ? 0 : ladder.price(0);
+        int last = !stale() ? 0 : maker == Side.BUY ? staleBid : staleAsk;
+        return shown == 0 || (last != 0 && maker.cost(last - shown) > 0) ? last : shown;
+    }
+
+    /**
+     * For checks, when this side shows nothing of other firms': their best price before it emptied or its feed broke,
+     * however long ago. It is 0 if this replica has never seen one.
+     */
+    public int lastPrice(Side maker) {
+        return last(maker).price();
+    }
+
+    /** The desk has sent a child to rest here, which {@link #lastPrice} must not take for another firm's. */
+    public void rests(Side maker, int price, long size) {
+        last(maker).ownAt(price, size);
+    }
+
     /** A new watcher hears of every level until it has said which ones it wants. */
     public void watch(@Nullable Watcher newWatcher) {
         if (!Objects.equals(watcher, newWatcher)) {
@@ -154,8 +196,17 @@ public final class Book {
     }
 
     void reset(State newState) {
+        if (newState == State.AWAITED) {
+            staleBid = bestPrice(Side.BUY);
+            staleAsk = bestPrice(Side.SELL);
+        } else {
+            staleThroughBatch = newState == State.OPEN && stale() ? feed.batches() : -1;
+            seen = true;
+            shownTick = 0;
+        }
+        lastBid.cleared(bids, feed.batches());
+        lastAsk.cleared(asks, feed.batches());
         state = newState;
-        shownTick = 0;
         rulesVersion++;
         tellLadders();
         bids.clear();
@@ -185,6 +236,9 @@ public final class Book {
         }
         Side maker = listed.side(venueSide, Outcome.YES);
         int price = listed.price(venuePrice, Outcome.YES);
+        if (size <= 0) {
+            last(maker).gone(price, side(maker).sizeAt(price), feed.batches());
+        }
         side(maker).set(price, size);
         if (watcher == null) {
             return;
@@ -202,6 +256,10 @@ public final class Book {
     /** The ladder that the venue's own bids or asks go to. */
     Ladder listedSide(Side venueSide) {
         return side(listed.side(venueSide, Outcome.YES));
+    }
+
+    private LastPrice last(Side maker) {
+        return maker == Side.BUY ? lastBid : lastAsk;
     }
 
     private void tellLadders() {

@@ -82,7 +82,7 @@ public final class Ladder {
         return cells;
     }
 
-    /** Says which updates the book must see: those off the tick, with size at that price or better, or on these bits. */
+    /** Says which updates the book must see, besides each level that goes: those off the tick, with size at that price or better, or on these bits. */
     void notice(Outcome listed, int tick, int watchedPrice, long watchedBits) {
         cells[HEADER] = (cells[HEADER] & (BIDS | FIELD_MASK))
                 | ((long) tick << TICK_SHIFT)
@@ -103,7 +103,8 @@ public final class Ladder {
         int price = ((header & LISTED_AS_NO) == 0 ? Outcome.YES : Outcome.NO).price(venuePrice, Outcome.YES);
         if (tick == 0
                 || venuePrice % tick != 0
-                || (size > 0 && (long) sign(cells) * price <= header >> SIZE_BITS)
+                || size <= 0
+                || (long) sign(cells) * price <= header >> SIZE_BITS
                 || (cells[WATCHED_BITS] & Book.bitOf(price)) != 0
                 || isFull(cells)) {
             return false;

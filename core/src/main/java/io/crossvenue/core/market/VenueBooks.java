@@ -23,6 +23,7 @@ public final class VenueBooks {
 
     private int dropped;
     private long caughtUpMicros;
+    private long batches;
     private boolean live;
     private boolean halted;
     /** Books whose symbols the venue has said that it does not know. */
@@ -55,7 +56,7 @@ public final class VenueBooks {
         return live;
     }
 
-    /** Whether the venue says that it takes no orders for now. */
+    /** Whether the venue says that it takes no orders for now. A break in the feed leaves its last word standing. */
     public boolean halted() {
         return halted;
     }
@@ -118,12 +119,17 @@ public final class VenueBooks {
     public void caughtUp(long venueMicros) {
         caughtUpMicros = venueMicros;
         live = true;
+        batches++;
+    }
+
+    /** How many batches of changes have been whole. */
+    long batches() {
+        return batches;
     }
 
     /** After a gap or silence no open book can be trusted until its next snapshot. The books get new keys. */
     public void broke() {
         live = false;
-        halted = false;
         List<Book> kept = books.stream().filter(Objects::nonNull).toList();
         books.clear();
         Arrays.fill(cells, null);

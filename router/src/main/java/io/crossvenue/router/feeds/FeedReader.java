@@ -40,6 +40,9 @@ final class FeedReader {
     private Connection current;
     private int checksLeft = FIRST_BATCH_CHECKS;
 
+    /** The venue's last word, which outlasts a connection. */
+    private boolean halted;
+
     FeedReader(Feeds feeds, int venue, Feeds.Source source) {
         this.feeds = feeds;
         this.venue = venue;
@@ -97,7 +100,7 @@ final class FeedReader {
         /** Whether its end would be a break in trading that the router did not choose. */
         private boolean live;
 
-        private boolean halted;
+        private boolean saidHalted;
         private int dropped;
         private boolean resting;
         private long heardSinceRest;
@@ -146,6 +149,7 @@ final class FeedReader {
             if (open) {
                 LOG.warn("{} says that it {}", source.venue(), now ? "has halted" : "trades again");
                 halted = now;
+                saidHalted = now;
                 tellShards(subscription -> subscription.books.halt(now));
             }
         }
@@ -156,6 +160,9 @@ final class FeedReader {
                 checksLeft = SILENT_CHECKS;
                 heardSinceRest++;
                 live = true;
+                if (halted && !saidHalted) {
+                    halted(false);
+                }
                 for (FeedQueue queue : feeds.queues) {
                     queue.caughtUp(venue, venueMicros);
                 }

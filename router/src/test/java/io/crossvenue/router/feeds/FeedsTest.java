@@ -155,6 +155,22 @@ class FeedsTest {
     }
 
     @Test
+    void aHaltOutlastsABreakUntilANewBatchSaysNothingOfIt() {
+        venue.halted(true);
+        Held shard = new Held(1);
+        venue.closed("a gap");
+        world.runFor(Duration.ofMillis(60));
+        venue.opened();
+        turn();
+        assertThat(shard.market.feed("alder").halted()).isTrue();
+
+        venue.caughtUp(1);
+        turn();
+
+        assertThat(shard.market.feed("alder").halted()).isFalse();
+    }
+
+    @Test
     void aShardThatLeavesTooMuchUnreadGetsNewBooksAndNoGap() {
         int key = keys.get("A");
         venue.reset(key, FeedSession.SymbolState.OPEN);

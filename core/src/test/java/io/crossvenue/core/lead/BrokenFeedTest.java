@@ -1,0 +1,82 @@
+package io.crossvenue.core.lead;
+
+import static io.crossvenue.core.lead.TestOrders.on;
+import static io.crossvenue.core.lead.TestOrders.terms;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossvenue.core.desk.Contract;
+import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.Finality;
+import io.crossvenue.core.market.Book;
+import io.crossvenue.core.order.ChildState;
+import io.crossvenue.core.order.Listing;
+import io.crossvenue.core.order.Outcome;
+import io.crossvenue.core.order.Side;
+import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.order.TimeInForce;
+import io.crossvenue.core.venue.VenueOrder;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A price that is not known is not an empty book. A shows 0.30 to 0.80, and B offers 0.50. */
+class BrokenFeedTest {
+    private final TestShard shard = new TestShard(Finality.ORDERED);
+
+    @BeforeEach
+    void show() {
+        shard.a.shows(true, 3_000, 100);
+        shard.a.asks(8_000, 100);
+        shard.b.asks(5_000, 100);
+    }
+
+    @Test
+    void postOnlyOrdersStayShortOfTheLastPriceUntilTheFeedIsBack() {
+        postOnA();
+        shard.market.feed("B").broke();
+        shard.waitMillis(2_000);
+        postOnA();
+        shard.market.feed("B").reset(0, Book.State.OPEN);
+        shard.waitMillis(2_000);
+        assertThat(shard.a.orders).extracting(VenueOrder::price).containsExactly(4_900, 4_900);
+        assertThat(shard.a.cancels).isEmpty();
+
+        shard.b.asks(6_000, 100);
+        shard.b.feedCatchesUp();
+        shard.waitMillis(300);
+
+        assertThat(shard.a.cancels).hasSize(2);
+    }
+
+    @Test
+    void besideABookThatWasNeverSeenAPostOnlyOrderOnlyJoinsTheBestBid() {
+        shard.change(new DeskChange.PutContracts(List.of(new Contract(
+                "C", "", List.of(new Listing("A", "C.A", Outcome.YES), new Listing("B", "C.NEW", Outcome.YES))))));
+        shard.market.follow(shard.ledger.desk());
+
+        postOnA();
+        shard.waitMillis(2_000);
+
+        assertThat(shard.a.orders).extracting(VenueOrder::price).containsExactly(3_000);
+        assertThat(shard.a.cancels).isEmpty();
+    }
+
+    @Test
+    void aChildOnATickThatOnlyTheBookShowedKeepsItsPlace() {
+        shard.a.asks(7_990, 100);
+        shard.submit(on("A", terms(Side.BUY, 100, 4_550, TimeInForce.GTC)));
+        shard.a.reports(ChildState.WORKING, 0);
+
+        shard.market.feed("A").broke();
+        shard.waitMillis(1_000);
+
+        assertThat(shard.a.child().price()).isEqualTo(4_550);
+        assertThat(shard.a.cancels).isEmpty();
+    }
+
+    private void postOnA() {
+        Terms terms = on("A", terms(Side.BUY, 100, 7_000, TimeInForce.GTC));
+        shard.submit(terms.with(terms.options().withPostOnly(true)));
+        shard.a.reports(ChildState.WORKING, 0);
+    }
+}
