@@ -81,6 +81,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} keeps losing a venue's session, perhaps to a second cluster. 'crossvenue admin health' names the venue."
 
+      - alert: AdapterThrew
+        expr: increase(crossvenue_events_total{event="RouterEvent.ADAPTER_THREW"}[10m]) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "A venue's adapter threw on {{ $labels.instance }}, and its session was opened again. That router's log has the stack trace."
+
       - alert: AnotherClustersOrders
         expr: increase(crossvenue_events_total{event="RouterEvent.FOREIGN_CHILD_LISTED"}[10m]) > 0
         labels: {severity: page}

@@ -77,7 +77,7 @@ abstract class LineConnection implements Connection.Handler {
         ended(trouble.isEmpty() ? why : trouble);
     }
 
-    /** An exception would stop the router, so a line that makes no sense only ends the connection. */
+    /** A line that makes no sense ends the connection, with a reason that quotes it. */
     private void readLine() {
         try {
             read(line.toString().split(" ", -1));

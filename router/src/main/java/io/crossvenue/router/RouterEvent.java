@@ -4,6 +4,7 @@ package io.crossvenue.router;
 public enum RouterEvent {
     FEED_BROKE,
     FEED_SILENT,
+    ADAPTER_THREW,
     VENUE_SESSION_LOST,
     VENUE_SESSION_UNSTEADY,
     FOREIGN_CHILD_LISTED,

@@ -10,7 +10,7 @@ import io.crossvenue.platform.Loop;
  *
  * <p>Each session belongs to the loop that it was opened with. The router calls it there, and it must call its listener
  * there, and never during one of the router's calls. An adapter that does its I/O on threads of its own hands each
- * event over with {@link Loop#execute}. An exception from any of these methods stops the router.
+ * event over with {@link Loop#execute}. An exception on that loop ends the session, with an alert.
  *
  * <p>Each shard has a loop of its own, so state that an adapter shares between its sessions must be thread-safe.
  */

@@ -153,6 +153,10 @@ public final class Gateway {
         return poller.session() != null;
     }
 
+    public boolean cancelAwaitsLogon() {
+        return poller.cancelAwaitsLogon;
+    }
+
     /** Whether the venue has lately refused a child or a cancel for a halt, and carried out none since. */
     public boolean refusesAsHalted() {
         return poller.health.refusesAsHalted();

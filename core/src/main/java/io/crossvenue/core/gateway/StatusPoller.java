@@ -42,6 +42,8 @@ final class StatusPoller {
     /** When the venue last sent anything, if only a heartbeat. */
     long contactNs;
 
+    boolean cancelAwaitsLogon;
+
     private final Time time;
     private final QueryTiming queryTiming;
     private final QueryPace pace;
@@ -229,6 +231,7 @@ final class StatusPoller {
         if (!watch.equals(watches.get(watch.venueOrder.childId())) || watch.ended) {
             return;
         }
+        cancelAwaitsLogon = session == null;
         if (session != null) {
             scheduler.cancel(watch);
         } else if (watch.alarm == null) {
@@ -268,6 +271,7 @@ final class StatusPoller {
     /** Reports may have been missed, so every child is in question. Returns whether the quiet ones wait for a list. */
     boolean connected(VenueConnection connection, long venueMicros) {
         session = connection;
+        cancelAwaitsLogon = false;
         logonNs = time.nowNs();
         logonMicros = venueMicros;
         health.connected();
@@ -285,6 +289,7 @@ final class StatusPoller {
         scheduler.clear();
         resting.disconnected();
         for (ChildWatch watch : written()) {
+            cancelAwaitsLogon |= watch.cancelCommitted && !watch.ended;
             if (watch.alarm == null) {
                 await(watch, Gateway.STUCK_NS);
             }

@@ -3,6 +3,7 @@ package io.crossvenue.core.venue;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Execution;
 import java.util.List;
+import java.util.Objects;
 
 /** What a venue says of a child, with its own prices and on its own clock. */
 public sealed interface VenueReport {
@@ -31,6 +32,13 @@ public sealed interface VenueReport {
             implements VenueReport {
         /** The reason of a child that was cancelled because the desk asked. */
         public static final String REQUESTED = "requested";
+
+        /** A part that is missing fails in the adapter that left it out, and so ends only its session. */
+        public Found {
+            Objects.requireNonNull(state, "state");
+            executions.forEach(each -> Objects.requireNonNull(each.execId(), "an execution's id"));
+            reason = Objects.requireNonNullElse(reason, "");
+        }
 
         public boolean tellsOfTrade() {
             return filled > 0 || !executions.isEmpty();

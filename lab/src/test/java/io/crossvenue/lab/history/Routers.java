@@ -2,6 +2,7 @@ package io.crossvenue.lab.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crossvenue.adapter.VenueAdapter;
 import io.crossvenue.adapter.VenueAddress;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.Contract;
@@ -123,12 +124,19 @@ final class Routers {
 
     /** A second venue, birch, sells both contracts at 0.55. */
     static Routers withBirch(long seed, int shards) {
-        Routers routers = trading(seed, Finality.ORDERED, ArchiveOptions.DEFAULT, shards, 3, "alder", "birch");
+        return withBirch(seed, shards, router -> new FixAdapter());
+    }
+
+    static Routers withBirch(long seed, int shards, IntFunction<VenueAdapter> adapters) {
+        Routers routers =
+                trading(seed, Finality.ORDERED, ArchiveOptions.DEFAULT, shards, 3, adapters, "alder", "birch");
         routers.venueContracts = 100;
         routers.birch =
                 routers.openVenue("birch", routers.world.machine("birch").start(), VenueSettings.Finality.ORDERED);
         offer(routers.birch, "C0", "0.55");
-        offer(routers.birch, onAnotherShard(shards), "0.55");
+        if (shards > 1) {
+            offer(routers.birch, onAnotherShard(shards), "0.55");
+        }
         routers.runFor(3_000);
         return routers;
     }
@@ -142,14 +150,20 @@ final class Routers {
     }
 
     private static Routers trading(long seed, Finality finality, ArchiveOptions archive, int shards, int count) {
-        return trading(seed, finality, archive, shards, count, "alder");
+        return trading(seed, finality, archive, shards, count, router -> new FixAdapter(), "alder");
     }
 
     private static Routers trading(
-            long seed, Finality finality, ArchiveOptions archive, int shards, int count, String... venues) {
+            long seed,
+            Finality finality,
+            ArchiveOptions archive,
+            int shards,
+            int count,
+            IntFunction<VenueAdapter> adapters,
+            String... venues) {
         Routers routers = new Routers(
                 seed,
-                id -> forgetful(id, finality, archive, shards, count, venues),
+                id -> forgetful(id, finality, archive, shards, count, adapters.apply(id), venues),
                 host -> folder -> new OrderStore(new DiskTables(host.disk(), folder)));
         routers.startVenue();
         for (Node node : routers.nodes) {
@@ -347,7 +361,13 @@ final class Routers {
     }
 
     private static RouterSettings forgetful(
-            int id, Finality finality, ArchiveOptions archive, int shards, int count, String... venues) {
+            int id,
+            Finality finality,
+            ArchiveOptions archive,
+            int shards,
+            int count,
+            VenueAdapter adapter,
+            String... venues) {
         Stream<String> contracts = shards == 1 ? Stream.of("C0") : Stream.of("C0", onAnotherShard(shards));
         FeeSchedule free = new FeeSchedule(FeeRates.FREE, FeeRates.FREE, 1, Rounding.UP);
         DeskChange desk = new DeskChange.Together(List.of(
@@ -369,7 +389,7 @@ final class Routers {
                 Stream.of(venues)
                         .map(name -> new RouterSettings.VenueEndpoint(
                                 new VenueTerms(name, finality, 100, 100_000, 0, free),
-                                new FixAdapter(),
+                                adapter,
                                 new VenueAddress(name, new Address(name, 1), new Address(name, 2), Map.of()),
                                 null))
                         .toList(),

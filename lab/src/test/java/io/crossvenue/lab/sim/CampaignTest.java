@@ -37,6 +37,7 @@ class CampaignTest {
      *   <li>{@code VENUE_SESSION_UNSTEADY}, {@code FOREIGN_CHILD_LISTED}: No seed has a second cluster log on at a venue.
      *       Both only raise an alert. See {@code VenueSessionsTest.aSessionThatKeepsBeingDisplaced…} and
      *       {@code .aLiveChildOfAnEarlierCluster…}.
+     *   <li>{@code ADAPTER_THREW}: The built-in adapter throws nothing. See {@code AdapterFaultsTest}.
      * </ul>
      */
     private static final List<String> RARER = List.of(
@@ -48,6 +49,7 @@ class CampaignTest {
             "ReplicationEvent.SUPERSEDED",
             "ReplicationEvent.TOO_MANY_DISKS_LOST",
             "ReplicationEvent.WITNESS_AHEAD_OF_ALL",
+            "RouterEvent.ADAPTER_THREW",
             "RouterEvent.FOREIGN_CHILD_LISTED",
             "RouterEvent.VENUE_SESSION_UNSTEADY",
             "RoutingEvent.SUCCESSORS_CHILD_HEARD_OF",

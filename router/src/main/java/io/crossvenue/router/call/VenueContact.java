@@ -6,17 +6,29 @@ import java.util.List;
  * What one replica can reach. It bears on who should lead, and never on voting.
  *
  * @param venues those whose feeds it has just heard
- * @param logonsFailed it led lately, and could log on to no venue although it heard their feeds
+ * @param loggedOn those at which it leads, has logged on, and has not failed since
+ * @param failed those to which it could not log on when it last led
  */
-public record VenueContact(List<String> venues, boolean logonsFailed) {
-    public static final VenueContact NONE = new VenueContact(List.of(), false);
+public record VenueContact(List<String> venues, List<String> loggedOn, List<String> failed) {
+    public static final VenueContact NONE = new VenueContact(List.of(), List.of(), List.of());
 
-    public boolean canTrade() {
-        return !venues.isEmpty() && !logonsFailed;
+    /** More than a cluster has venues. */
+    private static final int RANK = 1 << 10;
+
+    public boolean logonsFailed() {
+        return !failed.isEmpty();
     }
 
-    /** Higher is better. Logons that failed may work by now, so hearing no feed at all is worse. */
+    public boolean canTrade() {
+        return usable() > 0;
+    }
+
+    /** Higher is better. A logon that failed may work by now, so not hearing the venue's feed is worse. */
     public int fitness() {
-        return canTrade() ? 1 + venues.size() : Math.min(1, venues.size());
+        return (usable() * RANK + venues.size()) * RANK - failed.size();
+    }
+
+    private int usable() {
+        return (int) venues.stream().filter(venue -> !failed.contains(venue)).count();
     }
 }

@@ -281,7 +281,13 @@ class ShardClientTest {
             ReplicaStatus status = new ReplicaStatus(leadingTerm > 0 ? "leader" : "follower", 1, 0, 1, ready, "");
             if (!silent) {
                 say(new Notice.Role(
-                        0, leadingTerm, version, status, new VenueContact(venues, false), DeskVersion.NONE, false));
+                        0,
+                        leadingTerm,
+                        version,
+                        status,
+                        new VenueContact(venues, List.of(), List.of()),
+                        DeskVersion.NONE,
+                        false));
             }
         }
 

@@ -4,6 +4,7 @@ import io.crossvenue.core.RoutingEvent;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.VenueTerms;
+import io.crossvenue.core.gateway.Gateway;
 import io.crossvenue.core.lead.Leader;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.ledger.CommandBatch;
@@ -54,6 +55,7 @@ public final class LeaderTerm implements Leader.Listener, Time {
 
     private List<Runnable> waiting = new ArrayList<>();
     private Unheld unheld = (order, venue, report, then) -> {};
+    private Runnable stopAlerting = () -> {};
     private boolean cancelling;
     private boolean flushing;
     private boolean over;
@@ -82,6 +84,7 @@ public final class LeaderTerm implements Leader.Listener, Time {
     public void begin(long won) {
         number = won;
         leader.begin(won);
+        stopAlerting = context.adapterFaults().alertThrough((venue, text) -> execute(() -> alert(venue, text)));
     }
 
     public long number() {
@@ -151,12 +154,17 @@ public final class LeaderTerm implements Leader.Listener, Time {
     }
 
     public VenueReach.Logons logons() {
-        if (sessions.isEmpty()) {
-            return VenueReach.Logons.NOT_TRIED;
+        List<String> on = new ArrayList<>();
+        List<String> off = new ArrayList<>();
+        List<String> cancelsWaiting = new ArrayList<>();
+        for (String venue : sessions.keySet()) {
+            Gateway gateway = leader.gateway(venue);
+            (gateway.loggedOn() ? on : off).add(venue);
+            if (gateway.cancelAwaitsLogon()) {
+                cancelsWaiting.add(venue);
+            }
         }
-        boolean any =
-                sessions.keySet().stream().anyMatch(name -> leader.gateway(name).loggedOn());
-        return any ? VenueReach.Logons.SOME : VenueReach.Logons.NONE;
+        return new VenueReach.Logons(on, off, cancelsWaiting);
     }
 
     /** For a leader whose own state can no longer be trusted. What it has not yet handed to the log is dropped. */
@@ -187,6 +195,7 @@ public final class LeaderTerm implements Leader.Listener, Time {
 
     public void end() {
         over = true;
+        stopAlerting.run();
         leader.close();
         sessions.values().forEach(VenueSession::close);
     }

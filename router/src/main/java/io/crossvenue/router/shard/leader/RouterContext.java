@@ -13,7 +13,10 @@ import io.crossvenue.platform.Network;
 import io.crossvenue.router.RouterSettings;
 import io.crossvenue.router.clock.ClusterClock;
 import io.crossvenue.router.feeds.Feeds;
+import io.crossvenue.router.venues.AdapterFaults;
 import io.crossvenue.router.venues.EarlyDialNetwork;
+import io.crossvenue.router.venues.GuardedFeed;
+import io.crossvenue.router.venues.GuardedOrders;
 import io.crossvenue.router.venues.MeteredNetwork;
 import io.crossvenue.router.venues.ReportBacklog;
 import io.crossvenue.router.venues.SeverableNetwork;
@@ -43,6 +46,7 @@ public record RouterContext(
         Health health,
         AtomicBoolean folderCopied,
         AtomicBoolean venuesCut,
+        AdapterFaults adapterFaults,
         Map<String, EarlyDialNetwork> venueNetworks) {
     public RouterContext(
             Host host,
@@ -63,6 +67,7 @@ public record RouterContext(
                 health,
                 folderCopied,
                 new AtomicBoolean(),
+                new AdapterFaults(host),
                 settings.venues().stream()
                         .collect(Collectors.toMap(
                                 venue -> venue.terms().name(),
@@ -72,17 +77,17 @@ public record RouterContext(
     /** Opens connections for a shard's order session at a venue. */
     public Function<OrderSession.Listener, OrderSession> dialer(
             Loop loop, int shard, RouterSettings.VenueEndpoint venue, String logonName, ReportBacklog backlog) {
-        return listener -> venue.adapter()
-                .openOrders(
-                        new VenueAccess(
-                                venue.address(),
-                                loop,
-                                new MeteredNetwork(networkTo(venue), loop::nowNs, backlog),
-                                logonName,
-                                // Not the shard's clock, which a pull with no majority may never have.
-                                clock.ofCluster()::micros),
-                        shard,
-                        listener);
+        return listener -> new GuardedOrders(
+                new VenueAccess(
+                        venue.address(),
+                        loop,
+                        new MeteredNetwork(networkTo(venue), loop::nowNs, backlog),
+                        logonName,
+                        // Not the shard's clock, which a pull with no majority may never have.
+                        clock.ofCluster()::micros),
+                (access, guarded) -> venue.adapter().openOrders(access, shard, guarded),
+                listener,
+                thrown -> adapterFaults.add(venue.terms().name(), "order session", thrown, loop.nowNs()));
     }
 
     /** Call it once, with the loop that is to read them. */
@@ -97,10 +102,11 @@ public record RouterContext(
     private Feeds.Source feedOf(RouterSettings.VenueEndpoint venue, Loop loop) {
         return new Feeds.Source(
                 venue.terms().name(),
-                listener -> venue.adapter()
-                        .openFeed(
-                                new VenueAccess(venue.address(), loop, networkTo(venue), "", clock.ofCluster()::micros),
-                                listener));
+                listener -> new GuardedFeed(
+                        new VenueAccess(venue.address(), loop, networkTo(venue), "", clock.ofCluster()::micros),
+                        venue.adapter()::openFeed,
+                        listener,
+                        thrown -> adapterFaults.add(venue.terms().name(), "feed", thrown, loop.nowNs())));
     }
 
     private Network networkTo(RouterSettings.VenueEndpoint venue) {

@@ -17,7 +17,7 @@ import java.util.Map;
 
 /**
  * Which venues each replica of a shard can reach, and whether another would be a better leader than this one. Replicas
- * judge by their feeds, since a follower's logon would throw the leader off its session. Time is counted in checks, so
+ * judge by their feeds and by their own last logons, since a follower's logon would throw the leader off its session. Time is counted in checks, so
  * that a pause of this process does not pass for a venue's silence.
  */
 public final class VenueReach {
@@ -32,11 +32,6 @@ public final class VenueReach {
     /** A leader that still trades somewhere waits longer, because a handover interrupts that too. */
     private static final int CHECKS_OUTDONE = 60;
 
-    private static final int CHECKS_WITHOUT_LOGON = 60;
-
-    /** If the venues refuse everyone, each replica tries to lead once in this time. */
-    private static final int CHECKS_FAILED_LOGONS_COUNT = 1_200;
-
     private final Loop loop;
     private final Membership membership;
     private final List<Heard> feeds;
@@ -44,8 +39,6 @@ public final class VenueReach {
     private final Map<Integer, VenueContact> others = new HashMap<>();
     private VenueContact own = VenueContact.NONE;
     private int checksOutdone;
-    private int checksWithoutLogon;
-    private int failedLogonsChecksLeft;
 
     /** The replica whose reach this is. */
     public interface Listener {
@@ -58,10 +51,8 @@ public final class VenueReach {
     }
 
     /** How a replica's order sessions stand. Only a leader tries any. */
-    public enum Logons {
-        NOT_TRIED,
-        NONE,
-        SOME
+    public record Logons(List<String> on, List<String> off, List<String> cancelsWaiting) {
+        public static final Logons NOT_TRIED = new Logons(List.of(), List.of(), List.of());
     }
 
     public VenueReach(Loop loop, Membership membership, List<VenueBooks> feeds, Listener listener) {
@@ -89,12 +80,21 @@ public final class VenueReach {
     private void check() {
         loop.schedule(CHECK_NS, this::check);
         List<String> venues = new ArrayList<>();
+        List<String> loggedOn = new ArrayList<>();
+        List<String> failed = new ArrayList<>();
+        Logons logons = listener.logons();
         for (Heard feed : feeds) {
-            if (feed.check()) {
-                venues.add(feed.feed.venue());
+            LogonRecord logon = feed.logon;
+            boolean heard = feed.check();
+            logon.check(logons, heard);
+            if (heard) {
+                venues.add(logon.venue);
+            }
+            if (logon.loggedOn() || logon.failed()) {
+                (logon.failed() ? failed : loggedOn).add(logon.venue);
             }
         }
-        VenueContact now = new VenueContact(List.copyOf(venues), checkLogons(!venues.isEmpty()));
+        VenueContact now = new VenueContact(List.copyOf(venues), List.copyOf(loggedOn), List.copyOf(failed));
         if (!now.equals(own)) {
             own = now;
             listener.contactChanged();
@@ -107,27 +107,16 @@ public final class VenueReach {
         }
     }
 
-    /** Returns whether logons have failed lately. */
-    private boolean checkLogons(boolean anyFeedHeard) {
-        Logons logons = listener.logons();
-        checksWithoutLogon =
-                logons == Logons.NONE && anyFeedHeard ? Math.min(checksWithoutLogon + 1, CHECKS_WITHOUT_LOGON) : 0;
-        if (checksWithoutLogon == CHECKS_WITHOUT_LOGON) {
-            failedLogonsChecksLeft = CHECKS_FAILED_LOGONS_COUNT;
-        } else {
-            failedLogonsChecksLeft = logons == Logons.SOME ? 0 : Math.max(0, failedLogonsChecksLeft - 1);
-        }
-        return failedLogonsChecksLeft > 0;
-    }
-
     /** One feed, and for how long it has been silent. */
     private static final class Heard {
         final VenueBooks feed;
+        final LogonRecord logon;
         private long caughtUpMicros;
         private int silentChecks = SILENT_CHECKS;
 
         Heard(VenueBooks feed) {
             this.feed = feed;
+            logon = new LogonRecord(feed.venue());
         }
 
         /** Returns whether it has been heard lately. */
@@ -149,6 +138,8 @@ public final class VenueReach {
         @Override
         protected void received(Link link, Notice notice) {
             if (notice instanceof Notice.Role role) {
+                VenueContact before = others.getOrDefault(link.router(), VenueContact.NONE);
+                feeds.forEach(feed -> feed.logon.otherChanged(before, role.contact()));
                 others.put(link.router(), role.contact());
             }
         }

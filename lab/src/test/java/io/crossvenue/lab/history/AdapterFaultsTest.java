@@ -1,0 +1,48 @@
+package io.crossvenue.lab.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossvenue.core.order.Note;
+import io.crossvenue.router.RouterEvent;
+import io.crossvenue.venue.config.VenueEvent;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class AdapterFaultsTest {
+    private final List<FaultyAdapter> adapters = List.of(new FaultyAdapter(), new FaultyAdapter(), new FaultyAdapter());
+    private final Routers routers = Routers.withBirch(1, 1, adapters::get);
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "orders.open", "orders.opened", "orders.received", "orders.closed", "orders.task", "orders.timer",
+                "orders.guarantees", "orders.fence", "orders.place", "orders.flush", "orders.cancel",
+                        "orders.corrections",
+                "feed.open", "feed.opened", "feed.received", "feed.closed", "feed.task", "feed.timer",
+                "feed.subscribe", "feed.close"
+            })
+    void anAdaptersExceptionEndsOnlyItsSessionAndRaisesAnAlert(String step) {
+        Routers.Node leader = routers.leader();
+        long term = leader.status().term();
+        FaultyAdapter adapter = adapters.get(leader.id);
+        adapter.throwsAt = step;
+
+        routers.play(new VenueEvent.Cut(0.1));
+        routers.play(new VenueEvent.FeedFreeze(0.7));
+        routers.runFor(2_000);
+        routers.rest("resting");
+        routers.cancel("resting");
+        routers.runFor(1_000);
+
+        assertThat(adapter.throwsAt).isEmpty();
+        assertThat(routers.count(RouterEvent.ADAPTER_THREW)).isEqualTo(1);
+        assertThat(leader.status().term()).isEqualTo(term);
+        assertThat(routers.ask(front -> front.health(0)).alerts())
+                .map(Note::text)
+                .anyMatch(text -> text.startsWith("alder") && text.contains("a mistake at " + step));
+        assertThat(routers.liveAtVenue()).isZero();
+        assertThat(routers.trade("afterwards", 100).children())
+                .allMatch(child -> child.venue().equals("alder") && child.filled() == 100);
+    }
+}

@@ -1,0 +1,104 @@
+package io.crossvenue.lab.history;
+
+import io.crossvenue.adapter.FeedSession;
+import io.crossvenue.adapter.OrderSession;
+import io.crossvenue.adapter.VenueAccess;
+import io.crossvenue.adapter.VenueAdapter;
+import io.crossvenue.adapter.VenueAddress;
+import io.crossvenue.core.venue.Guarantees;
+import io.crossvenue.platform.Address;
+import io.crossvenue.platform.Connection;
+import io.crossvenue.platform.Loop;
+import io.crossvenue.platform.Network;
+import io.crossvenue.venuefix.FixAdapter;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
+import java.util.function.Supplier;
+
+/** One router's built-in adapter, with troubles that a test can cause at alder. */
+final class FaultyAdapter implements VenueAdapter {
+    /** It throws once, at the next such step: {@code orders} or {@code feed}, a dot, and a method's name or {@code timer}. */
+    String throwsAt = "";
+
+    /** While this is set, its order sessions close, and new ones close before their logon. */
+    boolean orderPortCut;
+
+    private final VenueAdapter real = new FixAdapter();
+
+    @Override
+    public String name() {
+        return real.name();
+    }
+
+    @Override
+    public Guarantees guarantees() {
+        return real.guarantees();
+    }
+
+    @Override
+    public void check(VenueAddress venue) {
+        real.check(venue);
+    }
+
+    @Override
+    public OrderSession openOrders(VenueAccess venue, int shard, OrderSession.Listener listener) {
+        if (!venue.address().name().equals("alder")) {
+            return real.openOrders(venue, shard, listener);
+        }
+        OrderSession session = real.openOrders(watched("orders", venue), shard, listener);
+        venue.loop().schedule(0, () -> cutWhenAsked(venue.loop(), session));
+        return watched("orders", OrderSession.class, session);
+    }
+
+    @Override
+    public FeedSession openFeed(VenueAccess venue, FeedSession.Listener listener) {
+        return venue.address().name().equals("alder")
+                ? watched("feed", FeedSession.class, real.openFeed(watched("feed", venue), listener))
+                : real.openFeed(venue, listener);
+    }
+
+    private void cutWhenAsked(Loop loop, OrderSession session) {
+        if (orderPortCut) {
+            session.close();
+        } else {
+            loop.schedule(100_000_000, () -> cutWhenAsked(loop, session));
+        }
+    }
+
+    private VenueAccess watched(String session, VenueAccess venue) {
+        step(session + ".open");
+        venue.loop().schedule(200_000_000, () -> step(session + ".timer"));
+        venue.loop().execute(() -> step(session + ".task"));
+        Network network = new Network() {
+            @Override
+            public Listener listen(Loop loop, Address address, Supplier<Connection.Handler> handlers) {
+                return venue.network().listen(loop, address, handlers);
+            }
+
+            @Override
+            public void connect(Loop loop, Address address, Connection.Handler handler) {
+                venue.network().connect(loop, address, watched(session, Connection.Handler.class, handler));
+            }
+        };
+        return new VenueAccess(venue.address(), venue.loop(), network, venue.logonName(), venue.clockMicros());
+    }
+
+    private <T> T watched(String session, Class<T> type, T target) {
+        return type.cast(Proxy.newProxyInstance(
+                type.getClassLoader(), new Class<?>[] {type}, (proxy, method, given) -> {
+                    step(session + "." + method.getName());
+                    try {
+                        return method.invoke(target, given);
+                    } catch (InvocationTargetException e) {
+                        throw e.getCause();
+                    }
+                }));
+    }
+
+    private void step(String name) {
+        if (name.equals(throwsAt)) {
+            throwsAt = "";
+            throw new IllegalStateException("a mistake at " + name);
+        }
+    }
+}
