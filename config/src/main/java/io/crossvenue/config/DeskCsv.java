@@ -64,7 +64,7 @@ public final class DeskCsv {
 
     /** The columns are name, role, key or keyHash, and one for each limit. A trader has keys only if they change. */
     public static List<Trader> traders(byte[] csv, Desk desk) {
-        return new Sheet(csv, TRADER_COLUMNS).map(row -> trader(row, desk.trader(name(row))));
+        return new Sheet(csv, TRADER_COLUMNS).map(row -> trader(row, desk));
     }
 
     /** The keys in a file of traders, by name, for a program that acts as those traders. */
@@ -119,11 +119,16 @@ public final class DeskCsv {
         return outcomes;
     }
 
-    private static Trader trader(Sheet.Row row, @Nullable Trader old) {
+    private static Trader trader(Sheet.Row row, Desk desk) {
+        Trader old = desk.trader(name(row));
         String key = row.text("key");
         Refusal.require(key == null || row.text("keyHash") == null, "give a key or a keyHash, not both");
         String keyHash = key == null ? row.text("keyHash") : Keys.hashOfChosen(key);
         Trader given = new TraderEntry(name(row), row.text("role"), keyHash, null).trader();
+        Refusal.require(
+                given.keyHashes().stream().noneMatch(desk::revoked),
+                "this key has been revoked, and can never be used again; empty the cell to keep the keys that "
+                        + given.name() + " has");
         Limits limits = limits(row).over(old == null ? Limits.UNSET : old.limits());
         return new Trader(
                         given.name(),

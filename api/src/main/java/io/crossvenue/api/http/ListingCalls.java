@@ -11,7 +11,6 @@ import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.ListingTerms;
 import io.crossvenue.core.desk.VenueTerms;
-import io.crossvenue.core.money.FeeSchedule;
 import io.crossvenue.core.venue.Guarantees;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -51,7 +50,7 @@ final class ListingCalls {
                 .thenCompose(checked -> editor.amend(call, basis, new DeskChange.PutContracts(List.of(contract))))
                 .thenCompose(desk -> symbols.warnings(contract.name()))
                 .thenApply(warnings -> HttpAnswer.ok(contract, (out, saved) -> {
-                    DeskJson.contract(out, saved);
+                    DeskJson.contract(out, saved, editor.desk(), clockMicros.getAsLong());
                     if (!warnings.isEmpty()) {
                         out.texts("warnings", warnings);
                     }
@@ -60,8 +59,7 @@ final class ListingCalls {
 
     CompletableFuture<HttpAnswer> setListingTerms(HttpCall call) {
         JsonFields body = call.body("tick", "minSize", "fee");
-        VenueTerms venue = named(call, editor.desk());
-        return changeTerms(call, old -> DeskJson.changedTerms(body, old, venue.feeAt(clockMicros.getAsLong())));
+        return changeTerms(call, old -> DeskJson.changedTerms(body, old));
     }
 
     CompletableFuture<HttpAnswer> clearListingTerms(HttpCall call) {
@@ -75,12 +73,13 @@ final class ListingCalls {
         Refusal.require(old.on(venue) != null, old.name() + " has no symbol on " + venue);
         Contract changed = old.withTerms(venue, change.apply(old.termsOn(venue)));
         return editor.amend(call, basis, new DeskChange.PutContracts(List.of(changed)))
-                .thenApply(desk -> HttpAnswer.ok(changed, DeskJson::contract));
+                .thenApply(desk -> HttpAnswer.ok(changed, DeskJson.contract(desk, clockMicros.getAsLong())));
     }
 
     CompletableFuture<HttpAnswer> upload(HttpCall call) {
         Desk basis = editor.desk();
-        return new Upload<Contract>(editor, call, DeskChange.PutContracts::new)
+        return new Upload<Contract>(
+                        editor, call, DeskChange.PutContracts::new, (desk, row) -> desk.contract(row.name()))
                 .save(
                         csv -> DeskCsv.contracts(csv, venueNames(basis), basis),
                         (desk, row) -> row.equals(desk.contract(row.name())),
@@ -126,8 +125,7 @@ final class ListingCalls {
         JsonFields body = call.body("taker", "maker", "roundTo", "rounding", "from");
         long fromMicros = body.has("from") ? body.time("from") : 0;
         VenueTerms venue = named(call, editor.desk());
-        FeeSchedule fee = DeskJson.changedFee(body, venue.feeAt(Math.max(fromMicros, clockMicros.getAsLong())));
-        return editor.amend(call, editor.desk(), new DeskChange.AnnounceFee(venue.name(), fee, fromMicros))
+        return editor.change(call, new DeskChange.AnnounceFee(venue.name(), DeskJson.feeParts(body), fromMicros))
                 .thenApply(desk -> venue(call, desk));
     }
 

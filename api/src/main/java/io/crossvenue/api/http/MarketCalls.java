@@ -3,6 +3,7 @@ package io.crossvenue.api.http;
 import io.crossvenue.api.ApiThread;
 import io.crossvenue.api.json.DeskJson;
 import io.crossvenue.api.json.JsonFields;
+import io.crossvenue.api.json.JsonOut;
 import io.crossvenue.api.json.MarketJson;
 import io.crossvenue.api.json.OrderJson;
 import io.crossvenue.core.desk.Contract;
@@ -42,7 +43,8 @@ final class MarketCalls {
     }
 
     CompletableFuture<HttpAnswer> contract(HttpCall call) {
-        return HttpAnswer.ok(named(call), DeskJson::contract).now();
+        return HttpAnswer.ok(named(call), DeskJson.contract(front.desk(), front.clockMicros()))
+                .now();
     }
 
     CompletableFuture<HttpAnswer> venues(HttpCall call) {
@@ -57,10 +59,11 @@ final class MarketCalls {
         String wanted = query.text("q").strip().toLowerCase(Locale.ROOT);
         int limit = query.limit(MATCHES);
         Desk desk = front.desk();
+        JsonOut.Shape<Contract> shape = DeskJson.contract(desk, front.clockMicros());
         return call.offLoop(() -> HttpAnswer.ok(
                 matching(desk, wanted),
                 (out, found) -> out.number("total", found.size())
-                        .list("contracts", found.subList(0, Math.min(limit, found.size())), DeskJson::contract)));
+                        .list("contracts", found.subList(0, Math.min(limit, found.size())), shape)));
     }
 
     private static List<Contract> matching(Desk desk, String wanted) {

@@ -52,7 +52,7 @@ final class TraderCalls {
 
     CompletableFuture<HttpAnswer> upload(HttpCall call) {
         Desk desk = editor.desk();
-        return new Upload<Trader>(editor, call, DeskChange.PutTraders::new)
+        return new Upload<Trader>(editor, call, DeskChange.PutTraders::new, (in, row) -> in.trader(row.name()))
                 .save(
                         csv -> DeskCsv.traders(csv, desk),
                         TraderCalls::unchanged,
@@ -109,13 +109,7 @@ final class TraderCalls {
     /** A key that was revoked before is still found, so that the call can be repeated after a 504. */
     CompletableFuture<HttpAnswer> revokeKey(HttpCall call) {
         Trader trader = named(call, editor.desk());
-        Stream<String> revoked = editor.desk().history().stream()
-                .map(revision -> revision.change() instanceof DeskChange.RevokeKey past
-                                && past.trader().equals(trader.name())
-                        ? past.keyHash()
-                        : "")
-                .filter(hash -> !hash.isEmpty());
-        String hash = Stream.concat(trader.keyHashes().stream(), revoked)
+        String hash = Stream.concat(trader.keyHashes().stream(), editor.desk().revokedKeys())
                 .filter(candidate -> DeskJson.keyId(candidate).equals(call.path("keyId")))
                 .findFirst()
                 .orElseThrow(() -> new Problem(404, trader.name() + " has no key with this keyId"));

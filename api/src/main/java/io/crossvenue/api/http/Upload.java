@@ -7,9 +7,12 @@ import io.crossvenue.core.desk.DeskChanges;
 import io.crossvenue.core.desk.Revision;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A CSV file on its way into the desk. It is checked whole, off the loop, and its changed rows are then saved in steps:
@@ -20,13 +23,23 @@ final class Upload<T> {
     private final DeskEditor editor;
     private final HttpCall call;
     private final Function<List<T>, DeskChange> put;
+    private final BiFunction<Desk, T, @Nullable T> rowIn;
     private final Desk before;
 
     private record Plan<T>(int rows, List<T> changed, List<Stage<T>> stages) {}
 
-    private record Stage<T>(List<T> rows, List<DeskChange> steps) {}
+    private record Stage<T>(List<T> rows, List<Step<T>> steps) {}
 
-    Upload(DeskEditor editor, HttpCall call, Function<List<T>, DeskChange> put) {
+    /** @param replaced what the desk is expected to have in the place of each row */
+    private record Step<T>(List<T> rows, List<Optional<T>> replaced) {}
+
+    /** @param rowIn the desk's row of the same name */
+    Upload(
+            DeskEditor editor,
+            HttpCall call,
+            Function<List<T>, DeskChange> put,
+            BiFunction<Desk, T, @Nullable T> rowIn) {
+        this.rowIn = rowIn;
         this.editor = editor;
         this.call = call;
         this.put = put;
@@ -64,21 +77,21 @@ final class Upload<T> {
     }
 
     /** A step grows until it holds all of the rows that are valid only together, such as traders who swap roles. */
-    private List<DeskChange> steps(Desk start, List<T> changed) {
-        List<DeskChange> steps = new ArrayList<>();
+    private List<Step<T>> steps(Desk start, List<T> changed) {
+        List<Step<T>> steps = new ArrayList<>();
         Desk desk = start;
         int rows = DeskChanges.SLICE_ROWS;
         for (int from = 0; from < changed.size(); ) {
             int to = Math.min(from + rows, changed.size());
-            DeskChange step = put.apply(List.copyOf(changed.subList(from, to)));
+            Step<T> step = step(desk, List.copyOf(changed.subList(from, to)));
             try {
-                desk = after(desk, step);
+                desk = after(desk, put.apply(step.rows()));
                 steps.add(step);
                 from = to;
                 rows = DeskChanges.SLICE_ROWS;
             } catch (Refusal e) {
                 if (to == changed.size()) {
-                    return List.of(put.apply(changed));
+                    return List.of(step(start, changed));
                 }
                 rows *= 2;
             }
@@ -86,15 +99,32 @@ final class Upload<T> {
         return steps;
     }
 
+    private Step<T> step(Desk desk, List<T> rows) {
+        return new Step<>(
+                rows,
+                rows.stream()
+                        .map(row -> Optional.ofNullable(rowIn.apply(desk, row)))
+                        .toList());
+    }
+
+    /** A row repeats the columns that the file leaves out, so it may replace only what it was worked out from. */
+    private CompletableFuture<Desk> take(Step<T> step, Desk desk) {
+        return step(desk, step.rows()).equals(step)
+                ? editor.amend(call, desk, put.apply(step.rows()))
+                : CompletableFuture.failedFuture(new Problem(503, "another change to one of its rows came first"));
+    }
+
     private CompletableFuture<HttpAnswer> carryOut(Plan<T> plan, Function<List<T>, CompletableFuture<?>> check) {
-        CompletableFuture<Desk> saved = CompletableFuture.completedFuture(before);
+        // An earlier try may have saved every row without reaching every shard.
+        CompletableFuture<Desk> saved =
+                plan.changed().isEmpty() ? editor.awaitShards(before) : CompletableFuture.completedFuture(before);
         for (int index = 0; index < plan.stages().size(); index++) {
             Stage<T> stage = plan.stages().get(index);
             if (index > 0) {
                 saved = then(saved, desk -> check.apply(stage.rows()).thenApply(checked -> desk));
             }
-            for (DeskChange step : stage.steps()) {
-                saved = then(saved, desk -> editor.amend(call, desk, step));
+            for (Step<T> step : stage.steps()) {
+                saved = then(saved, desk -> take(step, desk));
             }
         }
         return saved.thenApply(last -> HttpAnswer.ok(
@@ -114,6 +144,7 @@ final class Upload<T> {
     }
 
     private static Desk after(Desk desk, DeskChange change) {
+        desk.requireNoRevokedKey(change);
         return desk.after(new Revision(desk.revision() + 1, 0, "", 0, change));
     }
 }

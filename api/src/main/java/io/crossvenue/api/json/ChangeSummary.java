@@ -7,7 +7,7 @@ import io.crossvenue.core.desk.Revision;
 import io.crossvenue.core.desk.SelfTrade;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.money.Dollars;
-import io.crossvenue.core.money.FeeSchedule;
+import io.crossvenue.core.money.FeeParts;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -36,11 +36,13 @@ public final class ChangeSummary {
         } else if (change instanceof DeskChange.RevokeKey revoke) {
             return "revoked " + (revoke.keyHash().isEmpty() ? "every key" : "key " + DeskJson.keyId(revoke.keyHash()))
                     + " of " + revoke.trader();
+        } else if (change instanceof DeskChange.PutRevokedKeys put) {
+            return counted("revoked keys", put.keyHashes().size());
         } else if (change instanceof DeskChange.SetLimits set) {
             return "set the limits of " + (set.trader().isEmpty() ? "the desk" : set.trader()) + " to "
                     + plain(set.limits(), DeskJson::limits);
         } else if (change instanceof DeskChange.SetFee set) {
-            return fee(set.venue(), set.fee(), set.fromMicros());
+            return fee(set.venue(), FeeParts.all(set.fee()), set.fromMicros());
         } else if (change instanceof DeskChange.AnnounceFee set) {
             return fee(set.venue(), set.fee(), set.fromMicros());
         } else if (change instanceof DeskChange.WithdrawFee withdraw) {
@@ -60,9 +62,9 @@ public final class ChangeSummary {
                         .collect(Collectors.joining("; "));
     }
 
-    private static String fee(String venue, FeeSchedule fee, long fromMicros) {
+    private static String fee(String venue, FeeParts fee, long fromMicros) {
         return "set the fee of " + venue + (fromMicros == 0 ? "" : " from " + Words.time(fromMicros)) + " to "
-                + plain(fee, DeskJson::fee);
+                + plain(fee, DeskJson::feeParts);
     }
 
     private static String venue(VenueTerms venue) {

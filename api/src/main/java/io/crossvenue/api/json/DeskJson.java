@@ -11,15 +11,17 @@ import io.crossvenue.core.desk.ListingTerms;
 import io.crossvenue.core.desk.Trader;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.money.Dollars;
+import io.crossvenue.core.money.FeeParts;
 import io.crossvenue.core.money.FeeRates;
 import io.crossvenue.core.money.FeeSchedule;
+import io.crossvenue.core.money.Rounding;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Terms;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 
 /** Contracts, venues, traders, limits and kill switches, as operators send and see them. */
@@ -79,13 +81,13 @@ public final class DeskJson {
                 onlyThese);
     }
 
-    /** What the body leaves out stays as it was. The taker's formula is one value, and so is the maker's. */
-    public static FeeSchedule changedFee(JsonFields body, FeeSchedule old) {
-        return new FeeSchedule(
-                body.has("taker") ? feeRates(body, "taker") : old.taker(),
-                body.has("maker") ? feeRates(body, "maker") : old.maker(),
-                body.has("roundTo") ? body.micros("roundTo") : old.roundToMicros(),
-                body.choice("rounding", old.rounding()));
+    /** The taker's formula is one part, and so is the maker's. */
+    public static FeeParts feeParts(JsonFields body) {
+        return new FeeParts(
+                body.has("taker") ? feeRates(body, "taker") : null,
+                body.has("maker") ? feeRates(body, "maker") : null,
+                body.has("roundTo") ? body.micros("roundTo") : null,
+                body.has("rounding") ? body.choice("rounding", Rounding.class) : null);
     }
 
     private static FeeRates feeRates(JsonFields body, String name) {
@@ -109,7 +111,11 @@ public final class DeskJson {
         out.list("kills", kills, (one, kill) -> one.word("scope", kill.scope()).textIfAny("name", kill.name()));
     }
 
-    public static void contract(JsonOut out, Contract contract) {
+    public static JsonOut.Shape<Contract> contract(Desk desk, long wallMicros) {
+        return (out, contract) -> contract(out, contract, desk, wallMicros);
+    }
+
+    public static void contract(JsonOut out, Contract contract, Desk desk, long wallMicros) {
         out.text("name", contract.name())
                 .text("title", contract.title())
                 .list(
@@ -119,33 +125,34 @@ public final class DeskJson {
                                 .text("symbol", listing.symbol())
                                 .word("outcome", listing.outcome()));
         if (!contract.terms().isEmpty()) {
-            out.list(
-                    "terms",
-                    contract.terms().entrySet(),
-                    (one, set) -> listingTerms(one.text("venue", set.getKey()), set.getValue()));
+            out.list("terms", contract.terms().entrySet(), (one, set) -> {
+                listingTerms(one.text("venue", set.getKey()), set.getValue());
+                VenueTerms venue = desk.venue(set.getKey());
+                if (venue != null && !set.getValue().feeParts().equals(FeeParts.NONE)) {
+                    one.object("fee", set.getValue().feeAt(venue, wallMicros), DeskJson::fee);
+                }
+            });
         }
     }
 
     static void listingTerms(JsonOut out, ListingTerms terms) {
         out.price("tick", terms.tick()).number("minSize", terms.minSize());
-        FeeSchedule fee = terms.fee();
-        if (fee != null) {
-            out.object("fee", fee, DeskJson::fee);
+        if (!terms.feeParts().equals(FeeParts.NONE)) {
+            out.object("ownFee", terms.feeParts(), DeskJson::feeParts);
         }
     }
 
-    /** What the body leaves out stays as it was. A listing's first fee starts from its venue's. */
-    public static ListingTerms changedTerms(JsonFields body, ListingTerms old, FeeSchedule venuesFee) {
+    /** What the body leaves out stays as it was. */
+    public static ListingTerms changedTerms(JsonFields body, ListingTerms old) {
         int tick = body.has("tick") ? body.priceOrZero("tick") : old.tick();
         Refusal.require(tick <= Dollars.ONE / 2, "tick must be from 0.0001 to 0.5, or 0 for the venue's");
-        return new ListingTerms(
+        return ListingTerms.of(
                 tick,
                 body.has("minSize") ? body.whole("minSize", 0, Terms.SIZE_MAX) : old.minSize(),
                 body.has("fee")
-                        ? changedFee(
-                                body.object("fee", List.of("taker", "maker", "roundTo", "rounding")),
-                                Objects.requireNonNullElse(old.fee(), venuesFee))
-                        : old.fee());
+                        ? old.feeParts()
+                                .then(feeParts(body.object("fee", List.of("taker", "maker", "roundTo", "rounding"))))
+                        : old.feeParts());
     }
 
     public static void trader(JsonOut out, Trader trader) {
@@ -183,21 +190,26 @@ public final class DeskJson {
             List<AnnouncedFee> announced = venue.announcedAfter(wallMicros);
             if (!announced.isEmpty()) {
                 AnnouncedFee next = announced.get(0);
-                out.object("nextFee", next.fee(), DeskJson::fee)
+                out.object("nextFee", venue.feeAt(next.fromMicros()), DeskJson::fee)
                         .time("nextFeeFrom", next.fromMicros())
                         .list(
                                 "announcedFees",
                                 announced,
-                                (one, each) -> fee(one.time("from", each.fromMicros()), each.fee()));
+                                (one, each) ->
+                                        fee(one.time("from", each.fromMicros()), venue.feeAt(each.fromMicros())));
             }
         };
     }
 
     static void fee(JsonOut out, FeeSchedule fee) {
-        out.object("taker", fee.taker(), DeskJson::rates)
-                .object("maker", fee.maker(), DeskJson::rates)
-                .money("roundTo", fee.roundToMicros())
-                .word("rounding", fee.rounding());
+        feeParts(out, FeeParts.all(fee));
+    }
+
+    static void feeParts(JsonOut out, FeeParts fee) {
+        Optional.ofNullable(fee.taker()).ifPresent(rates -> out.object("taker", rates, DeskJson::rates));
+        Optional.ofNullable(fee.maker()).ifPresent(rates -> out.object("maker", rates, DeskJson::rates));
+        Optional.ofNullable(fee.roundToMicros()).ifPresent(micros -> out.money("roundTo", micros));
+        Optional.ofNullable(fee.rounding()).ifPresent(rounding -> out.word("rounding", rounding));
     }
 
     private static void rates(JsonOut out, FeeRates rates) {

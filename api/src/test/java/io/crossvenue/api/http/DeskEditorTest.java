@@ -34,6 +34,62 @@ class DeskEditorTest {
     @AutoClose
     private final TestServer server = new TestServer();
 
+    @ParameterizedTest
+    @ValueSource(strings = {"t0", "t1199", "bob"})
+    void anUploadUndoesNoChangeThatComesBetweenItsSteps(String trader) {
+        server.call("POST", "/v1/admin/traders", OPERATOR, manyTraders("position", 9_000));
+        int firstStep = server.front.desk.revision() + 1;
+        server.front.onDeskChange(() -> {
+            if (server.front.desk.revision() == firstStep) {
+                long size = server.front.desk.trader(trader).limits().orderSize();
+                server.front
+                        .change("other", new DeskChange.SetLimits(trader, new Limits(size, 0, 0, 7, 0, 0)))
+                        .join();
+            }
+        });
+
+        assertThat(server.call("POST", "/v1/admin/traders", OPERATOR, manyTraders("orderSize", 50))
+                        .statusCode())
+                .isEqualTo(trader.equals("t1199") ? 504 : 200);
+        server.call("POST", "/v1/admin/traders", OPERATOR, manyTraders("orderSize", 50));
+
+        assertThat(server.front.desk.trader(trader).limits().position()).isEqualTo(7);
+        assertThat(server.front.desk.trader("t1199").limits().orderSize()).isEqualTo(50);
+    }
+
+    private static String manyTraders(String column, int value) {
+        return IntStream.range(0, 1_200)
+                .mapToObj(n -> "t" + n + "," + value + "\n")
+                .collect(Collectors.joining("", "name," + column + "\n", ""));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"traders", "contracts"})
+    void aRepeatedUploadWaitsForEveryShardToo(String sheet) {
+        server.front.shardAway = true;
+        for (int attempt = 0; attempt < 2; attempt++) {
+            assertThat(server.call("POST", "/v1/admin/" + sheet, OPERATOR, "name\nnew\n")
+                            .statusCode())
+                    .isEqualTo(504);
+        }
+
+        server.front.shardAway = false;
+        assertThat(server.call("POST", "/v1/admin/" + sheet, OPERATOR, "name\nnew\n")
+                        .statusCode())
+                .isEqualTo(200);
+    }
+
+    @Test
+    void aSheetWithARevokedKeyIsRefusedByItsLine() {
+        String sheet = "name,key\ncarol,a-key-that-has-leaked\n";
+        server.call("POST", "/v1/admin/traders", OPERATOR, sheet);
+        server.call("DELETE", "/v1/admin/traders/carol/keys", OPERATOR, "");
+
+        assertThat(server.call("POST", "/v1/admin/traders", OPERATOR, sheet).body())
+                .contains("line 2", "has been revoked");
+        assertThat(server.front.desk.trader("carol").keyHashes()).isEmpty();
+    }
+
     @Test
     void oneOperatorsChangeNeverUndoesAnothers() {
         server.front.savedFirst = new DeskChange.SetLimits("", new Limits(0, 0, 0, 70, 0, 0));

@@ -6,6 +6,7 @@ import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.DeskChanges;
+import io.crossvenue.core.desk.DeskVersion;
 import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.desk.Revision;
 import io.crossvenue.core.desk.Trader;
@@ -60,6 +61,7 @@ final class ScriptedFront implements Front {
     volatile boolean ready = true;
     volatile boolean reopening;
     volatile boolean listingsInUse;
+    volatile boolean shardAway;
     volatile Desk desk = Desk.EMPTY.after(new Revision(
             1,
             0,
@@ -78,6 +80,7 @@ final class ScriptedFront implements Front {
     volatile DeskChange savedFirst;
 
     private final List<Runnable> deskListeners = new ArrayList<>();
+    private long tokens;
 
     private static Trader trader(String name, boolean operator, String key) {
         return new Trader(name, operator, List.of(Keys.hash(key)), Limits.UNSET);
@@ -143,6 +146,11 @@ final class ScriptedFront implements Front {
     }
 
     @Override
+    public CompletableFuture<Desk> awaitShards(DeskVersion version) {
+        return shardAway ? refuse(Refusal.Kind.OUTCOME_UNKNOWN) : CompletableFuture.completedFuture(desk);
+    }
+
+    @Override
     public CompletableFuture<?> checkListings(List<Contract> contracts) {
         return listingsInUse ? refuse(Refusal.Kind.CONFLICT) : CompletableFuture.completedFuture(contracts);
     }
@@ -153,13 +161,14 @@ final class ScriptedFront implements Front {
             DeskChanges.check(change);
             for (DeskChange next : savedFirst == null ? List.of(change) : List.of(savedFirst, change)) {
                 savedFirst = null;
-                desk = desk.after(new Revision(desk.revision() + 1, 0, by, 1, next));
+                desk.requireNoRevokedKey(next);
+                desk = desk.after(Revision.following(desk.version(), ++tokens, by, clockMicros(), next));
             }
         } catch (Refusal refusal) {
             return CompletableFuture.failedFuture(refusal);
         }
         deskListeners.forEach(Runnable::run);
-        return CompletableFuture.completedFuture(desk);
+        return awaitShards(desk.version());
     }
 
     @Override

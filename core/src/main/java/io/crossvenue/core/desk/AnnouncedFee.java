@@ -1,6 +1,6 @@
 package io.crossvenue.core.desk;
 
-import io.crossvenue.core.money.FeeSchedule;
+import io.crossvenue.core.money.FeeParts;
 
-/** A schedule that a venue charges from this time until the next one starts. */
-public record AnnouncedFee(FeeSchedule fee, long fromMicros) {}
+/** What changes in a venue's schedule at this time. */
+public record AnnouncedFee(FeeParts fee, long fromMicros) {}

@@ -1,7 +1,6 @@
 package io.crossvenue.core.desk;
 
 import io.crossvenue.core.Refusal;
-import io.crossvenue.core.money.FeeSchedule;
 import io.crossvenue.core.order.Listing;
 import io.crossvenue.core.order.Outcome;
 import java.util.HashSet;
@@ -39,7 +38,7 @@ public record Contract(String name, String title, List<Listing> listings, Map<St
             Names.checkSymbol(listing.symbol());
             Refusal.require(venues.add(listing.venue()), name + " is listed twice on " + listing.venue());
         }
-        terms.values().stream().map(ListingTerms::fee).filter(Objects::nonNull).forEach(FeeSchedule::checked);
+        terms.values().forEach(set -> set.feeParts().checked());
         return this;
     }
 
@@ -53,12 +52,17 @@ public record Contract(String name, String title, List<Listing> listings, Map<St
         return new Contract(name, title, listings, all);
     }
 
-    /** Terms stay with each listing that stays as it is. */
+    /** Terms stay with each symbol that stays, whichever outcome it stands for. */
     public Contract with(String newTitle, List<Listing> newListings) {
         Contract relisted = new Contract(name, newTitle, newListings);
         Map<String, ListingTerms> kept = new TreeMap<>(terms);
-        kept.keySet().removeIf(venue -> !Objects.equals(on(venue), relisted.on(venue)));
+        kept.keySet().removeIf(venue -> !Objects.equals(symbolOn(venue), relisted.symbolOn(venue)));
         return new Contract(name, newTitle, newListings, kept);
+    }
+
+    public @Nullable String symbolOn(String venue) {
+        Listing listing = on(venue);
+        return listing == null ? null : listing.symbol();
     }
 
     public @Nullable Listing on(String venue) {

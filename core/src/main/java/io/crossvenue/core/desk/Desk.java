@@ -7,8 +7,10 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -24,6 +26,7 @@ public final class Desk {
     private Map<String, Contract> contracts = Map.of();
     private Map<String, Trader> traders = Map.of();
     private Map<String, String> tradersByKeyHash = Map.of();
+    private Set<String> revokedKeys = Set.of();
     private List<Kill> kills = List.of();
     private Limits limits = Limits.DEFAULT;
 
@@ -45,6 +48,15 @@ public final class Desk {
         desk.history = DeskHistory.of(DeskChanges.each(whole, DeskChange.PutHistory.class)
                 .flatMap(put -> put.lines().stream())
                 .toList());
+        if (DeskChanges.each(whole, DeskChange.PutRevokedKeys.class).findAny().isEmpty()) {
+            // Earlier releases kept no list, but their history names most keys.
+            desk.revoke(desk.history().stream()
+                    .map(Revision::change)
+                    .flatMap(change -> Stream.concat(
+                            DeskChanges.keysGiven(change),
+                            DeskChanges.each(change, DeskChange.RevokeKey.class).map(DeskChange.RevokeKey::keyHash)))
+                    .filter(hash -> !hash.isEmpty()));
+        }
         return desk;
     }
 
@@ -56,6 +68,7 @@ public final class Desk {
                                 new DeskChange.PutVenues(List.copyOf(venues())),
                                 new DeskChange.PutContracts(List.copyOf(contracts())),
                                 new DeskChange.PutTraders(List.copyOf(traders())),
+                                new DeskChange.PutRevokedKeys(List.copyOf(revokedKeys)),
                                 new DeskChange.SetLimits("", limits)),
                         kills.stream().map(kill -> new DeskChange.SetKill(kill, true)))
                 .toList());
@@ -80,6 +93,13 @@ public final class Desk {
                 .forEach(guard -> requireStillAt(guard.revision(), guard.hash()));
     }
 
+    /** Refuses a change that would bring a revoked key back. Older logs hold such changes, so only a leader asks. */
+    public void requireNoRevokedKey(DeskChange change) {
+        Refusal.require(
+                DeskChanges.keysGiven(change).noneMatch(this::revoked),
+                "that key has been revoked, and can never be used again");
+    }
+
     private void requireStillAt(int revision, long hash) {
         if (revision != revision() || (hash != 0 && hash != version().hash())) {
             throw new Refusal(Refusal.Kind.CONFLICT, "another change to the desk came first");
@@ -87,16 +107,50 @@ public final class Desk {
     }
 
     private Desk unchecked(Revision revision) {
-        Desk next = new Desk();
+        Desk next = copy();
         next.history = history.plus(revision);
+        next.apply(revision.change(), revision.atMicros());
+        return next;
+    }
+
+    private Desk copy() {
+        Desk next = new Desk();
+        next.history = history;
         next.venues = venues;
         next.contracts = contracts;
         next.traders = traders;
         next.tradersByKeyHash = tradersByKeyHash;
+        next.revokedKeys = revokedKeys;
         next.kills = kills;
         next.limits = limits;
-        next.apply(revision.change(), revision.atMicros());
         return next;
+    }
+
+    /**
+     * The rows after a revision from history, for {@link DeskFork}. Those that an abridged change may have replaced are
+     * unknown from then on, and so are left out, as is whatever is said of them.
+     */
+    Desk recalling(Revision revision) {
+        Desk next = copy();
+        DeskChanges.each(revision.change(), DeskChange.class).forEach(part -> {
+            if (!(part instanceof DeskChange.Abridged rows)) {
+                next.applyIfPossible(part, revision.atMicros());
+            } else if (rows.what().equals(DeskChange.Abridged.CONTRACTS)) {
+                next.contracts = Map.of();
+            } else if (rows.what().equals(DeskChange.Abridged.TRADERS)) {
+                next.traders = Map.of();
+            }
+        });
+        return next;
+    }
+
+    private boolean applyIfPossible(DeskChange part, long atMicros) {
+        try {
+            apply(part, atMicros);
+            return true;
+        } catch (Refusal unknownRow) {
+            return false;
+        }
     }
 
     /** The number of the last revision. It is 0 until the cluster's first leader has saved the configured desk. */
@@ -152,6 +206,16 @@ public final class Desk {
         return name == null ? null : traders.get(name);
     }
 
+    /** The hashes of all keys that were once valid and no longer are. */
+    public Stream<String> revokedKeys() {
+        return revokedKeys.stream().filter(this::revoked);
+    }
+
+    /** An earlier release may have given a revoked key out again, and then it is valid. */
+    public boolean revoked(String keyHash) {
+        return revokedKeys.contains(keyHash) && !tradersByKeyHash.containsKey(keyHash);
+    }
+
     public List<Kill> kills() {
         return kills;
     }
@@ -195,6 +259,8 @@ public final class Desk {
             setKeys(
                     revoke.trader(),
                     keys -> keys.filter(key -> !revoke.keyHash().isEmpty() && !key.equals(revoke.keyHash())));
+        } else if (change instanceof DeskChange.PutRevokedKeys put) {
+            revoke(put.keyHashes().stream());
         } else if (change instanceof DeskChange.SetLimits set) {
             setLimits(set.trader(), set.limits());
         } else if (change instanceof DeskChange.SetFee set) {
@@ -267,6 +333,9 @@ public final class Desk {
     }
 
     private void putTraders(List<Trader> changed) {
+        List<String> held = changed.stream()
+                .flatMap(trader -> traders.getOrDefault(trader.name(), trader).keyHashes().stream())
+                .toList();
         traders = with(traders, changed, Trader::name);
         tradersByKeyHash = new HashMap<>();
         for (Trader trader : traders.values()) {
@@ -275,6 +344,18 @@ public final class Desk {
                         tradersByKeyHash.put(hash, trader.name()) == null,
                         "a key of " + trader.name() + " is already in use");
             }
+        }
+        revoke(held.stream());
+    }
+
+    /** Adds those that nobody holds. */
+    private void revoke(Stream<String> keyHashes) {
+        List<String> added =
+                keyHashes.filter(hash -> !tradersByKeyHash.containsKey(hash)).toList();
+        if (!added.isEmpty()) {
+            Set<String> all = new LinkedHashSet<>(revokedKeys);
+            all.addAll(added);
+            revokedKeys = Collections.unmodifiableSet(all);
         }
     }
 

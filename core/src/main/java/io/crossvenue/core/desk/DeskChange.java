@@ -1,7 +1,9 @@
 package io.crossvenue.core.desk;
 
+import io.crossvenue.core.money.FeeParts;
 import io.crossvenue.core.money.FeeSchedule;
 import java.util.List;
+import java.util.Objects;
 
 /** Something that an operator does to the desk. It is stored, so components are only ever added, at the end. */
 public sealed interface DeskChange {
@@ -20,6 +22,9 @@ public sealed interface DeskChange {
     /** Revokes one of a trader's keys, or all of them if the hash is empty. */
     record RevokeKey(String trader, String keyHash) implements DeskChange {}
 
+    /** Keys that nobody holds, and that nobody may be given again. Only in {@link Desk#whole} and a {@link DeskRepair}. */
+    record PutRevokedKeys(List<String> keyHashes) implements DeskChange {}
+
     /** Sets a trader's limits, or the desk's if the name is empty. */
     record SetLimits(String trader, Limits limits) implements DeskChange {}
 
@@ -27,10 +32,14 @@ public sealed interface DeskChange {
     record SetFee(String venue, FeeSchedule fee, long fromMicros) implements DeskChange {}
 
     /**
-     * Sets a venue's schedule from a time, or corrects the one in force if that time has passed. Schedules announced for
-     * other times stay. Resting children that it could push past their limits are pulled at once.
+     * Sets parts of a venue's schedule from a time, or corrects the one in force if that time has passed. Changes announced
+     * for other times stay. Resting children that it could push past their limits are pulled at once.
      */
-    record AnnounceFee(String venue, FeeSchedule fee, long fromMicros) implements DeskChange {}
+    record AnnounceFee(String venue, FeeParts fee, long fromMicros) implements DeskChange {
+        public AnnounceFee(String venue, FeeSchedule fee, long fromMicros) {
+            this(venue, FeeParts.all(fee), fromMicros);
+        }
+    }
 
     /** Drops the schedule announced for this time, which must not have come. */
     record WithdrawFee(String venue, long fromMicros) implements DeskChange {}
@@ -53,8 +62,16 @@ public sealed interface DeskChange {
     /** Several changes that take effect together. */
     record Together(List<DeskChange> changes) implements DeskChange {}
 
-    /** Goes {@link Together} with a {@link DeskRepair}. A copy of the desk that is at that version may now give way. */
-    record Repaired(DeskVersion branch, String note) implements DeskChange {}
+    /**
+     * Goes {@link Together} with a {@link DeskRepair}. A copy of the desk that is at that version may now give way.
+     *
+     * @param before the lost versions that led to it, of which the same is true
+     */
+    record Repaired(DeskVersion branch, String note, List<DeskVersion> before) implements DeskChange {
+        public Repaired {
+            before = Objects.requireNonNullElse(before, List.of());
+        }
+    }
 
     /** Stands for the slices that a ledger has in its {@link DeskStaging}, under the revision's token. */
     record Staged(int slices) implements DeskChange {}
@@ -63,6 +80,7 @@ public sealed interface DeskChange {
     record Abridged(String what, int rows) implements DeskChange {
         static final String CONTRACTS = "contracts";
         static final String TRADERS = "traders";
+        static final String REVOKED_KEYS = "revoked keys";
     }
 
     /** Only in {@link Desk#whole}. */

@@ -72,6 +72,15 @@ public final class DeskChanges {
         return new DeskChange.Together(joined);
     }
 
+    /** The hashes of the keys that the change gives to someone. */
+    public static Stream<String> keysGiven(DeskChange change) {
+        return Stream.concat(
+                each(change, DeskChange.AddKey.class).map(DeskChange.AddKey::keyHash),
+                each(change, DeskChange.PutTraders.class)
+                        .flatMap(put -> put.traders().stream())
+                        .flatMap(trader -> trader.keyHashes().stream()));
+    }
+
     /** Whether the change could have taken a key or a role from this trader. */
     public static boolean mayRevoke(DeskChange change, String trader) {
         return each(change, DeskChange.class)
@@ -92,6 +101,8 @@ public final class DeskChanges {
             return new DeskChange.Abridged(DeskChange.Abridged.CONTRACTS, rows(change));
         } else if (change instanceof DeskChange.PutTraders && rows(change) > NAMED_ROWS_MAX) {
             return new DeskChange.Abridged(DeskChange.Abridged.TRADERS, rows(change));
+        } else if (change instanceof DeskChange.PutRevokedKeys && rows(change) > NAMED_ROWS_MAX) {
+            return new DeskChange.Abridged(DeskChange.Abridged.REVOKED_KEYS, rows(change));
         }
         return change;
     }
@@ -108,6 +119,8 @@ public final class DeskChanges {
             return put.contracts().size();
         } else if (change instanceof DeskChange.PutTraders put) {
             return put.traders().size();
+        } else if (change instanceof DeskChange.PutRevokedKeys put) {
+            return put.keyHashes().size();
         } else if (change instanceof DeskChange.PutHistory put) {
             return put.lines().stream()
                     .mapToInt(line -> rows(line.revision().change()))
@@ -121,6 +134,8 @@ public final class DeskChanges {
             return cut(put.contracts(), SLICE_ROWS, DeskChange.PutContracts::new);
         } else if (part instanceof DeskChange.PutTraders put) {
             return cut(put.traders(), SLICE_ROWS, DeskChange.PutTraders::new);
+        } else if (part instanceof DeskChange.PutRevokedKeys put) {
+            return cut(put.keyHashes(), SLICE_ROWS, DeskChange.PutRevokedKeys::new);
         } else if (part instanceof DeskChange.PutHistory put) {
             return cut(put.lines(), 1, DeskChange.PutHistory::new);
         }
@@ -140,6 +155,9 @@ public final class DeskChanges {
         } else if (first instanceof DeskChange.PutTraders) {
             return List.of(new DeskChange.PutTraders(
                     rowsOf(alike, DeskChange.PutTraders.class, DeskChange.PutTraders::traders)));
+        } else if (first instanceof DeskChange.PutRevokedKeys) {
+            return List.of(new DeskChange.PutRevokedKeys(
+                    rowsOf(alike, DeskChange.PutRevokedKeys.class, DeskChange.PutRevokedKeys::keyHashes)));
         } else if (first instanceof DeskChange.PutHistory) {
             return List.of(new DeskChange.PutHistory(
                     rowsOf(alike, DeskChange.PutHistory.class, DeskChange.PutHistory::lines)));

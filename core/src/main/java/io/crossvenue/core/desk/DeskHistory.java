@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,7 +47,7 @@ public final class DeskHistory {
                 Collections.unmodifiableList(lines),
                 lines.stream()
                         .flatMap(line -> DeskChanges.each(line.revision().change(), DeskChange.Repaired.class))
-                        .map(DeskChange.Repaired::branch)
+                        .flatMap(repair -> Stream.concat(Stream.of(repair.branch()), repair.before().stream()))
                         .collect(Collectors.toSet()));
     }
 

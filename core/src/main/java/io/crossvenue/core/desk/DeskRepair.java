@@ -18,16 +18,13 @@ public final class DeskRepair {
     /** The author of a repair. No trader can have this name. */
     public static final String AUTHOR = "desk repair";
 
+    private static final int LOST_VERSIONS_MAX = 1_000;
+
     private final Desk kept;
     private final Desk lost;
-    private final int shared;
-
-    /** What shard 0 has done since the fork, earlier repairs included. */
+    private final DeskFork fork;
     private final DeskChange since;
-
-    /** The part of that which operators asked for. */
     private final DeskChange ordered;
-
     private final List<DeskChange> changes = new ArrayList<>();
     private final List<String> restored = new ArrayList<>();
     private final List<String> leftOut = new ArrayList<>();
@@ -37,11 +34,9 @@ public final class DeskRepair {
         this.kept = kept;
         this.lost = lost;
         repaired = kept;
-        shared = kept.past().lastSharedWith(lost.past());
-        // A first revision comes from the configuration, and is older than anything that an operator did.
-        List<Revision> later = kept.past().after(Math.max(1, shared));
-        since = together(later.stream());
-        ordered = together(later.stream().filter(revision -> !revision.by().equals(AUTHOR)));
+        fork = new DeskFork(kept, lost);
+        since = fork.since();
+        ordered = fork.ordered();
     }
 
     /**
@@ -56,44 +51,50 @@ public final class DeskRepair {
         restoreVenues();
         restoreContracts();
         boolean keysRestored = restoreTraders();
-        if (!lost.limits().equals(kept.limits()) && !limitsSet().contains("")) {
-            restore("the desk's limits", new DeskChange.SetLimits("", lost.limits()));
+        Limits limits = limitsSet().contains("") ? fork.limits() : lost.limits();
+        if (!limits.equals(kept.limits())) {
+            restore("the desk's limits", new DeskChange.SetLimits("", limits));
         }
         restoreKills();
         if (!keysRestored) {
             restore("a stop of the desk, since revoked keys may work", new DeskChange.SetKill(Kill.DESK, true));
         }
-        String note = "shard 0 had lost revisions " + (shared + 1) + " to " + lost.revision()
+        if (!fork.unmerged().isEmpty()) {
+            leftOut.add(
+                    fork.unmerged().stream().limit(DeskChanges.NAMED_ROWS_MAX).collect(Collectors.joining(", "))
+                            + (fork.unmerged().size() > DeskChanges.NAMED_ROWS_MAX ? " and more" : "")
+                            + ", because shard 0 has other values, which may be newer");
+        }
+        String note = "shard 0 had lost revisions " + (fork.shared() + 1) + " to " + lost.revision()
                 + " of the desk, as after a restore. Put back: "
                 + (restored.isEmpty() ? "nothing" : String.join(", ", restored)) + "."
                 + (leftOut.isEmpty() ? "" : " Not put back: " + String.join("; ", leftOut) + ".")
                 + " What was changed since then stands. Check contracts, traders, keys, limits and kill switches";
         changes.add(0, new DeskChange.IfStillAt(kept.version()));
-        changes.add(1, new DeskChange.Repaired(lost.version(), note));
+        changes.add(1, new DeskChange.Repaired(lost.version(), note, lostVersions()));
         return new DeskChange.Together(List.copyOf(changes));
     }
 
+    /** A shard that has only some of the lost revisions needs no repair of its own, which could undo the later ones. */
+    private List<DeskVersion> lostVersions() {
+        return lost.past().lines().stream()
+                .map(DeskHistory.Line::version)
+                .filter(version -> version.revision() > Math.max(fork.shared(), lost.revision() - LOST_VERSIONS_MAX)
+                        && version.revision() < lost.revision())
+                .toList();
+    }
+
     private void restoreVenues() {
-        Set<String> changed = DeskChanges.each(since, DeskChange.class)
-                .flatMap(DeskRepair::venuesNamedIn)
-                .collect(Collectors.toSet());
         List<VenueTerms> venues = lost.venues().stream()
-                .filter(venue -> !changed.contains(venue.name()) && !venue.equals(kept.venue(venue.name())))
+                .map(other -> {
+                    VenueTerms own = kept.venue(other.name());
+                    return own == null || own.equals(other) ? other : fork.venue(own, other);
+                })
+                .filter(venue -> !venue.equals(kept.venue(venue.name())))
                 .toList();
         if (!venues.isEmpty()) {
             restore(count(venues, "venue"), new DeskChange.PutVenues(venues));
         }
-    }
-
-    private static Stream<String> venuesNamedIn(DeskChange part) {
-        if (part instanceof DeskChange.PutVenues put) {
-            return put.venues().stream().map(VenueTerms::name);
-        } else if (part instanceof DeskChange.SetFee set) {
-            return Stream.of(set.venue());
-        } else if (part instanceof DeskChange.AnnounceFee set) {
-            return Stream.of(set.venue());
-        }
-        return part instanceof DeskChange.WithdrawFee set ? Stream.of(set.venue()) : Stream.empty();
     }
 
     private void restoreContracts() {
@@ -103,10 +104,13 @@ public final class DeskRepair {
                 .collect(Collectors.toSet());
         boolean anyMayHaveChanged = hasAbridged(DeskChange.Abridged.CONTRACTS);
         List<Contract> contracts = lost.contracts().stream()
-                .filter(contract -> {
-                    Contract own = kept.contract(contract.name());
-                    return own == null || !(own.equals(contract) || anyMayHaveChanged || changed.contains(own.name()));
+                .map(other -> {
+                    Contract own = kept.contract(other.name());
+                    return own == null || own.equals(other) || !(anyMayHaveChanged || changed.contains(own.name()))
+                            ? other
+                            : fork.contract(own, other);
                 })
+                .filter(contract -> !contract.equals(kept.contract(contract.name())))
                 .toList();
         if (!contracts.isEmpty()) {
             restore(count(contracts, "contract"), new DeskChange.PutContracts(contracts));
@@ -120,36 +124,71 @@ public final class DeskRepair {
         DeskChanges.each(since, DeskChange.AddKey.class).forEach(add -> changed.add(add.trader()));
         DeskChanges.each(since, DeskChange.RevokeKey.class).forEach(revoke -> changed.add(revoke.trader()));
         boolean anyMayHaveChanged = hasAbridged(DeskChange.Abridged.TRADERS);
-        Set<String> givenRoles = tradersPutBy(ordered);
-        Set<String> issued = DeskChanges.each(ordered, DeskChange.AddKey.class)
-                .map(DeskChange.AddKey::keyHash)
-                .collect(Collectors.toSet());
+        Set<String> issued = DeskChanges.keysGiven(since).collect(Collectors.toSet());
+        Set<String> replaced = keysReplaced();
 
         List<Trader> traders = new ArrayList<>();
-        List<DeskChange> parts = new ArrayList<>();
         for (Trader other : lost.traders()) {
             Trader own = kept.trader(other.name());
-            Trader wanted = own == null || !(anyMayHaveChanged || changed.contains(own.name()))
-                    ? other
-                    : new Trader(
-                            own.name(),
-                            own.operator() && (other.operator() || givenRoles.contains(own.name())),
-                            own.keyHashes().stream()
-                                    .filter(key -> other.keyHashes().contains(key) || issued.contains(key))
-                                    .toList(),
-                            own.limits());
-            if (!wanted.equals(own)) {
-                traders.add(wanted);
-                if (own != null
-                        && wanted.keyHashes().isEmpty()
-                        && !own.keyHashes().isEmpty()) {
-                    parts.add(new DeskChange.RevokeKey(own.name(), "")); // A row with no keys would keep them.
-                }
+            if (own == null || own.equals(other) || !(anyMayHaveChanged || changed.contains(own.name()))) {
+                traders.add(other);
+            } else {
+                Stream<String> owns =
+                        own.keyHashes().stream().filter(key -> other.keyHashes().contains(key) || issued.contains(key));
+                Stream<String> others = anyMayHaveChanged || replaced.contains(own.name())
+                        ? Stream.empty()
+                        : other.keyHashes().stream();
+                traders.add(fork.trader(
+                        own, other, Stream.concat(owns, others).distinct().toList()));
             }
         }
+        kept.traders().stream().filter(own -> lost.trader(own.name()) == null).forEach(traders::add);
+        return restoreTraders(traders.stream()
+                .map(this::withoutRevokedKeys)
+                .filter(wanted -> !wanted.equals(kept.trader(wanted.name())))
+                .toList());
+    }
+
+    private boolean restoreTraders(List<Trader> traders) {
+        List<DeskChange> parts = new ArrayList<>();
+        traders.stream()
+                .filter(wanted -> wanted.keyHashes().isEmpty() && kept.trader(wanted.name()) != null)
+                .forEach(
+                        wanted -> parts.add(new DeskChange.RevokeKey(wanted.name(), ""))); // Or it would keep its keys.
         parts.add(new DeskChange.PutTraders(traders));
-        return traders.isEmpty()
+        boolean done = traders.isEmpty()
                 || restore("the keys, roles or limits of " + count(traders, "trader"), new DeskChange.Together(parts));
+        List<String> revoked = Stream.concat(
+                        lost.revokedKeys(),
+                        lost.traders().stream()
+                                .flatMap(trader -> trader.keyHashes().stream())
+                                .filter(key -> done))
+                .filter(key -> !repaired.revoked(key) && repaired.traderWithKeyHash(key) == null)
+                .toList();
+        if (!revoked.isEmpty()) {
+            restore(count(revoked, "revocation"), new DeskChange.PutRevokedKeys(revoked));
+        }
+        return done;
+    }
+
+    /** The traders all of whose keys shard 0 has taken since the fork. That covers those which it had lost. */
+    private Set<String> keysReplaced() {
+        return Stream.concat(
+                        DeskChanges.each(ordered, DeskChange.RevokeKey.class)
+                                .filter(revoke -> revoke.keyHash().isEmpty())
+                                .map(DeskChange.RevokeKey::trader),
+                        DeskChanges.each(ordered, DeskChange.PutTraders.class)
+                                .flatMap(put -> put.traders().stream())
+                                .filter(trader -> !trader.keyHashes().isEmpty())
+                                .map(Trader::name))
+                .collect(Collectors.toSet());
+    }
+
+    private Trader withoutRevokedKeys(Trader trader) {
+        List<String> valid = trader.keyHashes().stream()
+                .filter(key -> !kept.revoked(key) && !lost.revoked(key))
+                .toList();
+        return new Trader(trader.name(), trader.operator(), valid, trader.limits());
     }
 
     /** A switch that only the lost branch turned off stays on. */
@@ -194,10 +233,6 @@ public final class DeskRepair {
                 .flatMap(put -> put.traders().stream())
                 .map(Trader::name)
                 .collect(Collectors.toCollection(HashSet::new));
-    }
-
-    private static DeskChange together(Stream<Revision> revisions) {
-        return new DeskChange.Together(revisions.map(Revision::change).toList());
     }
 
     private static String count(List<?> rows, String what) {

@@ -1,5 +1,6 @@
 package io.crossvenue.core.desk;
 
+import io.crossvenue.core.money.FeeParts;
 import io.crossvenue.core.money.FeeRates;
 import io.crossvenue.core.money.FeeSchedule;
 import java.util.List;
@@ -20,13 +21,15 @@ public record ListingRules(
 
     /** What an operator has set for the listing replaces what the desk has for its venue. */
     public static ListingRules of(VenueTerms venue, ListingTerms set, long wallMicros) {
-        FeeSchedule fee = set.fee();
+        List<FeeSchedule> venues = venue.possibleFees(wallMicros);
         return new ListingRules(
                 set.tick() != 0 ? set.tick() : venue.tick(),
                 set.minSize(),
                 0,
-                List.of(fee != null ? fee : venue.feeAt(wallMicros)),
-                fee != null ? List.of(fee) : venue.possibleFees(wallMicros));
+                List.of(set.feeAt(venue, wallMicros)),
+                set.feeParts().equals(FeeParts.NONE)
+                        ? venues
+                        : venues.stream().map(set.feeParts()::over).distinct().toList());
     }
 
     /** A venue's word sets the tick. It may raise the least size and the fee that we assume, and never lowers them. */

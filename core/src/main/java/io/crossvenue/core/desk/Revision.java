@@ -10,6 +10,9 @@ package io.crossvenue.core.desk;
  */
 public record Revision(
         int number, long token, String by, long atMicros, DeskChange change, long parentHash, long dateMicros) {
+    /** The author of the first revision, and of each that adds a venue from the cluster's file. */
+    public static final String CONFIGURATION = "configuration";
+
     /** One that may follow any desk with the number before its own. */
     public Revision(int number, long token, String by, long atMicros, DeskChange change) {
         this(number, token, by, atMicros, change, 0, 0);

@@ -2,6 +2,7 @@ package io.crossvenue.core.desk;
 
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.money.Dollars;
+import io.crossvenue.core.money.FeeParts;
 import io.crossvenue.core.money.FeeSchedule;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param tick in ten-thousandths of a dollar
  * @param queriesPerSec a tighter limit on queries alone, or 0
  * @param fee the oldest schedule that is kept; {@link #feeAt} gives the one in force
- * @param nextFee the first schedule announced after it, for {@code nextFeeFromMicros}
- * @param laterFees the other announced schedules, earliest first
+ * @param nextFee the first change announced after it, for {@code nextFeeFromMicros}
+ * @param laterFees the other announced changes, earliest first
  * @param logonName what the venue knows this cluster by. It never changes, because a venue finds a child only in the
  *     session that sent it, and ends an old leader's connection only for a logon to the same session.
  */
@@ -32,7 +33,7 @@ public record VenueTerms(
         int messagesPerSec,
         int queriesPerSec,
         FeeSchedule fee,
-        @Nullable FeeSchedule nextFee,
+        @Nullable FeeParts nextFee,
         long nextFeeFromMicros,
         List<AnnouncedFee> laterFees,
         SelfTrade selfTrade,
@@ -81,15 +82,17 @@ public record VenueTerms(
     }
 
     public FeeSchedule feeAt(long wallMicros) {
-        for (int i = laterFees.size() - 1; i >= 0; i--) {
-            if (wallMicros >= laterFees.get(i).fromMicros()) {
-                return laterFees.get(i).fee();
-            }
+        if (nextFee == null || wallMicros < nextFeeFromMicros) {
+            return fee;
         }
-        return nextFee != null && wallMicros >= nextFeeFromMicros ? nextFee : fee;
+        FeeSchedule inForce = nextFee.over(fee);
+        for (int i = 0; i < laterFees.size() && wallMicros >= laterFees.get(i).fromMicros(); i++) {
+            inForce = laterFees.get(i).fee().over(inForce);
+        }
+        return inForce;
     }
 
-    /** The schedules that start after this time, earliest first. */
+    /** The changes that start after this time, earliest first. */
     public List<AnnouncedFee> announcedAfter(long wallMicros) {
         return nextFee == null
                 ? List.of()
@@ -106,7 +109,7 @@ public record VenueTerms(
         long earliest = wallMicros - CHANGEOVER_MICROS;
         List<FeeSchedule> fees = new ArrayList<>();
         fees.add(feeAt(earliest));
-        announcedAfter(earliest).forEach(announced -> fees.add(announced.fee()));
+        announcedAfter(earliest).forEach(announced -> fees.add(announced.fee().over(fees.get(fees.size() - 1))));
         return fees;
     }
 
@@ -139,17 +142,17 @@ public record VenueTerms(
     VenueTerms withOnlyFee(FeeSchedule next, long fromMicros, long wallMicros) {
         return fromMicros <= wallMicros
                 ? withFees(next, List.of())
-                : withFees(feeAt(wallMicros), List.of(new AnnouncedFee(next, fromMicros)));
+                : withFees(feeAt(wallMicros), List.of(new AnnouncedFee(FeeParts.all(next), fromMicros)));
     }
 
     /** See {@link DeskChange.AnnounceFee}. */
-    VenueTerms withFee(FeeSchedule schedule, long fromMicros, long wallMicros) {
+    VenueTerms withFee(FeeParts parts, long fromMicros, long wallMicros) {
         long oldest = wallMicros - KEEP_REPLACED_MICROS;
-        NavigableMap<Long, FeeSchedule> byStart = new TreeMap<>(Map.of(oldest, feeAt(oldest)));
+        NavigableMap<Long, FeeParts> byStart = new TreeMap<>(Map.of(oldest, FeeParts.NONE));
         announcedAfter(oldest).forEach(announced -> byStart.put(announced.fromMicros(), announced.fee()));
         boolean ownStart = fromMicros > Math.max(0, wallMicros - CHANGEOVER_MICROS) || byStart.containsKey(fromMicros);
-        byStart.put(ownStart ? fromMicros : byStart.floorKey(wallMicros), schedule);
-        FeeSchedule first = byStart.pollFirstEntry().getValue();
+        byStart.merge(ownStart ? fromMicros : byStart.floorKey(wallMicros), parts, FeeParts::then);
+        FeeSchedule first = byStart.pollFirstEntry().getValue().over(feeAt(oldest));
         Refusal.require(
                 byStart.size() <= ANNOUNCED_MAX,
                 name + " may have " + ANNOUNCED_MAX + " announced schedules, counting those of the last day");

@@ -73,7 +73,7 @@ final class DeskRevisions {
             }
         }
         Revision newest = news.get(news.size() - 1);
-        ledger.sweeper().revised(before, next, newest.by(), atMicros);
+        ledger.sweeper().revised(before, next, news, newest.by(), atMicros);
         for (Order order : Relisting.displaced(ledger.orders(), before, next, newest)) {
             ledger.stop(order, Stop.RELISTED, newest.by(), atMicros);
         }

@@ -1,7 +1,6 @@
 package io.crossvenue.core.ledger;
 
 import io.crossvenue.core.Refusal;
-import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.order.Child;
@@ -20,16 +19,16 @@ public final class HandSettlement {
     private HandSettlement() {}
 
     /** Changes the draft, or throws a {@link Refusal}. Returns what was done, for the alerts. */
-    static Note apply(Desk desk, OrderDraft draft, Command.SettleByHand command) {
+    static Note apply(Ledger ledger, OrderDraft draft, Command.SettleByHand command) {
         Command.Settle settle = command.settle();
         Child child = draft.child(settle.childId());
-        VenueTerms venue = Objects.requireNonNull(desk.venue(child.venue()));
+        VenueTerms venue = Objects.requireNonNull(ledger.desk().venue(child.venue()));
         Refusal.require(
                 settle.executions().size() <= Order.FILLS_CAP, "fills may have at most " + Order.FILLS_CAP + " items");
         Set<String> ids = new HashSet<>();
         for (Execution fill : settle.executions()) {
             Refusal.require(ids.add(fill.execId()), "fills has an execId twice");
-            requirePossible(venue, draft, child, fill);
+            requirePossible(ledger, venue, draft, child, fill);
         }
         Note done = Interventions.settleByHand(draft, settle);
         if (!command.route() && draft.stop == null) {
@@ -54,7 +53,8 @@ public final class HandSettlement {
                 });
     }
 
-    private static void requirePossible(VenueTerms venue, OrderDraft draft, Child child, Execution fill) {
+    private static void requirePossible(
+            Ledger ledger, VenueTerms venue, OrderDraft draft, Child child, Execution fill) {
         String of = " of fill '" + fill.execId() + "' ";
         Refusal.require(
                 fill.size() >= 1 && fill.size() <= child.intent().size(),
@@ -64,7 +64,7 @@ public final class HandSettlement {
                 draft.old.terms().side().cost(fill.price() - child.intent().price()) <= 0,
                 "price" + of + "is worse than the child's own "
                         + Dollars.priceText(child.intent().price()));
-        long least = FeeCheck.least(venue, draft.old, child, fill, draft.atMicros);
+        long least = FeeCheck.least(ledger, venue, draft.old, child, fill, draft.atMicros);
         Refusal.require(
                 fill.feeMicros() >= least,
                 "fee" + of + "is below " + Dollars.moneyText(least) + ", the least that " + venue.name() + " charges");

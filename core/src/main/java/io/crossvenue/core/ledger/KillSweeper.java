@@ -1,7 +1,10 @@
 package io.crossvenue.core.ledger;
 
 import io.crossvenue.core.desk.Desk;
+import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.DeskChanges;
 import io.crossvenue.core.desk.Kill;
+import io.crossvenue.core.desk.Revision;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Stop;
 import java.util.List;
@@ -11,6 +14,9 @@ import java.util.function.Predicate;
 final class KillSweeper {
     /** A slice of a sweep looks at no more orders than this, however few of them its switch covers. */
     private static final int VISITS_MAX = 4_000;
+
+    /** Stands for whoever may have thrown a switch in revisions that history no longer has. */
+    private static final String BEYOND_HISTORY = "lost desk changes";
 
     private final Ledger ledger;
     private KillSweeps kills;
@@ -40,17 +46,39 @@ final class KillSweeper {
         }
     }
 
-    /** No order is entered under a switch that is on, and none loses its stop, so only a new switch has work to do. */
-    void revised(Desk before, Desk next, String by, long atMicros) {
-        List<Kill> thrown = next.kills().stream()
-                .filter(kill ->
-                        kill.scope() != Kill.Scope.VENUE && !before.kills().contains(kill))
-                .toList();
+    /**
+     * No order is entered under a switch that is on, and none loses its stop, so only a new switch has work to do.
+     *
+     * @param news the revisions that lie between the two desks, as far as history has them
+     */
+    void revised(Desk before, Desk next, List<Revision> news, String by, long atMicros) {
+        List<Kill> thrown =
+                next.kills().stream().filter(kill -> isNew(kill, before)).toList();
         if (kills.sliced()) {
             thrown.forEach(kill -> kills = kills.plus(kill, by, ledger.lastNumber()));
+            if (ledger.rules().atLeast(LedgerRules.FROM_0_4)) {
+                missed(before, news);
+            }
         } else if (!thrown.isEmpty()) {
             stopAll(order -> next.killOf(order.key()) != null, by, atMicros);
         }
+    }
+
+    /** A shard that copies the whole desk also acts on each switch that went on and off again meanwhile. */
+    private void missed(Desk before, List<Revision> news) {
+        Revision oldest = news.get(0);
+        if (oldest.number() > before.revision() + 1 && before.revision() > 0) {
+            kills = kills.plus(Kill.DESK, BEYOND_HISTORY, ledger.lastNumber());
+        }
+        for (Revision revision : news) {
+            DeskChanges.each(revision.change(), DeskChange.SetKill.class)
+                    .filter(set -> set.on() && isNew(set.kill(), before))
+                    .forEach(set -> kills = kills.plus(set.kill(), revision.by(), ledger.lastNumber()));
+        }
+    }
+
+    private static boolean isNew(Kill kill, Desk before) {
+        return kill.scope() != Kill.Scope.VENUE && !before.kills().contains(kill);
     }
 
     /** In one step. */

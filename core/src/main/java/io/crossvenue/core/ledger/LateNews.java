@@ -30,7 +30,7 @@ public final class LateNews {
 
     boolean settleByHand(Command.SettleByHand command, long atMicros) {
         OrderDraft draft = ledger.draft(command.settle().order(), atMicros);
-        ledger.alert(HandSettlement.apply(ledger.desk(), draft, command));
+        ledger.alert(HandSettlement.apply(ledger, draft, command));
         Order order = draft.build();
         ledger.put(order);
         Child child = Objects.requireNonNull(order.child(command.settle().childId()));

@@ -488,7 +488,7 @@ public final class Ledger {
 
     boolean save(OrderDraft draft) {
         put(draft.build());
-        List<Note> raised = TradeAlerts.of(draft, desk(), alerts);
+        List<Note> raised = TradeAlerts.of(draft, this, alerts);
         if (!raised.isEmpty()) {
             raised.forEach(this::alert);
         }

@@ -1,6 +1,5 @@
 package io.crossvenue.core.ledger;
 
-import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.order.Correction;
 import io.crossvenue.core.order.Fill;
@@ -16,7 +15,7 @@ final class TradeAlerts {
 
     private TradeAlerts() {}
 
-    static List<Note> of(OrderDraft draft, Desk desk, List<Note> earlier) {
+    static List<Note> of(OrderDraft draft, Ledger ledger, List<Note> earlier) {
         Order old = draft.old;
         if (draft.fills().size() == old.fills().size()
                 && draft.corrections().size() == old.corrections().size()) {
@@ -30,8 +29,8 @@ final class TradeAlerts {
         }
         for (int i = old.fills().size(); i < draft.fills().size(); i++) {
             Fill trade = draft.fills().get(i);
-            VenueTerms venue = desk.venue(trade.venue());
-            String how = venue == null ? "" : FeeCheck.overcharge(venue, old, trade);
+            VenueTerms venue = ledger.desk().venue(trade.venue());
+            String how = venue == null ? "" : FeeCheck.overcharge(ledger, venue, old, trade);
             if (!how.isEmpty()) {
                 if (earlier.stream().noneMatch(alert -> toldOfOvercharge(alert, trade))) {
                     alerts = GrowingList.plus(alerts, alert(draft, trade, trade.venue() + " " + how));

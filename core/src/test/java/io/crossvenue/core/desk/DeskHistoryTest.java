@@ -16,6 +16,18 @@ class DeskHistoryTest {
     private static final DeskChange OFF = new DeskChange.SetKill(Kill.DESK, false);
 
     @Test
+    void aRevokedKeyIsRememberedByACopyOfTheDeskAndByOneThatAnEarlierReleaseStored() {
+        Desk desk = Desks.after(Desks.FIRST, new DeskChange.RevokeKey("ann", ""));
+        DeskChange earlier = new DeskChange.Together(DeskChanges.each(desk.whole(), DeskChange.class)
+                .filter(part -> !(part instanceof DeskChange.PutRevokedKeys))
+                .toList());
+
+        for (DeskChange whole : List.of(DeskChanges.join(DeskChanges.slices(desk.whole())), earlier)) {
+            assertThat(Desk.of(whole).revokedKeys()).containsExactly("ann-1");
+        }
+    }
+
+    @Test
     void aRevisionFollowsOnlyItsOwnParent() {
         Desk one = after(FIRST, ON);
         Desk other = after(FIRST, OFF);

@@ -7,6 +7,7 @@ import static io.crossvenue.core.desk.Desks.trader;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.crossvenue.core.Fees;
 import io.crossvenue.core.Refusal;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -14,6 +15,37 @@ import org.junit.jupiter.api.Test;
 class DeskRepairTest {
     private static final Kill ANN = new Kill(Kill.Scope.TRADER, "ann");
     private static final Limits TIGHT = new Limits(5, 0, 0, 0, 0, 0);
+
+    @Test
+    void aVenueThatTheClustersFileAddedAgainGetsItsEditedTermsBack() {
+        VenueTerms configured = new VenueTerms("B", Finality.ORDERED, 100, 10, 0, Fees.FREE);
+        DeskChange added = new DeskChange.PutVenues(List.of(configured));
+        Desk lost = after(
+                FIRST.after(Revision.following(FIRST.version(), 0, Revision.CONFIGURATION, 1, added)),
+                new DeskChange.PutVenues(List.of(configured.with(Finality.NONE, 100, 10, 0))),
+                new DeskChange.AnnounceFee("B", Fees.KALSHI, 0));
+        Desk kept = FIRST.after(Revision.following(FIRST.version(), 0, Revision.CONFIGURATION, 2, added));
+
+        assertThat(repair(kept, lost).venue("B")).isEqualTo(lost.venue("B"));
+    }
+
+    @Test
+    void aRowWhoseEarlierValuesAreUnknownIsNamedIfTheBranchesDiffer() {
+        Desk lost = after(FIRST, contract("C1", "S1"));
+        Desk kept = after(FIRST, contract("C1", "S2"));
+
+        assertThat(DeskRepair.of(kept, lost).toString()).contains("Not put back: contract C1");
+        assertThat(repair(kept, lost).contract("C1")).isEqualTo(kept.contract("C1"));
+    }
+
+    @Test
+    void theLastOfTheLostRevisionsStandsWhicheverShardIsRepairedFirst() {
+        Desk shorter = after(FIRST, new DeskChange.SetLimits("", TIGHT));
+        Desk longer = after(shorter, new DeskChange.SetLimits("", Limits.DEFAULT));
+
+        assertThat(repair(repair(FIRST, shorter), longer).limits()).isEqualTo(Limits.DEFAULT);
+        assertThat(repair(FIRST, longer).past().supersedes(shorter.version())).isTrue();
+    }
 
     @Test
     void bothBranchesKeepWhatTheyDid() {

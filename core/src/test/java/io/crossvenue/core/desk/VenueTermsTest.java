@@ -3,6 +3,7 @@ package io.crossvenue.core.desk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.crossvenue.core.money.FeeParts;
 import io.crossvenue.core.money.FeeRates;
 import io.crossvenue.core.money.FeeSchedule;
 import io.crossvenue.core.money.Rounding;
@@ -15,8 +16,8 @@ class VenueTermsTest {
     private static final long NOW = 20_000 * DAY;
 
     private final VenueTerms venue = new VenueTerms("A", Finality.ORDERED, 100, 100, 0, flat(1))
-            .withFee(flat(3), NOW + 7 * DAY, NOW)
-            .withFee(flat(2), NOW + DAY, NOW);
+            .withFee(all(3), NOW + 7 * DAY, NOW)
+            .withFee(all(2), NOW + DAY, NOW);
 
     @Test
     void noEditChangesTheLogonName() {
@@ -25,7 +26,7 @@ class VenueTermsTest {
         assertThat(List.of(
                         named.with(Finality.NONE, 10, 5, 5),
                         named.with(SelfTrade.CANCEL_RESTING),
-                        named.withFee(flat(9), 0, NOW),
+                        named.withFee(all(9), 0, NOW),
                         named.withOnlyFee(flat(9), 0, NOW),
                         named.withoutFee(NOW + DAY, NOW)))
                 .extracting(VenueTerms::logonName)
@@ -34,25 +35,25 @@ class VenueTermsTest {
 
     @Test
     void correctingTodaysScheduleKeepsEveryAnnouncedOne() {
-        VenueTerms corrected = venue.withFee(flat(9), 0, NOW);
+        VenueTerms corrected = venue.withFee(all(9), 0, NOW);
 
         assertThat(corrected.feeAt(NOW)).isEqualTo(flat(9));
         assertThat(corrected.announcedAfter(NOW))
-                .containsExactly(new AnnouncedFee(flat(2), NOW + DAY), new AnnouncedFee(flat(3), NOW + 7 * DAY));
+                .containsExactly(new AnnouncedFee(all(2), NOW + DAY), new AnnouncedFee(all(3), NOW + 7 * DAY));
     }
 
     @Test
     void aCorrectionAppliesToTheScheduleInForceOrToTheOneOfItsTime() {
         long later = NOW + DAY + 3_600 * SECOND;
 
-        assertThat(venue.withFee(flat(9), 0, later).possibleFees(later)).containsExactly(flat(9), flat(3));
-        assertThat(venue.withFee(flat(9), NOW + DAY, NOW).possibleFees(NOW)).containsExactly(flat(1), flat(9), flat(3));
+        assertThat(venue.withFee(all(9), 0, later).possibleFees(later)).containsExactly(flat(9), flat(3));
+        assertThat(venue.withFee(all(9), NOW + DAY, NOW).possibleFees(NOW)).containsExactly(flat(1), flat(9), flat(3));
     }
 
     @Test
     void eachScheduleStaysInTheChecksForAMinuteAfterItIsReplaced() {
         long changeover = NOW + DAY;
-        VenueTerms edited = venue.withFee(flat(4), NOW + 9 * DAY, changeover + SECOND);
+        VenueTerms edited = venue.withFee(all(4), NOW + 9 * DAY, changeover + SECOND);
 
         assertThat(edited.possibleFees(changeover + 59 * SECOND)).containsExactly(flat(1), flat(2), flat(3), flat(4));
         assertThat(edited.possibleFees(changeover + 60 * SECOND)).containsExactly(flat(2), flat(3), flat(4));
@@ -69,6 +70,10 @@ class VenueTermsTest {
     @Test
     void aChangeInALogOfTheFirstReleaseStillReplacesWhatWasAnnounced() {
         assertThat(venue.withOnlyFee(flat(9), 0, NOW).possibleFees(NOW)).containsExactly(flat(9));
+    }
+
+    private static FeeParts all(long micros) {
+        return FeeParts.all(flat(micros));
     }
 
     private static FeeSchedule flat(long micros) {

@@ -14,7 +14,10 @@ import io.crossvenue.core.Fees;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.desk.Limits;
+import io.crossvenue.core.desk.ListingTerms;
 import io.crossvenue.core.desk.VenueTerms;
+import io.crossvenue.core.money.FeeParts;
+import io.crossvenue.core.money.FeeRates;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Correction;
 import io.crossvenue.core.order.Execution;
@@ -38,6 +41,8 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Corrections stand beside fills. */
 class CorrectionsTest {
@@ -155,6 +160,21 @@ class CorrectionsTest {
         assertThat(shard.order(order).filled()).isEqualTo(40);
         assertThat(shard.ledger.quarantine("A")).contains("after it had ended");
         assertThat(shard.ledger.alerts()).hasSize(3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFeeIsComparedWithItsListingsOwn(boolean listingIsFree) {
+        FeeParts free = new FeeParts(FeeRates.FREE, FeeRates.FREE, null, null);
+        FeeParts dear = new FeeParts(new FeeRates(0, 0, 2_000), new FeeRates(0, 0, 2_000), null, null);
+        shard.change(new DeskChange.AnnounceFee("A", listingIsFree ? dear : free, 0));
+        shard.change(new DeskChange.PutContracts(List.of(
+                shard.ledger.desk().contract("C").withTerms("A", ListingTerms.of(0, 0, listingIsFree ? free : dear)))));
+        shard.restOnA();
+
+        shard.a.reports(WORKING, 10, charged("e1", 20_000));
+
+        assertThat(shard.ledger.alerts()).hasSize(listingIsFree ? 1 : 0);
     }
 
     @Test

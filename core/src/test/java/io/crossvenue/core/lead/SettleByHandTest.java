@@ -11,7 +11,10 @@ import io.crossvenue.core.Fees;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Finality;
+import io.crossvenue.core.desk.ListingTerms;
 import io.crossvenue.core.desk.VenueTerms;
+import io.crossvenue.core.money.FeeParts;
+import io.crossvenue.core.money.FeeRates;
 import io.crossvenue.core.order.Correction;
 import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.Fill;
@@ -37,6 +40,18 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** By default, no promise rests on an operator's word. */
 class SettleByHandTest {
     private final TestShard shard = new TestShard(Finality.NONE);
+
+    @Test
+    void aSettlementMayHaveItsListingsOwnRebate() {
+        FeeParts rebate = new FeeParts(null, new FeeRates(0, 0, -1_000), null, null);
+        shard.change(new DeskChange.PutContracts(
+                List.of(shard.ledger.desk().contract("C").withTerms("A", ListingTerms.of(0, 0, rebate)))));
+        long order = cutOff();
+
+        assertThat(refusal(order, new Execution("x", 5_000, 10, -20_000))).contains("is below -0.01");
+        assertThat(shard.settle(order, false, new Execution("x", 5_000, 10, -10_000)))
+                .containsExactly(Optional.empty());
+    }
 
     @Test
     void aChildThatItsVenueReportsAsLiveCannotBeSettled() {

@@ -3,7 +3,9 @@ package io.crossvenue.core.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.DeskHistory;
 import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.desk.Revision;
@@ -21,6 +23,8 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class KillSweepsTest {
     private static final Command.Checked FRESH = new Command.Checked(0, Holding.NONE);
@@ -33,6 +37,28 @@ class KillSweepsTest {
         revise(new DeskChange.PutTraders(Stream.of("ann", "bob")
                 .map(name -> new Trader(name, false, List.of(), Limits.DEFAULT))
                 .toList()));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {70, DeskHistory.LINES_MAX + 1})
+    void aShardThatCopiesTheWholeDeskActsOnASwitchThatWentOnAndOffMeanwhile(int laterChanges) {
+        ledger.apply(new Command.SliceKills(true), 0);
+        ledger.apply(new Command.AdoptRules(LedgerRules.CURRENT), 0);
+        submit("ann", 3);
+        Desk away = after(after(ledger.desk(), new DeskChange.SetKill(ANN, true)), new DeskChange.SetKill(ANN, false));
+        for (int i = 0; i < laterChanges; i++) {
+            away = after(away, new DeskChange.SetLimits("", Limits.DEFAULT));
+        }
+
+        ledger.apply(new Command.StageDesk(7, 0, away.whole()), 0);
+        ledger.apply(new Command.AdoptDesk(7, 1), 0);
+        sweepAll();
+
+        assertThat(traders()).isEqualTo(laterChanges > DeskHistory.LINES_MAX ? List.of() : List.of("T"));
+    }
+
+    private static Desk after(Desk desk, DeskChange change) {
+        return desk.after(Revision.following(desk.version(), desk.revision(), "risk", 0, change));
     }
 
     @Test

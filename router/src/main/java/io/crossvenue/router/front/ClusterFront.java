@@ -5,6 +5,7 @@ import io.crossvenue.core.Refusal.Kind;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.DeskVersion;
 import io.crossvenue.core.desk.Trader;
 import io.crossvenue.core.lead.ShardHealth;
 import io.crossvenue.core.order.Amendment;
@@ -239,6 +240,11 @@ public final class ClusterFront implements Front {
     @Override
     public CompletableFuture<Desk> change(String by, DeskChange change) {
         return deskCalls.change(by, change);
+    }
+
+    @Override
+    public CompletableFuture<Desk> awaitShards(DeskVersion version) {
+        return deskCalls.awaitShards(version);
     }
 
     /** As {@link #change}, but waits only for shard 0. */

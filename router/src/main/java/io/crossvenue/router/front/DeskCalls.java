@@ -122,6 +122,12 @@ final class DeskCalls {
         });
     }
 
+    CompletableFuture<Desk> awaitShards(DeskVersion saved) {
+        CompletableFuture<Desk> done = new CompletableFuture<>();
+        awaitShards(saved, done);
+        return done;
+    }
+
     private void awaitShards(DeskVersion saved, CompletableFuture<Desk> done) {
         Futures.when(
                 Futures.all(IntStream.range(1, shards)

@@ -19,7 +19,6 @@ import java.util.List;
  * a time, and asks for a {@link DeskRepair} if its own holds revisions that are missing there.
  */
 public final class DeskKeeper {
-    private static final String CONFIGURATION = "configuration";
     private static final long COMPARE_EVERY_NS = 250 * Time.MILLIS;
 
     /** A large change keeps others out for this long after each of its slices. */
@@ -66,6 +65,7 @@ public final class DeskKeeper {
                 : change;
         stagedAtNs -= change instanceof DeskChange.Staged ? STAGING_HELD_NS : 0;
         DeskBounds.check(own(), whole);
+        own().requireNoRevokedKey(whole);
         propose(Revision.following(own().version(), token, by, term.wallMicros(), change));
         return own().version();
     }
@@ -89,10 +89,11 @@ public final class DeskKeeper {
         if (own().revision() == 0) {
             DeskChange first = new DeskChange.Together(
                     List.of(added, context.settings().firstDesk().get()));
-            target = Desk.EMPTY.after(Revision.following(DeskVersion.NONE, 0, CONFIGURATION, term.wallMicros(), first));
+            target = Desk.EMPTY.after(
+                    Revision.following(DeskVersion.NONE, 0, Revision.CONFIGURATION, term.wallMicros(), first));
             copy();
         } else if (!added.venues().isEmpty()) {
-            revise(0, CONFIGURATION, added);
+            revise(0, Revision.CONFIGURATION, added);
         }
     }
 
