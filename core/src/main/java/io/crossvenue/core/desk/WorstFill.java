@@ -11,11 +11,15 @@ import java.util.List;
 
 /**
  * Safety rule 7: a child is admitted by the worst fill that it could get. Fees round on each fill, so that may be a
- * piece of one or two contracts, and it may be at a better price than the child's own.
+ * piece of one or two contracts, and it may be at any better price than the child's own: an order that was placed under
+ * an earlier tick can rest between two of today's.
  */
 public final class WorstFill {
     private final List<FeeSchedule> fees;
     private final int tick;
+    /** The distance between the prices at which a fill is reckoned with. */
+    private final int fillStep;
+
     private final Outcome ordered;
     private final Outcome listed;
     private final Side side;
@@ -23,6 +27,16 @@ public final class WorstFill {
     private final boolean postOnly;
 
     public WorstFill(ListingRules rules, Listing listing, Terms terms) {
+        this(rules, listing, terms, 1);
+    }
+
+    /** Reckons only with fills on the tick. It is for the ledger, whose stored children were admitted in that way. */
+    public static WorstFill onTicks(ListingRules rules, Listing listing, Terms terms) {
+        return new WorstFill(rules, listing, terms, rules.tick());
+    }
+
+    private WorstFill(ListingRules rules, Listing listing, Terms terms, int fillStep) {
+        this.fillStep = fillStep;
         fees = rules.possibleFees();
         tick = rules.tick();
         postOnly = terms.options().postOnly();
@@ -49,19 +63,37 @@ public final class WorstFill {
                 continue;
             }
             // Any other resting child can trade as a taker on arrival.
-            long worst = fee.worstMicros(fee.taker());
-            for (int at = own; size > 0 && tradable(at) && marginMicros(at) < worst; at = better(at)) {
-                size = fee.sizeWithin(fee.taker(), at, marginMicros(at), size);
-            }
+            long steps = Math.min(
+                    (side == Side.BUY ? own - 1 : Dollars.ONE - 1 - own) / fillStep,
+                    Math.floorDiv(
+                            fee.worstMicros(fee.taker()) - marginMicros(own),
+                            fillStep * Dollars.MICROS_PER_PRICE_UNIT));
+            size = size > 0 && steps >= 0 ? takingSize(fee, own, (int) steps, size) : size;
         }
         return size;
+    }
+
+    /**
+     * The largest safe size for fills from {@code near} to so many steps better. The range's highest fee with its least
+     * margin nearly always settles it. If not, each half is judged alone.
+     */
+    private long takingSize(FeeSchedule fee, int near, int steps, long wanted) {
+        int far = better(near, steps * fillStep);
+        int dearest = fee.taker().dearestPrice(Math.min(near, far), Math.max(near, far));
+        long size = fee.sizeWithin(fee.taker(), dearest, marginMicros(near), wanted);
+        if (size == wanted || steps == 0) {
+            return size;
+        }
+        int half = steps / 2;
+        size = takingSize(fee, near, half, wanted);
+        return size == 0 ? 0 : takingSize(fee, better(near, (half + 1) * fillStep), steps - half - 1, size);
     }
 
     /** The price nearest to {@code from}, and no worse for the trader, at which the whole size is admitted; else 0. */
     public int boldestPrice(int from, boolean resting, long size) {
         int start = ordered.price(from, listed);
         int onTick = (int) side.cost(Math.floorDiv(side.cost(start), tick) * (long) tick);
-        for (int at = onTick; tradable(at); at = better(at)) {
+        for (int at = onTick; tradable(at); at = better(at, tick)) {
             if (sizeAt(listed.price(at, ordered), resting, size) == size) {
                 return listed.price(at, ordered);
             }
@@ -69,8 +101,8 @@ public final class WorstFill {
         return 0;
     }
 
-    private int better(int price) {
-        return price - (int) side.cost(tick);
+    private int better(int price, int by) {
+        return price - (int) side.cost(by);
     }
 
     private long marginMicros(int price) {

@@ -78,7 +78,7 @@ final class ChildPlanner {
         long spare = free - Offer.size(legs);
         List<Shot> shots = new ArrayList<>(legs.size());
         for (Offer leg : legs) {
-            Shot shot = new Shot(leg, leg.worstPrice(), leg.size());
+            Shot shot = new Shot(leg, leg.childPrice(terms), leg.size());
             if (roomy) {
                 // Size that no venue shows is better placed where more may have come than left unsent.
                 long size = leg.size() + Math.min(leg.size(), spare / (legs.size() - shots.size()));

@@ -10,7 +10,6 @@ import io.crossvenue.core.market.OwnOrders.Own;
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.Order;
-import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.plan.Offer;
@@ -361,7 +360,7 @@ final class SteppingAside {
     }
 
     private static int yesPrice(Offer offer, Terms terms) {
-        return terms.outcome().price(offer.worstPrice(), Outcome.YES);
+        return offer.childYesPrice(terms);
     }
 
     private static List<Offer> with(List<Offer> offers, Offer replacement) {

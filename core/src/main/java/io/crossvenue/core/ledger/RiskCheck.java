@@ -92,7 +92,7 @@ public final class RiskCheck {
             return false;
         }
         ListingRules rules = ListingRules.of(venue, contract.termsOn(venue.name()), atMicros);
-        return new WorstFill(intent.tick() == 0 ? rules : rules.withTick(intent.tick()), intent.listing(), terms)
+        return WorstFill.onTicks(intent.tick() == 0 ? rules : rules.withTick(intent.tick()), intent.listing(), terms)
                 .admits(intent);
     }
 

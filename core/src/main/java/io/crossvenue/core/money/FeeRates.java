@@ -22,6 +22,20 @@ public record FeeRates(long quadratic, long notional, long flat) {
         return quadratic * price * (Dollars.ONE - price) + notional * price * Dollars.ONE + flat * FINE_PER_MICRO;
     }
 
+    /** The price from {@code low} to {@code high} at which one contract costs most. */
+    public int dearestPrice(int low, int high) {
+        if (quadratic <= 0) {
+            return dearer(low, high);
+        }
+        long peak = Math.floorDiv((quadratic + notional) * Dollars.ONE, 2 * quadratic);
+        int below = (int) Math.max(low, Math.min(high, peak));
+        return dearer(below, Math.min(high, below + 1));
+    }
+
+    private int dearer(int one, int other) {
+        return perContract(one) >= perContract(other) ? one : other;
+    }
+
     /** No less than {@link #perContract} at any price. */
     long perContractMax() {
         return (Math.max(quadratic, 0) * FINE_PER_MICRO) / 4 + (Math.max(notional, 0) + flat) * FINE_PER_MICRO;

@@ -34,12 +34,14 @@ public record Offer(Book book, ListingRules rules, List<Level> levels) {
         WorstFill worst = new WorstFill(rules, book.listing(), terms);
         List<Level> levels = new ArrayList<>(4);
         long total = 0;
-        for (int rank = 0;
-                rank < ladder.depth() && total < wanted && side.cost(ladder.price(rank)) <= side.cost(reach);
-                rank++) {
+        for (int rank = 0; rank < ladder.depth() && total < wanted; rank++) {
             int yesPrice = ladder.price(rank);
+            int childPrice = onTick(book, rules, side, yesPrice);
+            if (side.cost(childPrice) > side.cost(reach)) {
+                break;
+            }
             // A child is admitted whole, so its size so far counts against each further level.
-            long room = worst.sizeAt(Outcome.YES.price(yesPrice, terms.outcome()), false, wanted) - total;
+            long room = worst.sizeAt(Outcome.YES.price(childPrice, terms.outcome()), false, wanted) - total;
             long size = Math.min(wanted - total, free.of(yesPrice, ladder.size(rank)));
             // A fee that rounds down may admit a contract or two. Taking a level in such bites costs a child for each.
             if (room <= 0 || room < size) {
@@ -83,8 +85,22 @@ public record Offer(Book book, ListingRules rules, List<Level> levels) {
     }
 
     /** The price that a child needs in order to reach all of it. */
-    public int worstPrice() {
-        return levels.get(levels.size() - 1).price();
+    public int childPrice(Terms terms) {
+        return Outcome.YES.price(childYesPrice(terms), terms.outcome());
+    }
+
+    /** The same as a price of YES. */
+    public int childYesPrice(Terms terms) {
+        int worst = levels.get(levels.size() - 1).price();
+        return onTick(book, rules, terms.yesSide(), terms.outcome().price(worst, Outcome.YES));
+    }
+
+    /** The first price on the tick that reaches a level, which may be left from a finer tick. Both are prices of YES. */
+    private static int onTick(Book book, ListingRules rules, Side taker, int yesPrice) {
+        Outcome listed = book.listing().outcome();
+        Side side = Outcome.YES.side(taker, listed);
+        long cost = side.cost(Outcome.YES.price(yesPrice, listed));
+        return listed.price((int) side.cost(cost + Math.floorMod(-cost, rules.tick())), Outcome.YES);
     }
 
     /** What taking all of it would cost, with one fill at each level. */
@@ -102,6 +118,6 @@ public record Offer(Book book, ListingRules rules, List<Level> levels) {
             fees += levelFee;
             surplus += terms.surplusMicros(level.price(), level.size(), levelFee);
         }
-        return new Quote.Leg(venue(), worstPrice(), size(), gross, fees, surplus);
+        return new Quote.Leg(venue(), childPrice(terms), size(), gross, fees, surplus);
     }
 }

@@ -16,6 +16,7 @@ import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.desk.ListingTerms;
 import io.crossvenue.core.order.Hold;
 import io.crossvenue.core.order.Note;
+import io.crossvenue.core.order.Side;
 import io.crossvenue.core.venue.VenueOrder;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -115,5 +116,31 @@ class ListingTermsTest {
         shard.buy(IOC);
 
         assertThat(shard.a.orders).hasSize(1);
+    }
+
+    /** At 0.83 one contract pays a cent, and at 0.827 two. */
+    @Test
+    void noChildCanMeetAnOfferBetweenTicksThatBreaksItsLimit() {
+        publishOnA(new ListingTerms(100, 0, Fees.KALSHI));
+        shard.a.asks(8_270, 1);
+
+        shard.submit(on("A", terms(BUY, 100, 8_400, GTC)));
+
+        assertThat(shard.a.orders).extracting(VenueOrder::price).containsExactly(8_200);
+    }
+
+    @Test
+    void anOfferBetweenTicksIsReachedFromTheNextTickAndHidesNothing() {
+        publishOnA(new ListingTerms(100, 0, null));
+        shard.a.asks(4_550, 1);
+        shard.a.asks(4_600, 99);
+        shard.a.shows(true, 3_050, 100);
+        shard.b.asks(6_000, 100);
+
+        shard.submit(terms(BUY, 100, 7_000, IOC));
+        shard.submit(terms(Side.SELL, 100, 2_000, IOC));
+
+        assertThat(shard.a.orders).extracting(VenueOrder::price).containsExactly(4_600, 3_000);
+        assertThat(shard.b.orders).isEmpty();
     }
 }

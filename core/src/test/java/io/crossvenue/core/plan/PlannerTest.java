@@ -40,7 +40,7 @@ class PlannerTest {
         Terms terms = terms(random, price, 1 + random.nextInt(60));
         boolean resting = random.nextBoolean();
 
-        long admitted = new WorstFill(ListingRules.of(venue, ListingTerms.NONE, 0), listing, terms)
+        long admitted = WorstFill.onTicks(ListingRules.of(venue, ListingTerms.NONE, 0), listing, terms)
                 .sizeAt(price, resting, terms.size());
 
         assertThat(admitted).isEqualTo(largestSafe(venue, listing, terms, price, resting));
