@@ -6,22 +6,19 @@ import io.crossvenue.core.Time;
 import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.gateway.Availability;
 import io.crossvenue.core.gateway.TokenBucket;
+import io.crossvenue.core.ledger.RiskCheck;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.market.Market;
-import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderKey;
-import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Terms;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.function.IntSupplier;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /** The checks on a new order that need the leader's own view. The ledger makes the rest. Each throws a {@link Refusal}. */
 final class Admission {
@@ -61,6 +58,36 @@ final class Admission {
         if (proposals.ledger().orders().finishedCount() >= FINISHED_ORDERS_MAX) {
             throw new Refusal(Kind.UNAVAILABLE, "this shard's archive of finished orders is behind");
         }
+        check(key, terms, books);
+        if (!any(books, this::inContact)) {
+            throw new Refusal(Kind.UNAVAILABLE, "no venue that lists " + key.contract() + " is in contact");
+        }
+        if (waiting.getAsInt() >= WAITING_ORDERS_MAX && outOfMessages(books)) {
+            throw new Refusal(
+                    Kind.UNAVAILABLE, "the venues that list " + key.contract() + " are at their message limits");
+        }
+    }
+
+    void amend(Order order, Amendment amendment) {
+        rate(order.key().trader());
+        if (order.children().size() > Limits.CHILDREN_MAX - CHILDREN_FOR_AN_AMENDMENT) {
+            throw new Refusal(
+                    Kind.CONFLICT,
+                    "the order holds nearly " + Limits.CHILDREN_MAX
+                            + " children, which is all that it may; cancel it and send a new one");
+        }
+        Terms wanted = amendment.applyTo(Objects.requireNonNullElse(order.amending(), order.terms()));
+        if (!order.isFinal() && order.stop() == null && RiskCheck.mayAddRisk(order, wanted)) {
+            check(order.key(), wanted);
+        }
+    }
+
+    /** What the market has to say of the terms of a quote, a new order or an amended one. It uses nothing up. */
+    void check(OrderKey key, Terms terms) {
+        check(key, terms, booksOf(key.contract(), terms));
+    }
+
+    private void check(OrderKey key, Terms terms, List<Book> books) {
         if (Market.closed(books)) {
             throw new Refusal(
                     Kind.NOT_ALLOWED,
@@ -73,26 +100,9 @@ final class Admission {
                     (terms.options().venues().isEmpty() ? "no venue" : "none of the chosen venues") + " lists contract "
                             + key.contract());
         }
-        if (!any(books, this::inContact)) {
-            throw new Refusal(Kind.UNAVAILABLE, "no venue that lists " + key.contract() + " is in contact");
-        }
-        if (waiting.getAsInt() >= WAITING_ORDERS_MAX && outOfMessages(books)) {
-            throw new Refusal(
-                    Kind.UNAVAILABLE, "the venues that list " + key.contract() + " are at their message limits");
-        }
-        distance(key, terms);
-    }
-
-    void amend(Order order, Amendment amendment) {
-        rate(order.key().trader());
-        if (order.children().size() > Limits.CHILDREN_MAX - CHILDREN_FOR_AN_AMENDMENT) {
-            throw new Refusal(
-                    Kind.CONFLICT,
-                    "the order holds nearly " + Limits.CHILDREN_MAX
-                            + " children, which is all that it may; cancel it and send a new one");
-        }
-        if (amendment.setsLimit()) {
-            distance(order.key(), amendment.applyTo(order.terms()));
+        int distance = proposals.ledger().desk().limitsOf(key.trader()).distance();
+        if (distance != 0) {
+            new DistanceCheck(liquidity, key.contract(), terms).require(distance);
         }
     }
 
@@ -121,37 +131,6 @@ final class Admission {
             throw new Refusal(Kind.TOO_FAST, "message rate is over the limit of " + perSec + " a second");
         }
         rate.bucket.take();
-    }
-
-    /** With nothing to trade against, the best price on the order's own side stands in. An empty market checks nothing, and the desk's own orders are no market. */
-    void distance(OrderKey key, Terms terms) {
-        int allowed = proposals.ledger().desk().limitsOf(key.trader()).distance();
-        if (allowed == 0) {
-            return;
-        }
-        Side side = terms.side();
-        Optional<Long> best = costs(key, terms, side)
-                .min(Long::compare)
-                .or(() -> costs(key, terms, side.opposite()).max(Long::compare));
-        if (best.isPresent() && side.cost(terms.limit()) - best.get() > allowed) {
-            throw new Refusal(
-                    Kind.NOT_ALLOWED,
-                    "limit is further than " + Dollars.priceText(allowed) + " from the market at "
-                            + Dollars.priceText(side.cost(best.get())));
-        }
-    }
-
-    private Stream<Long> costs(OrderKey key, Terms terms, Side taker) {
-        List<Book> books = liquidity.books(key.contract());
-        // A halted venue's frozen prices are the market only while no other venue trades the contract.
-        boolean live = books.stream()
-                .anyMatch(
-                        book -> book.state() == Book.State.OPEN && !book.feed().halted());
-        return books.stream()
-                .filter(book -> !live || !book.feed().halted())
-                .map(book -> liquidity.othersBest(book, terms.outcome(), taker, price -> true))
-                .filter(Objects::nonNull)
-                .map(level -> terms.side().cost(level.price()));
     }
 
     /** One venue with room is enough, so that a slow one holds up nobody who can trade elsewhere. */

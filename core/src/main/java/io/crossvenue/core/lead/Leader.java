@@ -312,10 +312,10 @@ public final class Leader {
         reconsidering.start();
     }
 
-    /** Throws the refusal that a kill switch or one of the trader's limits would give this order. Nothing is used up. */
+    /** Throws the refusal that a kill switch, a closed market or one of the trader's limits would give this order. Nothing is used up. */
     public void requireAllowed(OrderKey key, Terms terms, Holding stored) {
         RiskCheck.order(ahead(), key, terms, stored, 0);
-        admission.distance(key, terms);
+        admission.check(key, terms);
     }
 
     public Quote quote(String contract, Terms terms) {

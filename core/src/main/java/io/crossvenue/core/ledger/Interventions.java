@@ -80,9 +80,7 @@ final class Interventions {
         conflictIf(
                 Math.max(order.amendmentCount(), order.childCount()) >= EVER_MAX,
                 "the order has had " + EVER_MAX + " amendments or children; cancel it and send a new one");
-        // Only taking less of the same is sure to lower the risk.
-        if (wanted.limit() != order.terms().limit()
-                || wanted.size() > order.terms().size()) {
+        if (RiskCheck.mayAddRisk(order, wanted)) {
             RiskCheck.order(ledger, order.key(), wanted, amend.checked().holding(), order.number());
         }
         draft.amendments = GrowingList.plus(draft.amendments, amendment);

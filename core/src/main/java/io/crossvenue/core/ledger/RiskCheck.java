@@ -61,6 +61,12 @@ public final class RiskCheck {
         }
     }
 
+    /** Whether an amendment to these terms is checked like a new order. Only taking less of the same is sure to be safe. */
+    public static boolean mayAddRisk(Order order, Terms wanted) {
+        return wanted.limit() != order.terms().limit()
+                || wanted.size() > order.terms().size();
+    }
+
     static void intent(Ledger ledger, Order order, Intent intent, long atMicros) {
         String name = intent.listing().venue();
         VenueTerms venue = ledger.desk().venue(name);
@@ -101,8 +107,13 @@ public final class RiskCheck {
         Side side = terms.yesSide();
         long through = stored.throughVersion();
         Order amended = ledger.orders().byNumber(replaced);
+        // Busted size is never routed again.
+        long busted = amended != null && ledger.rules().atLeast(LedgerRules.FROM_0_4)
+                ? amended.filled() - amended.netFilled()
+                : 0;
         return side.cost(stored.netYes())
                 + terms.size()
+                - busted
                 + ledger.orders().indexesOf(key.trader()).exposure(key.contract(), side, through)
                 - (amended == null ? 0 : Exposure.most(amended, side, through));
     }

@@ -18,6 +18,7 @@ import io.crossvenue.core.desk.ListingTerms;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.money.FeeParts;
 import io.crossvenue.core.money.FeeRates;
+import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Correction;
 import io.crossvenue.core.order.Execution;
@@ -160,6 +161,19 @@ class CorrectionsTest {
         assertThat(shard.order(order).filled()).isEqualTo(40);
         assertThat(shard.ledger.quarantine("A")).contains("after it had ended");
         assertThat(shard.ledger.alerts()).hasSize(3);
+    }
+
+    @Test
+    void bustedSizeDoesNotCountAgainstThePositionWhenItsOrderIsAmended() {
+        shard.change(new DeskChange.SetLimits("", new Limits(0, 0, 0, 100, 0, 0)));
+        long order = shard.restOnA();
+        shard.a.reports(WORKING, 40, FORTY);
+        shard.a.reports(WORKING, 40, BUST);
+        shard.submit(new Terms(Side.BUY, Outcome.YES, 40, 3_000, TimeInForce.GTC, 0));
+
+        assertThatThrownBy(() -> shard.amend(order, new Amendment("more", 101, 0)))
+                .hasMessageContaining("could reach 101");
+        shard.amend(order, new Amendment("lower", 0, 5_100));
     }
 
     @ParameterizedTest
