@@ -32,6 +32,8 @@ public final class Refusal extends RuntimeException {
         NOT_FOUND,
         /** The same id with other terms, or a change that the order's state rules out. */
         CONFLICT,
+        /** It was held up, and would undo a later change. */
+        OVERTAKEN,
         /** A risk limit, the kill switch or a closed contract. */
         NOT_ALLOWED,
         /** The trader's message rate. */

@@ -17,7 +17,7 @@ record ClusterRequests(SessionTasks tasks, ReportedOrders reportedOrders, Report
     static boolean passing(Refusal refusal) {
         return switch (refusal.kind()) {
             case TOO_FAST, FLOODED, UNAVAILABLE, OUTCOME_UNKNOWN -> true;
-            case INVALID, NOT_FOUND, CONFLICT, NOT_ALLOWED, NEVER_ENTERED, FORGOTTEN -> false;
+            case INVALID, NOT_FOUND, CONFLICT, OVERTAKEN, NOT_ALLOWED, NEVER_ENTERED, FORGOTTEN -> false;
         };
     }
 

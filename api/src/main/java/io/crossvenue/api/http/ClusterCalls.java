@@ -59,7 +59,7 @@ final class ClusterCalls {
         Front front = apiThread.front();
         String venue = DeskEditor.known("venue", call.path("venue"), front.desk()::venue)
                 .name();
-        return front.waive(call.trader().name(), venue).thenApply(saved -> HttpAnswer.empty(204));
+        return front.waive(call.trader().name(), venue, call.timing()).thenApply(saved -> HttpAnswer.empty(204));
     }
 
     CompletableFuture<HttpAnswer> vouch(HttpCall call) {

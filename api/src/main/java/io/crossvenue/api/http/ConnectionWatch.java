@@ -1,10 +1,12 @@
 package io.crossvenue.api.http;
 
+import io.crossvenue.api.ReadClock;
 import io.crossvenue.config.Keys;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.Trader;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.platform.real.PendingConnections;
+import io.crossvenue.router.call.Timing;
 import io.crossvenue.router.front.PendingAnswer;
 import io.netty.channel.Channel;
 import io.netty.util.AttributeKey;
@@ -24,6 +26,7 @@ final class ConnectionWatch {
     private final Loop loop;
     private final Capacity capacity;
     private final Patience patience;
+    private final ReadClock.Line line;
     private Loop.Timer timer = () -> {};
     private @Nullable Runnable giveBack;
     private @Nullable CompletableFuture<?> awaited;
@@ -45,7 +48,8 @@ final class ConnectionWatch {
                 new Patience(Duration.ofSeconds(10), Duration.ofSeconds(300), Duration.ofSeconds(20));
     }
 
-    private ConnectionWatch(Channel channel, Loop loop, Capacity capacity, Patience patience) {
+    private ConnectionWatch(Channel channel, Loop loop, Capacity capacity, Patience patience, ReadClock.Line line) {
+        this.line = line;
         this.channel = channel;
         this.loop = loop;
         this.capacity = capacity;
@@ -53,8 +57,8 @@ final class ConnectionWatch {
     }
 
     @SuppressWarnings("FutureReturnValueIgnored")
-    static void start(Channel channel, Loop loop, Capacity capacity) {
-        ConnectionWatch watch = new ConnectionWatch(channel, loop, capacity, capacity.patience());
+    static void start(Channel channel, Loop loop, Capacity capacity, ReadClock readClock) {
+        ConnectionWatch watch = new ConnectionWatch(channel, loop, capacity, capacity.patience(), readClock.line());
         channel.attr(KEY).set(watch);
         watch.allow(watch.patience.first);
         watch.check();
@@ -73,6 +77,11 @@ final class ConnectionWatch {
             authorization = header;
         }
         return keyHash;
+    }
+
+    /** Of the request whose last byte has just been passed on. */
+    Timing timing() {
+        return line.next();
     }
 
     /** A request's head has arrived. Until the {@link RequestGate} takes it, it counts as answered. */

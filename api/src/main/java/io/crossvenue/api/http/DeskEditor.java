@@ -52,7 +52,7 @@ final class DeskEditor {
 
     CompletableFuture<Desk> change(HttpCall call, DeskChange change) {
         String by = call.trader().name();
-        return front.change(by, change).thenApply(desk -> {
+        return front.change(by, change, call.timing()).thenApply(desk -> {
             LOG.info("Operator {} {}", by, ChangeSummary.of(change));
             return desk;
         });

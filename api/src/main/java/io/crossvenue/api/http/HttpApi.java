@@ -1,6 +1,7 @@
 package io.crossvenue.api.http;
 
 import io.crossvenue.api.ApiThread;
+import io.crossvenue.api.ReadClock;
 import io.crossvenue.api.metrics.Metrics;
 import io.crossvenue.platform.Address;
 import io.crossvenue.platform.real.HandshakeQueue;
@@ -20,8 +21,10 @@ import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.internal.ContextInternal;
 import io.vertx.core.net.impl.ConnectionBase;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -110,11 +113,15 @@ public final class HttpApi implements AutoCloseable {
     private HttpServer server(Context context, Parts parts) {
         ApiThread apiThread = parts.apiThreads().apply(((ContextInternal) context).nettyEventLoop());
         apiThreads.add(apiThread);
+        ReadClock readClock = new ReadClock(
+                apiThread.loop(),
+                () -> apiThread.front().clockMicros(),
+                new SplittableRandom(new SecureRandom().nextLong()));
         Origins origins = new Origins(parts.local().urls().values());
         Routes routes = new Routes(vertx, apiThread, apiThreads, parts.local(), parts.capacity(), parts.metrics());
         Handler<HttpServerRequest> handler = routes.build(new StaticFiles(origins.contentSecurityPolicy()), origins);
         return vertx.createHttpServer(options(address))
-                .connectionHandler(connection -> admit(connection, apiThread, parts.capacity()))
+                .connectionHandler(connection -> admit(connection, apiThread, parts.capacity(), readClock))
                 .invalidRequestHandler(HttpApi::refuseMalformed)
                 .exceptionHandler(HttpApi::connectionFailed)
                 .requestHandler(request -> {
@@ -142,9 +149,9 @@ public final class HttpApi implements AutoCloseable {
         return ((ConnectionBase) connection).channel();
     }
 
-    private static void admit(HttpConnection connection, ApiThread apiThread, Capacity capacity) {
+    private static void admit(HttpConnection connection, ApiThread apiThread, Capacity capacity, ReadClock readClock) {
         connection.exceptionHandler(HttpApi::connectionFailed);
-        ConnectionWatch.start(channel(connection), apiThread.loop(), capacity);
+        ConnectionWatch.start(channel(connection), apiThread.loop(), capacity, readClock);
     }
 
     private static void connectionFailed(Throwable failure) {

@@ -1,8 +1,10 @@
 package io.crossvenue.api.http;
 
 import io.crossvenue.api.json.JsonFields;
+import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.Trader;
+import io.crossvenue.router.call.Timing;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.internal.http.HttpServerRequestInternal;
@@ -23,13 +25,16 @@ final class HttpCall {
     private final String keyHash;
     private final @Nullable Trader trader;
     private final Buffer body;
+    private final Timing timing;
 
     HttpCall(
             HttpServerRequest request,
             @Nullable RoutingContext context,
             String keyHash,
             @Nullable Trader trader,
-            Buffer body) {
+            Buffer body,
+            Timing timing) {
+        this.timing = timing;
         this.request = request;
         this.context = context;
         this.keyHash = keyHash;
@@ -39,6 +44,16 @@ final class HttpCall {
 
     HttpServerRequest request() {
         return request;
+    }
+
+    Timing timing() {
+        return timing;
+    }
+
+    /** For a job that no leader checks the age of, or that may take long. Throws a {@link Refusal} if it is too old to begin. */
+    HttpCall begunAt(long nowMicros) {
+        timing.requireInTime(nowMicros);
+        return new HttpCall(request, context, keyHash, trader, body, timing.ageless());
     }
 
     Trader trader() {

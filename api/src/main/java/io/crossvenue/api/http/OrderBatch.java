@@ -12,6 +12,7 @@ import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TimeInForce;
+import io.crossvenue.router.call.Timing;
 import io.crossvenue.router.front.Front;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,8 +20,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
 
 /** Several cancels, amendments and new orders in one request. Each goes its own way, and has its own outcome. */
 final class OrderBatch {
@@ -29,7 +30,8 @@ final class OrderBatch {
     private final Front front;
 
     /** A change that has been read, and not yet sent. */
-    private record Change(Supplier<CompletableFuture<Front.Accepted>> send, ToIntFunction<Front.Accepted> status) {}
+    private record Change(
+            Function<Timing, CompletableFuture<Front.Accepted>> send, ToIntFunction<Front.Accepted> status) {}
 
     OrderBatch(Front front) {
         this.front = front;
@@ -50,8 +52,11 @@ final class OrderBatch {
                 count >= 1 && count <= CHANGES_MAX,
                 "give from 1 to " + CHANGES_MAX + " changes in cancel, amend and submit");
         Map<String, List<CompletableFuture<Consumer<JsonOut>>>> outcomes = new LinkedHashMap<>();
-        changes.forEach((name, list) ->
-                outcomes.put(name, list.stream().map(OrderBatch::start).toList()));
+        changes.forEach((name, list) -> outcomes.put(
+                name,
+                IntStream.range(0, list.size())
+                        .mapToObj(index -> start(list.get(index), call.timing().part(index)))
+                        .toList()));
         return CompletableFuture.allOf(
                         outcomes.values().stream().flatMap(List::stream).toArray(CompletableFuture[]::new))
                 .thenApply(done -> HttpAnswer.ok(
@@ -67,25 +72,25 @@ final class OrderBatch {
 
     private Change cancel(Trader trader, JsonFields item) {
         OrderRef order = new OrderRef.ById(item.text("orderId"));
-        return new Change(() -> front.cancel(trader, order), OrderCalls::cancelStatus);
+        return new Change(timing -> front.cancel(trader, order), OrderCalls::cancelStatus);
     }
 
     private Change amend(Trader trader, JsonFields item) {
         OrderRef order = new OrderRef.ById(item.text("orderId"));
         Amendment amendment = OrderJson.amendment(item);
-        return new Change(() -> front.amend(trader, order, amendment), OrderCalls::amendStatus);
+        return new Change(timing -> front.amend(trader, order, amendment, timing), OrderCalls::amendStatus);
     }
 
     private Change submit(Trader trader, JsonFields item) {
         OrderKey key = OrderJson.key(trader.name(), item);
         Terms terms = OrderJson.terms(item, item.choice("timeInForce", TimeInForce.class));
-        return new Change(() -> front.submit(key, terms), OrderCalls::submitStatus);
+        return new Change(timing -> front.submit(key, terms, timing), OrderCalls::submitStatus);
     }
 
     /** Whatever becomes of one change, even at once, the others' outcomes must still be told. */
-    private static CompletableFuture<Consumer<JsonOut>> start(Change change) {
+    private static CompletableFuture<Consumer<JsonOut>> start(Change change, Timing timing) {
         return CompletableFuture.completedFuture(change)
-                .thenCompose(read -> read.send.get())
+                .thenCompose(read -> read.send.apply(timing))
                 .handle((accepted, failure) -> failure == null
                         ? saved(change.status.applyAsInt(accepted), accepted.order())
                         : Problem.of(failure)::write);

@@ -33,7 +33,7 @@ final class OrderCalls {
         JsonFields body = call.body(OrderJson.ORDER_FIELDS);
         OrderKey key = OrderJson.key(call.trader().name(), body);
         Terms terms = OrderJson.terms(body, body.choice("timeInForce", TimeInForce.class));
-        return front.submit(key, terms)
+        return front.submit(key, terms, call.timing())
                 // A failure that passed through a stage would be given a stack trace, and a flood is mostly refusals.
                 .handle((accepted, failure) -> failure == null
                         ? answer(call, submitStatus(accepted), accepted.order())
@@ -57,7 +57,7 @@ final class OrderCalls {
 
     CompletableFuture<HttpAnswer> amend(HttpCall call) {
         Amendment amendment = OrderJson.amendment(call.body("amendId", "size", "limit"));
-        return front.amend(call.trader(), named(call), amendment)
+        return front.amend(call.trader(), named(call), amendment, call.timing())
                 .thenCompose(accepted -> answer(call, amendStatus(accepted), accepted.order()));
     }
 
@@ -73,7 +73,8 @@ final class OrderCalls {
     }
 
     CompletableFuture<HttpAnswer> resume(HttpCall call) {
-        return front.resume(call.trader().name(), call.path("orderId")).thenCompose(order -> answer(call, 200, order));
+        return front.resume(call.trader().name(), call.path("orderId"), call.timing())
+                .thenCompose(order -> answer(call, 200, order));
     }
 
     CompletableFuture<HttpAnswer> settleByHand(HttpCall call) {
@@ -90,7 +91,8 @@ final class OrderCalls {
                         call.path("childId"),
                         fills,
                         note,
-                        body.has("route") && body.flag("route"))
+                        body.has("route") && body.flag("route"),
+                        call.timing())
                 .thenCompose(order -> answer(call, 200, order));
     }
 

@@ -40,12 +40,16 @@ final class Origins {
         if (origin == null || !origins.contains(origin)) {
             return false;
         }
-        HttpServerResponse response = request.response().putHeader(HttpHeaders.ACCESS_CONTROL_ALLOW_ORIGIN, origin);
+        HttpServerResponse response = request.response()
+                .putHeader(HttpHeaders.ACCESS_CONTROL_ALLOW_ORIGIN, origin)
+                .putHeader(HttpHeaders.ACCESS_CONTROL_EXPOSE_HEADERS, TimingHeaders.REVISION);
         if (!request.method().equals(HttpMethod.OPTIONS)) {
             return false;
         }
         response.putHeader(HttpHeaders.ACCESS_CONTROL_ALLOW_METHODS, "GET, POST, PUT, PATCH, DELETE")
-                .putHeader(HttpHeaders.ACCESS_CONTROL_ALLOW_HEADERS, "authorization, content-type")
+                .putHeader(
+                        HttpHeaders.ACCESS_CONTROL_ALLOW_HEADERS,
+                        "authorization, content-type, " + TimingHeaders.DECIDED + ", " + TimingHeaders.SEEN)
                 .putHeader(HttpHeaders.ACCESS_CONTROL_MAX_AGE, "600");
         HttpAnswer.empty(204).send(response);
         return true;

@@ -35,7 +35,7 @@ final class Problem extends RuntimeException {
         return switch (kind) {
             case INVALID -> 400;
             case NOT_FOUND -> 404;
-            case CONFLICT -> 409;
+            case CONFLICT, OVERTAKEN -> 409;
             case NEVER_ENTERED -> 410;
             case NOT_ALLOWED -> 422;
             case TOO_FAST, FLOODED -> 429;

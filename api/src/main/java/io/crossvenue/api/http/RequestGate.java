@@ -6,6 +6,7 @@ import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.desk.Trader;
+import io.crossvenue.router.call.Timing;
 import io.crossvenue.router.front.Front;
 import io.micrometer.core.instrument.Timer;
 import io.vertx.core.Handler;
@@ -72,6 +73,7 @@ final class RequestGate implements Handler<RoutingContext> {
         private final Buffer body = Buffer.buffer(0);
         private String keyHash = "";
         private Runnable giveBack = () -> {};
+        private Timing timing = Timing.NONE;
         private boolean working;
         private boolean answered;
 
@@ -95,7 +97,7 @@ final class RequestGate implements Handler<RoutingContext> {
                 admit(Objects.requireNonNull(authorize()));
             }
             // A WebSocket's upgrade needs a request that has not been read yet, and no GET has a use for a body.
-            if (request.method().equals(HttpMethod.GET)) {
+            if (isRead()) {
                 work();
             } else {
                 watch.reading();
@@ -196,6 +198,9 @@ final class RequestGate implements Handler<RoutingContext> {
             working = true;
             watch.working();
             try {
+                if (!isRead()) {
+                    timing = TimingHeaders.read(request, watch.timing());
+                }
                 // Again, since the key may have been revoked while a slow body arrived.
                 Trader trader = authorize();
                 Capacity.Pool pool = operation.pool();
@@ -235,9 +240,21 @@ final class RequestGate implements Handler<RoutingContext> {
                     });
         }
 
+        private boolean isRead() {
+            return request.method().equals(HttpMethod.GET);
+        }
+
+        /** A read notes the revision before it looks at the desk, and a change after, so neither claims to show more than it does. */
+        private void tellRevision(@Nullable Trader trader) {
+            if (trader != null && trader.operator()) {
+                TimingHeaders.tell(request.response(), apiThread.front().desk());
+            }
+        }
+
         private CompletableFuture<HttpAnswer> answer(@Nullable Trader trader) {
+            tellRevision(trader);
             CompletableFuture<HttpAnswer> answer =
-                    operation.work().answer(new HttpCall(request, context, keyHash, trader, body));
+                    operation.work().answer(new HttpCall(request, context, keyHash, trader, body, timing));
             if (operation.pool() != null) {
                 watch.abandonIfClosed(answer);
             }
@@ -260,12 +277,13 @@ final class RequestGate implements Handler<RoutingContext> {
             if (answer.status() == OrderStreams.UPGRADED) {
                 return;
             }
+            if (!isRead()) {
+                tellRevision(trader);
+            }
             answer.send(request.response());
             timers.computeIfAbsent(answer.status(), status -> metrics.requests(operation.id(), status))
                     .record(apiThread.loop().nowNs() - startNs, TimeUnit.NANOSECONDS);
-            if (trader != null
-                    && operation.access() != Operation.Access.TRADER
-                    && !request.method().equals(HttpMethod.GET)) {
+            if (trader != null && operation.access() != Operation.Access.TRADER && !isRead()) {
                 LOG.info(
                         "Operator {} called {} from {}: {}",
                         trader.name(),

@@ -150,14 +150,14 @@ final class Routes {
         operator(GET, "/health", "getHealth", cluster::health);
         operator(GET, "/latency", "getLatency", cluster::latency);
         operator(POST, "/venues/:venue/waiver", "waiveVenue", cluster::waive);
-        operator(POST, "/handover", "handOver", cluster::handOver);
+        operator(POST, "/handover", "handOver", inTime(cluster::handOver));
         add(
                 POST,
                 "/v1/admin/vouch",
-                new Operation("vouchWithout", Access.RESCUER, null, BODY_BYTES_MAX, cluster::vouch));
+                new Operation("vouchWithout", Access.RESCUER, null, BODY_BYTES_MAX, inTime(cluster::vouch)));
         PlacementCalls placement = new PlacementCalls(apiThread, local);
         operator(GET, "/placement", "getPlacement", placement::show);
-        operator(POST, "/placement", "changePlacement", placement::change);
+        operator(POST, "/placement", "changePlacement", inTime(placement::change));
         PullCalls pull = new PullCalls(apiThread, local);
         add(POST, "/v1/admin/pull", new Operation("pullChildren", Access.RESCUER, null, BODY_BYTES_MAX, pull::start));
         add(GET, "/v1/admin/pull", new Operation("getPull", Access.RESCUER, null, 0, pull::report));
@@ -194,7 +194,11 @@ final class Routes {
     }
 
     private void upload(String path, String id, Operation.Work work) {
-        add(POST, path, new Operation(id, Access.OPERATOR, null, UPLOAD_BYTES_MAX, work));
+        add(POST, path, new Operation(id, Access.OPERATOR, null, UPLOAD_BYTES_MAX, inTime(work)));
+    }
+
+    private Operation.Work inTime(Operation.Work work) {
+        return call -> work.answer(call.begunAt(apiThread.front().clockMicros()));
     }
 
     private RequestGate add(HttpMethod method, String path, Operation operation) {

@@ -38,6 +38,7 @@ import io.crossvenue.core.plan.Quote;
 import io.crossvenue.core.session.FixSession;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.router.call.Call;
+import io.crossvenue.router.call.Timing;
 import io.crossvenue.router.front.Cursor;
 import io.crossvenue.router.front.Front;
 import java.util.ArrayDeque;
@@ -248,7 +249,7 @@ final class LedgerFront implements Front {
     }
 
     @Override
-    public CompletableFuture<Accepted> submit(OrderKey key, Terms terms) {
+    public CompletableFuture<Accepted> submit(OrderKey key, Terms terms, Timing timing) {
         submitted.putIfAbsent(key.clientOrderId(), terms);
         return call(() -> {
             apply(new Command.AdvanceClock(loop.wallMicros()));
@@ -283,7 +284,7 @@ final class LedgerFront implements Front {
     }
 
     @Override
-    public CompletableFuture<Accepted> amend(Trader viewer, OrderRef ref, Amendment amendment) {
+    public CompletableFuture<Accepted> amend(Trader viewer, OrderRef ref, Amendment amendment, Timing timing) {
         return call(() -> {
             boolean changed = apply(new Command.Amend(find(viewer, ref).number(), amendment, CHECKED, ""));
             return new Accepted(find(viewer, ref), changed);
@@ -404,23 +405,23 @@ final class LedgerFront implements Front {
     }
 
     @Override
-    public CompletableFuture<Desk> change(String by, DeskChange change) {
+    public CompletableFuture<Desk> change(String by, DeskChange change, Timing timing) {
         throw new UnsupportedOperationException();
     }
 
     @Override
     public CompletableFuture<Order> settleByHand(
-            String by, String childId, List<Execution> fills, String note, boolean route) {
+            String by, String childId, List<Execution> fills, String note, boolean route, Timing timing) {
         throw new UnsupportedOperationException();
     }
 
     @Override
-    public CompletableFuture<?> waive(String by, String venue) {
+    public CompletableFuture<?> waive(String by, String venue, Timing timing) {
         throw new UnsupportedOperationException();
     }
 
     @Override
-    public CompletableFuture<Order> resume(String by, String orderId) {
+    public CompletableFuture<Order> resume(String by, String orderId, Timing timing) {
         throw new UnsupportedOperationException();
     }
 

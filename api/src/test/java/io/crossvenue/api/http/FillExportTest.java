@@ -7,6 +7,7 @@ import static io.crossvenue.api.http.ScriptedFront.page;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.crossvenue.core.ChangeDate;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.order.Correction;
 import io.crossvenue.core.order.End;
@@ -223,6 +224,6 @@ class FillExportTest {
                 Timeline.NONE,
                 List.of(),
                 Trimmed.NONE,
-                0);
+                ChangeDate.NONE);
     }
 }

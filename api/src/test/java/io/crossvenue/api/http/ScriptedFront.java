@@ -1,6 +1,7 @@
 package io.crossvenue.api.http;
 
 import io.crossvenue.config.Keys;
+import io.crossvenue.core.ChangeDate;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.Desk;
@@ -32,6 +33,7 @@ import io.crossvenue.core.order.Trimmed;
 import io.crossvenue.core.plan.MergedBook;
 import io.crossvenue.core.plan.Quote;
 import io.crossvenue.core.session.FixSession;
+import io.crossvenue.router.call.Timing;
 import io.crossvenue.router.front.Cursor;
 import io.crossvenue.router.front.Front;
 import java.util.ArrayList;
@@ -118,7 +120,7 @@ final class ScriptedFront implements Front {
                 Timeline.NONE,
                 List.of(),
                 Trimmed.NONE,
-                0);
+                ChangeDate.NONE);
     }
 
     static CompletableFuture<Page> page(Long next, Order... orders) {
@@ -156,7 +158,7 @@ final class ScriptedFront implements Front {
     }
 
     @Override
-    public CompletableFuture<Desk> change(String by, DeskChange change) {
+    public CompletableFuture<Desk> change(String by, DeskChange change, Timing timing) {
         try {
             DeskChanges.check(change);
             for (DeskChange next : savedFirst == null ? List.of(change) : List.of(savedFirst, change)) {
@@ -172,7 +174,7 @@ final class ScriptedFront implements Front {
     }
 
     @Override
-    public CompletableFuture<Accepted> submit(OrderKey key, Terms terms) {
+    public CompletableFuture<Accepted> submit(OrderKey key, Terms terms, Timing timing) {
         submitted.add(terms);
         return onSubmit.get();
     }
@@ -255,7 +257,7 @@ final class ScriptedFront implements Front {
     }
 
     @Override
-    public CompletableFuture<Accepted> amend(Trader viewer, OrderRef order, Amendment amendment) {
+    public CompletableFuture<Accepted> amend(Trader viewer, OrderRef order, Amendment amendment, Timing timing) {
         return refuse(Refusal.Kind.UNAVAILABLE);
     }
 
@@ -276,17 +278,17 @@ final class ScriptedFront implements Front {
 
     @Override
     public CompletableFuture<Order> settleByHand(
-            String by, String childId, List<Execution> fills, String note, boolean route) {
+            String by, String childId, List<Execution> fills, String note, boolean route, Timing timing) {
         return refuse(Refusal.Kind.UNAVAILABLE);
     }
 
     @Override
-    public CompletableFuture<?> waive(String by, String venue) {
+    public CompletableFuture<?> waive(String by, String venue, Timing timing) {
         return refuse(Refusal.Kind.UNAVAILABLE);
     }
 
     @Override
-    public CompletableFuture<Order> resume(String by, String orderId) {
+    public CompletableFuture<Order> resume(String by, String orderId, Timing timing) {
         return refuse(Refusal.Kind.UNAVAILABLE);
     }
 

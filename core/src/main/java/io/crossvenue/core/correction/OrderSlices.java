@@ -80,6 +80,6 @@ public final class OrderSlices {
                 order.timeline(),
                 words,
                 order.trimmed(),
-                order.amendedAtMicros());
+                order.amendedAt());
     }
 }

@@ -1,5 +1,6 @@
 package io.crossvenue.core.format;
 
+import io.crossvenue.core.ChangeDate;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.Correction;
@@ -60,12 +61,13 @@ public final class OrderFormat {
         out.optional(order.terms().equals(order.submitted()) ? null : order.terms(), RequestFormat::terms);
         out.list(order.children(), (to, child) -> ChildFormat.child(to, child, order));
         out.list(order.amendments(), RequestFormat::amendment).optional(order.amending(), RequestFormat::terms);
+        boolean dated = !order.amendedAt().equals(ChangeDate.NONE);
         boolean trimmed = !order.trimmed().equals(Trimmed.NONE);
         out.code(StoredCodes.STOP.of(order.stop()))
                 .code((order.unanswered() ? UNANSWERED : 0)
                         | (trimmed ? TRIMMED : 0)
                         | (order.trimmed().idHashes().isEmpty() ? 0 : ID_HASHES)
-                        | (order.amendedAtMicros() == 0 ? 0 : AMENDED_AT));
+                        | (dated ? AMENDED_AT : 0));
         out.number(order.childrenMax());
         out.code(StoredCodes.STATUS.of(order.status()));
         out.list(order.fills(), (to, fill) -> ChildFormat.fill(to, fill, order));
@@ -87,8 +89,8 @@ public final class OrderFormat {
         if (trimmed) {
             trimmed(out, order.trimmed());
         }
-        if (order.amendedAtMicros() != 0) {
-            out.time(order.amendedAtMicros(), base);
+        if (dated) {
+            RequestFormat.date(out, order.amendedAt());
         }
     }
 
@@ -134,7 +136,7 @@ public final class OrderFormat {
                 new Timeline(version - in.number(), in.list(from -> step(from, base, version)), in.text()),
                 in.list(ChildFormat::word),
                 (flags & TRIMMED) == 0 ? Trimmed.NONE : trimmed(in, (flags & ID_HASHES) != 0),
-                (flags & AMENDED_AT) == 0 ? 0 : in.time(base));
+                (flags & AMENDED_AT) == 0 ? ChangeDate.NONE : RequestFormat.date(in));
     }
 
     private static void trimmed(ByteWriter out, Trimmed trimmed) {

@@ -1,5 +1,6 @@
 package io.crossvenue.core.format;
 
+import io.crossvenue.core.ChangeDate;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Arrival;
 import io.crossvenue.core.order.FixOrigin;
@@ -48,6 +49,16 @@ public final class RequestFormat {
 
     public static Amendment amendment(ByteReader in) {
         return new Amendment(in.text(), in.number(), in.intNumber(), in.flag());
+    }
+
+    public static void date(ByteWriter out, ChangeDate date) {
+        out.number(date.earliestMicros()).signed(date.latestMicros() - date.earliestMicros());
+        out.signed(date.source()).number(date.sequence());
+    }
+
+    public static ChangeDate date(ByteReader in) {
+        long earliestMicros = in.number();
+        return new ChangeDate(earliestMicros, earliestMicros + in.signed(), in.signed(), in.number());
     }
 
     public static void arrival(ByteWriter out, Arrival arrival) {

@@ -1,5 +1,6 @@
 package io.crossvenue.core.lead;
 
+import io.crossvenue.core.ChangeDate;
 import io.crossvenue.core.Invariant;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.RoutingEvent;
@@ -242,13 +243,13 @@ public final class Leader {
         }
     }
 
-    public boolean amend(Order order, Amendment amendment, Command.Checked checked, String by) {
+    public boolean amend(Order order, Amendment amendment, Command.Checked checked, String by, ChangeDate date) {
         // The key is looked up first, since an order may have had a thousand amendments.
         if (ahead().orders().byKey(order.keyOf(amendment)) == null
                 || !order.amendments().contains(amendment)) {
             admission.amend(order, amendment);
         }
-        boolean amended = propose(new Command.Amend(order.number(), amendment, checked, by));
+        boolean amended = propose(new Command.Amend(order.number(), amendment, checked, by, date));
         if (amended) {
             routing.amended(proposals.order(order.number()));
         }

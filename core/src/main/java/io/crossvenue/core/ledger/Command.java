@@ -1,5 +1,6 @@
 package io.crossvenue.core.ledger;
 
+import io.crossvenue.core.ChangeDate;
 import io.crossvenue.core.StoredAs;
 import io.crossvenue.core.correction.ChildReport;
 import io.crossvenue.core.correction.Stray;
@@ -19,6 +20,7 @@ import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.session.FixSession;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One step of a shard's history. It is stored, so components are only ever added, at the end. */
@@ -57,14 +59,14 @@ public sealed interface Command {
         }
     }
 
-    /**
-     * New terms, to take effect when they safely can.
-     *
-     * @param dateMicros the earliest moment at which the request can have reached a router; 0 if it has none
-     */
-    record Amend(long order, Amendment amendment, Checked checked, String by, long dateMicros) implements Command {
+    /** New terms, to take effect when they safely can. */
+    record Amend(long order, Amendment amendment, Checked checked, String by, ChangeDate date) implements Command {
+        public Amend {
+            date = Objects.requireNonNullElse(date, ChangeDate.NONE);
+        }
+
         public Amend(long order, Amendment amendment, Checked checked, String by) {
-            this(order, amendment, checked, by, 0);
+            this(order, amendment, checked, by, ChangeDate.NONE);
         }
     }
 

@@ -85,6 +85,7 @@ final class Interventions {
         }
         draft.amendments = GrowingList.plus(draft.amendments, amendment);
         draft.amending = wanted;
+        draft.amendedAt = amend.date();
         draft.note(amend.by(), AMENDED + wanted.size() + " at " + Dollars.priceText(wanted.limit()));
     }
 

@@ -1,5 +1,6 @@
 package io.crossvenue.core.ledger;
 
+import io.crossvenue.core.ChangeDate;
 import io.crossvenue.core.Invariant;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.Refusal.Kind;
@@ -427,7 +428,7 @@ public final class Ledger {
                 submit.keepsTimeline() ? Timeline.from(version + 1) : Timeline.NONE,
                 List.of(),
                 Trimmed.NONE,
-                0));
+                ChangeDate.NONE));
         return true;
     }
 

@@ -1,5 +1,6 @@
 package io.crossvenue.core.ledger;
 
+import io.crossvenue.core.ChangeDate;
 import io.crossvenue.core.correction.TradeDraft;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Child;
@@ -38,7 +39,7 @@ final class OrderDraft extends TradeDraft {
     List<Note> notes;
     Timeline timeline;
     Trimmed trimmed;
-    long amendedAtMicros;
+    ChangeDate amendedAt;
 
     OrderDraft(Order old, long atMicros, long version) {
         super(old, atMicros, version);
@@ -53,7 +54,7 @@ final class OrderDraft extends TradeDraft {
         notes = old.notes();
         timeline = old.timeline();
         trimmed = old.trimmed();
-        amendedAtMicros = old.amendedAtMicros();
+        amendedAt = old.amendedAt();
     }
 
     void replace(Child child) {
@@ -99,7 +100,7 @@ final class OrderDraft extends TradeDraft {
                 timeline,
                 words(),
                 trimmed,
-                amendedAtMicros));
+                amendedAt));
     }
 
     private Status status(boolean settled, long free) {

@@ -1,5 +1,6 @@
 package io.crossvenue.core.order;
 
+import io.crossvenue.core.ChangeDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param end null unless it has gained a correction or a word since it became final
  * @param words what venues have said of the children that an operator gave fills, from which their corrections follow
  * @param hold why some of it is at no venue
- * @param amendedAtMicros the latest date of an accepted amendment, or 0
+ * @param amendedAt the date of its newest amendment
  */
 public record Order(
         String id,
@@ -48,13 +49,14 @@ public record Order(
         Timeline timeline,
         List<VenueWord> words,
         Trimmed trimmed,
-        long amendedAtMicros) {
+        ChangeDate amendedAt) {
 
     /** An order with this many fills is stopped. It keeps them all, and those that its children still get. */
     public static final int FILLS_CAP = 10_000;
 
     public Order {
         children = ChildList.of(children);
+        amendedAt = Objects.requireNonNullElse(amendedAt, ChangeDate.NONE);
         trimmed = Objects.requireNonNullElse(trimmed, Trimmed.NONE);
         fills = TradeList.of(fills);
         words = TradeList.of(Objects.requireNonNullElse(words, List.of()));
@@ -215,7 +217,7 @@ public record Order(
                 other,
                 words,
                 rest,
-                amendedAtMicros);
+                amendedAt);
     }
 
     public OrderKey keyOf(Amendment amendment) {

@@ -4,6 +4,7 @@ import static io.crossvenue.core.lead.ScriptedVenue.fill;
 import static io.crossvenue.core.lead.ScriptedVenue.restated;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crossvenue.core.ChangeDate;
 import io.crossvenue.core.Fees;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Finality;
@@ -220,7 +221,8 @@ class StandingStateTest {
         restMany(0);
         List<Order> backlog = shard.ledger.orders().open().toList();
         long cancelled = rest(new Terms(Side.BUY, Outcome.YES, 100, 4_000, TimeInForce.GTC, 0));
-        backlog.forEach(order -> shard.leader.amend(order, new Amendment("a" + order.number(), 200, 0), fresh(), "T"));
+        backlog.forEach(order ->
+                shard.leader.amend(order, new Amendment("a" + order.number(), 200, 0), fresh(), "T", ChangeDate.NONE));
         shard.leader.propose(new Command.StopOrder(cancelled, Stop.TRADER, "T"));
 
         shard.leader.decide();
@@ -405,7 +407,12 @@ class StandingStateTest {
         } else if (choice < 5 && !order.isFinal()) {
             shard.cancel(order.number());
         } else if (choice < 7 && !order.isFinal() && order.stop() == null) {
-            shard.leader.amend(order, new Amendment(id, order.filled() + 1 + random.nextInt(100), 0), fresh(), "T");
+            shard.leader.amend(
+                    order,
+                    new Amendment(id, order.filled() + 1 + random.nextInt(100), 0),
+                    fresh(),
+                    "T",
+                    ChangeDate.NONE);
         } else if (choice < 10 && child != null && child.filled() > 0) {
             Execution first = execution(child, "first", 1);
             report(order, child.state(), child.filled(), restated(first, new Restatement(id, true, 5)));

@@ -2,6 +2,7 @@ package io.crossvenue.core.lead;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crossvenue.core.ChangeDate;
 import io.crossvenue.core.Fees;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.RoutingEvent;
@@ -148,7 +149,7 @@ final class TestShard implements Leader.Listener, Ledger.Listener {
     }
 
     void amend(long order, Amendment amendment) {
-        leader.amend(order(order), amendment, NEW, "T");
+        leader.amend(order(order), amendment, NEW, "T", ChangeDate.NONE);
         commit();
     }
 

@@ -2,6 +2,7 @@ package io.crossvenue.core.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crossvenue.core.ChangeDate;
 import io.crossvenue.core.format.ByteWriter;
 import io.crossvenue.core.format.OrderFormat;
 import io.crossvenue.core.order.Amendment;
@@ -200,7 +201,7 @@ class OrderTableTest {
                 Timeline.NONE,
                 List.of(),
                 Trimmed.NONE,
-                0);
+                ChangeDate.NONE);
     }
 
     private void put(Order order) {

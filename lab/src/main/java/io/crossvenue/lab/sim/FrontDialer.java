@@ -121,7 +121,7 @@ final class FrontDialer implements Dialer {
                         case UNAVAILABLE -> answer.unavailable(refusal.detail());
                         case TOO_FAST -> answer.tooFast(refusal.detail());
                         case FLOODED -> answer.flooded(refusal.detail());
-                        case INVALID, NOT_FOUND, CONFLICT, NOT_ALLOWED -> answer.refused(refusal.detail());
+                        case INVALID, NOT_FOUND, CONFLICT, OVERTAKEN, NOT_ALLOWED -> answer.refused(refusal.detail());
                     }
                 });
     }

@@ -28,7 +28,7 @@ class BadRequestsTest {
                 front -> front.submit(Routers.key("b"), buy(0)),
                 front -> front.submit(new OrderKey("ann", "C".repeat(5 << 20), "c"), buy(1)),
                 front -> front.quote(Routers.ANN.name(), HALF_A_PAIR, buy(1)),
-                front -> front.resume("operator", HALF_A_PAIR),
+                front -> front.resume("operator", HALF_A_PAIR, front.now()),
                 front -> front.change(
                         "operator", new DeskChange.PutContracts(List.of(new Contract("C1", HALF_A_PAIR, List.of())))));
         Routers.Node follower = routers.follower();

@@ -53,8 +53,8 @@ class VenueAwayAtStartTest {
         assertThat(order(anywhere).filled()).isZero();
         assertThat(health().uncheckedVenues()).containsExactly("alder");
 
-        routers.ask(front -> front.waive("ops", "alder"));
-        routers.ask(front -> front.waive("ops", "alder"));
+        routers.ask(front -> front.waive("ops", "alder", front.now()));
+        routers.ask(front -> front.waive("ops", "alder", front.now()));
         routers.await(() -> order(anywhere).status() == Status.FILLED);
 
         assertThat(health().uncheckedVenues()).isEmpty();
@@ -85,7 +85,7 @@ class VenueAwayAtStartTest {
         routers.play(new VenueEvent.Cut(20.0));
         start(Storage::restore);
 
-        routers.ask(front -> front.waive("ops", "alder"));
+        routers.ask(front -> front.waive("ops", "alder", front.now()));
         routers.runFor(500);
 
         assertThat(routers.trade("new", 7).filled()).isEqualTo(7);

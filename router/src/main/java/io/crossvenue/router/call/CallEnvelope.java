@@ -8,7 +8,11 @@ import io.crossvenue.core.desk.DeskVersion;
  * @param by who is calling; empty if the call needs no key
  * @param desk the version against which the front checked that caller's key
  */
-public record CallEnvelope(long id, String by, DeskVersion desk, Call call) {
+public record CallEnvelope(long id, String by, DeskVersion desk, Call call, Timing timing) {
+    public CallEnvelope(long id, String by, DeskVersion desk, Call call) {
+        this(id, by, desk, call, Timing.NONE);
+    }
+
     public static String service(int shard) {
         return "calls-" + shard;
     }

@@ -44,11 +44,12 @@ final class CallFormat {
         } else {
             return false;
         }
+        out.optional(envelope.timing().equals(Timing.NONE) ? null : envelope.timing(), CallFormat::timing);
         return true;
     }
 
     static CallEnvelope read(ByteReader in) {
-        return new CallEnvelope(in.number(), in.text(), desk(in), call(in));
+        return new CallEnvelope(in.number(), in.text(), desk(in), call(in), in.flag() ? timing(in) : Timing.NONE);
     }
 
     static void desk(ByteWriter out, DeskVersion desk) {
@@ -70,6 +71,15 @@ final class CallFormat {
             case ABANDON -> new Call.Abandon();
             default -> throw new EncodingException("a call is unknown");
         };
+    }
+
+    private static void timing(ByteWriter out, Timing timing) {
+        RequestFormat.date(out, timing.date());
+        out.number(timing.lapsesMicros()).flag(timing.fixed()).number(timing.seenRevision());
+    }
+
+    private static Timing timing(ByteReader in) {
+        return new Timing(RequestFormat.date(in), in.number(), in.flag(), in.intNumber());
     }
 
     private static void ref(ByteWriter out, OrderRef ref) {

@@ -1,5 +1,6 @@
 package io.crossvenue.router.format;
 
+import io.crossvenue.core.ChangeDate;
 import io.crossvenue.core.format.ByteReader;
 import io.crossvenue.core.format.ByteWriter;
 import io.crossvenue.core.format.ChildFormat;
@@ -58,10 +59,10 @@ public final class EntryFormat {
             out.code(STOP_ORDER).number(stop.order()).code(StoredCodes.STOP.of(stop.why()));
             out.text(stop.by()).optionalText(stop.cancelId());
         } else if (command instanceof Command.Amend amend) {
-            if (amend.dateMicros() == 0) {
+            if (amend.date().equals(ChangeDate.NONE)) {
                 out.code(AMEND);
             } else {
-                out.code(DATED_AMEND).time(amend.dateMicros(), atMicros);
+                RequestFormat.date(out.code(DATED_AMEND), amend.date());
             }
             RequestFormat.amendment(out.number(amend.order()), amend.amendment());
             checked(out, amend.checked());
@@ -108,8 +109,8 @@ public final class EntryFormat {
                         in.flag());
             case STOP_ORDER ->
                 new Command.StopOrder(in.number(), StoredCodes.STOP.read(in), in.text(), in.optionalText());
-            case AMEND -> amend(in, 0);
-            case DATED_AMEND -> amend(in, in.time(atMicros));
+            case AMEND -> amend(in, ChangeDate.NONE);
+            case DATED_AMEND -> amend(in, RequestFormat.date(in));
             case ENACT_AMENDMENT -> new Command.EnactAmendment(in.number());
             case CANCEL_CHILD -> new Command.CancelChild(in.number(), in.text());
             case SPARE -> new Command.Spare(in.number(), in.text());
@@ -123,8 +124,8 @@ public final class EntryFormat {
         };
     }
 
-    private static Command amend(ByteReader in, long dateMicros) {
-        return new Command.Amend(in.number(), RequestFormat.amendment(in), checked(in), in.text(), dateMicros);
+    private static Command amend(ByteReader in, ChangeDate date) {
+        return new Command.Amend(in.number(), RequestFormat.amendment(in), checked(in), in.text(), date);
     }
 
     private static void checked(ByteWriter out, Command.Checked checked) {

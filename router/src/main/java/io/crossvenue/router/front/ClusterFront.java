@@ -28,6 +28,7 @@ import io.crossvenue.router.call.Call;
 import io.crossvenue.router.call.CallEnvelope;
 import io.crossvenue.router.call.MessageLink;
 import io.crossvenue.router.call.Notice;
+import io.crossvenue.router.call.Timing;
 import io.crossvenue.router.clock.MajorityClock;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -35,6 +36,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +49,8 @@ public final class ClusterFront implements Front {
     private final List<Runnable> deskListeners = new ArrayList<>();
     private final DeskCalls deskCalls;
     private final StreamHold hold;
+    private final long source;
+    private long changes;
     private String cluster = "";
     private Desk desk = Desk.EMPTY;
 
@@ -59,11 +63,13 @@ public final class ClusterFront implements Front {
         Membership membership = settings.membership();
         hold = new StreamHold(loop, settings.answers());
         this.clock = clock;
+        RandomGenerator random = host.newRandom();
+        source = random.nextLong() >>> 1 | 1;
         deskCalls = new DeskCalls(
                 loop,
-                host.newRandom(),
+                random,
                 membership.shards(),
-                (shard, by, call) -> call(shard, by, call, Notice.DeskAt.class),
+                (shard, by, call, timing) -> call(shard, by, call, timing, Notice.DeskAt.class),
                 () -> desk);
         for (int shard = 0; shard < membership.shards(); shard++) {
             shards.add(new ShardClient(host, loop, membership, shard));
@@ -112,19 +118,29 @@ public final class ClusterFront implements Front {
     }
 
     @Override
+    public Timing now() {
+        long nowMicros = clock.micros();
+        return Timing.arrived(nowMicros, nowMicros, source, ++changes);
+    }
+
+    @Override
     public int shardOf(String contract) {
         return OrderIds.shardOfContract(contract, shards.size());
     }
 
     @Override
-    public CompletableFuture<Accepted> submit(OrderKey key, Terms terms) {
-        return one(shardOf(key.contract()), key.trader(), new Call.Submit(key, terms));
+    public CompletableFuture<Accepted> submit(OrderKey key, Terms terms, Timing timing) {
+        return one(shardOf(key.contract()), key.trader(), new Call.Submit(key, terms), timing);
     }
 
     @Override
     public CompletableFuture<Order> setTombstone(OrderKey key, Terms terms, long staleAtMicros) {
         return map(
-                one(shardOf(key.contract()), key.trader(), new Call.SetTombstone(key, terms, staleAtMicros)),
+                one(
+                        shardOf(key.contract()),
+                        key.trader(),
+                        new Call.SetTombstone(key, terms, staleAtMicros),
+                        Timing.NONE),
                 Accepted::order);
     }
 
@@ -132,14 +148,14 @@ public final class ClusterFront implements Front {
     public CompletableFuture<Accepted> cancel(Trader viewer, OrderRef order, @Nullable String cancelId) {
         return on(
                 shardOf(order),
-                client -> client.change(viewer.name(), new Call.Cancel(owner(viewer), order, cancelId)));
+                client -> client.change(viewer.name(), new Call.Cancel(owner(viewer), order, cancelId), Timing.NONE));
     }
 
     @Override
-    public CompletableFuture<Accepted> amend(Trader viewer, OrderRef order, Amendment amendment) {
+    public CompletableFuture<Accepted> amend(Trader viewer, OrderRef order, Amendment amendment, Timing timing) {
         return on(
                 shardOf(order),
-                client -> client.change(viewer.name(), new Call.Amend(owner(viewer), order, amendment)));
+                client -> client.change(viewer.name(), new Call.Amend(owner(viewer), order, amendment), timing));
     }
 
     @Override
@@ -154,24 +170,25 @@ public final class ClusterFront implements Front {
 
     @Override
     public CompletableFuture<Order> settleByHand(
-            String by, String childId, List<Execution> fills, String note, boolean route) {
+            String by, String childId, List<Execution> fills, String note, boolean route, Timing timing) {
         return map(
                 one(
                         shardOf(new OrderRef.ById(OrderIds.parentOf(childId))),
                         by,
-                        new Call.SettleByHand(childId, fills, note, route)),
+                        new Call.SettleByHand(childId, fills, note, route),
+                        timing),
                 Accepted::order);
     }
 
     @Override
-    public CompletableFuture<Order> resume(String by, String orderId) {
-        return map(one(shardOf(new OrderRef.ById(orderId)), by, new Call.Resume(orderId)), Accepted::order);
+    public CompletableFuture<Order> resume(String by, String orderId, Timing timing) {
+        return map(one(shardOf(new OrderRef.ById(orderId)), by, new Call.Resume(orderId), timing), Accepted::order);
     }
 
     @Override
-    public CompletableFuture<?> waive(String by, String venue) {
+    public CompletableFuture<?> waive(String by, String venue, Timing timing) {
         return Futures.all(IntStream.range(0, shards.size())
-                .mapToObj(shard -> call(shard, by, new Call.Waive(venue), Notice.Saved.class))
+                .mapToObj(shard -> call(shard, by, new Call.Waive(venue), timing, Notice.Saved.class))
                 .toList());
     }
 
@@ -238,8 +255,8 @@ public final class ClusterFront implements Front {
     }
 
     @Override
-    public CompletableFuture<Desk> change(String by, DeskChange change) {
-        return deskCalls.change(by, change);
+    public CompletableFuture<Desk> change(String by, DeskChange change, Timing timing) {
+        return deskCalls.change(by, change, timing);
     }
 
     @Override
@@ -247,9 +264,9 @@ public final class ClusterFront implements Front {
         return deskCalls.awaitShards(version);
     }
 
-    /** As {@link #change}, but waits only for shard 0. */
+    /** For a change that a router makes for itself. It waits only for shard 0. */
     public CompletableFuture<?> save(String by, DeskChange change) {
-        return deskCalls.save(by, change);
+        return deskCalls.save(by, change, Timing.NONE);
     }
 
     @Override
@@ -309,12 +326,17 @@ public final class ClusterFront implements Front {
         return from.positions().isEmpty() ? Collections.nCopies(shards.size(), start) : from.positions();
     }
 
-    private CompletableFuture<Accepted> one(int shard, String by, Call call) {
-        return on(shard, client -> client.calls.call(by, call, ShardClient::accepted));
+    private CompletableFuture<Accepted> one(int shard, String by, Call call, Timing timing) {
+        return on(shard, client -> client.calls.call(by, call, timing, ShardClient::accepted));
     }
 
     private <T extends Notice> CompletableFuture<T> call(int shard, String by, Call call, Class<T> answer) {
-        return on(shard, client -> client.calls.call(by, call, answer::cast));
+        return call(shard, by, call, Timing.NONE, answer);
+    }
+
+    private <T extends Notice> CompletableFuture<T> call(
+            int shard, String by, Call call, Timing timing, Class<T> answer) {
+        return on(shard, client -> client.calls.call(by, call, timing, answer::cast));
     }
 
     private <T> CompletableFuture<T> read(int shard, String by, Call query, long version, Function<Notice, T> result) {

@@ -1,5 +1,6 @@
 package io.crossvenue.router.front;
 
+import io.crossvenue.core.Fingerprint;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.Refusal.Kind;
 import io.crossvenue.core.Time;
@@ -8,9 +9,12 @@ import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.DeskChanges;
 import io.crossvenue.core.desk.DeskVersion;
+import io.crossvenue.core.desk.Revision;
 import io.crossvenue.platform.Loop;
+import io.crossvenue.router.Codec;
 import io.crossvenue.router.call.Call;
 import io.crossvenue.router.call.Notice;
+import io.crossvenue.router.call.Timing;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -34,7 +38,11 @@ final class DeskCalls {
 
     /** The way to the shards' leaders. */
     interface Leaders {
-        CompletableFuture<Notice.DeskAt> call(int shard, String by, Call call);
+        CompletableFuture<Notice.DeskAt> call(int shard, String by, Call call, Timing timing);
+
+        default CompletableFuture<Notice.DeskAt> call(int shard, String by, Call call) {
+            return call(shard, by, call, Timing.NONE);
+        }
     }
 
     DeskCalls(Loop loop, RandomGenerator random, int shards, Leaders leaders, Supplier<Desk> desk) {
@@ -46,31 +54,38 @@ final class DeskCalls {
     }
 
     /** See {@link Front#change}. */
-    CompletableFuture<Desk> change(String by, DeskChange change) {
+    CompletableFuture<Desk> change(String by, DeskChange change, Timing timing) {
         CompletableFuture<Desk> done = new CompletableFuture<>();
         try {
             DeskChanges.check(change);
         } catch (Refusal refusal) {
             return CompletableFuture.failedFuture(refusal);
         }
-        Futures.when(save(by, change), saved -> awaitShards(saved.version(), done), done::completeExceptionally);
+        Futures.when(
+                save(by, change, timing), saved -> awaitShards(saved.version(), done), done::completeExceptionally);
         return done;
     }
 
     /** Completes once shard 0 has committed the change. A large one goes there a slice at a time. */
-    CompletableFuture<Notice.DeskAt> save(String by, DeskChange change) {
-        long token = random.nextLong() | 1;
+    CompletableFuture<Notice.DeskAt> save(String by, DeskChange change, Timing timing) {
+        long token = (timing.statesDecision() ? tokenOf(by, change, timing) : random.nextLong()) | 1;
         if (DeskChanges.fitsOneSlice(change)) {
-            return leaders.call(0, by, new Call.Revise(token, change));
+            return leaders.call(0, by, new Call.Revise(token, change), timing);
         }
         List<DeskChange> slices = DeskChanges.slices(change);
-        CompletableFuture<Notice.DeskAt> last = leaders.call(0, by, new Call.StageDesk(token, 0, slices.get(0)));
+        CompletableFuture<Notice.DeskAt> last =
+                leaders.call(0, by, new Call.StageDesk(token, 0, slices.get(0)), timing);
         for (int index = 1; index < slices.size(); index++) {
             Call next = new Call.StageDesk(token, index, slices.get(index));
             last = last.thenCompose(staged -> leaders.call(0, by, next));
         }
-        return last.thenCompose(
-                staged -> leaders.call(0, by, new Call.Revise(token, new DeskChange.Staged(slices.size()))));
+        return last.thenCompose(staged ->
+                leaders.call(0, by, new Call.Revise(token, new DeskChange.Staged(slices.size())), timing.ageless()));
+    }
+
+    /** Every repeat of one decision has the same token, at any router, so it is saved only once. */
+    private static long tokenOf(String by, DeskChange change, Timing timing) {
+        return Fingerprint.of(Codec.encode(new Revision(0, timing.date().source(), by, 0, change)));
     }
 
     /** See {@link Front#checkListings}. A symbol's last owner can be on any shard, so all are asked. */

@@ -17,6 +17,7 @@ import io.crossvenue.core.plan.MergedBook;
 import io.crossvenue.core.plan.Quote;
 import io.crossvenue.core.session.FixSession;
 import io.crossvenue.replication.ReplicaStatus;
+import io.crossvenue.router.call.Timing;
 import io.crossvenue.router.call.VenueContact;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -27,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  * safe to repeat. Use it only on its loop, where its futures also complete. A future fails only with a {@link Refusal},
  * within five seconds (twice that for a change to a large order), and every order in an answer is committed, and no older than any that was told before the call. See
  * {@link PendingAnswer#abandon} for a caller who has gone.
+ *
+ * <p>A change carries a {@link Timing}. One that a later change has overtaken fails with {@code OVERTAKEN}. One that is too
+ * old, or that may have been overtaken, fails with {@code UNAVAILABLE}.
  *
  * <p>A {@code viewer} sees only their own orders, unless they are an operator. The caller checks keys and roles.
  */
@@ -53,7 +57,16 @@ public interface Front {
 
     int shardOf(String contract);
 
-    CompletableFuture<Accepted> submit(OrderKey key, Terms terms);
+    /** The timing of a change that its caller has just thought of. Those of one front follow each other. */
+    default Timing now() {
+        return Timing.NONE;
+    }
+
+    default CompletableFuture<Accepted> submit(OrderKey key, Terms terms) {
+        return submit(key, terms, now());
+    }
+
+    CompletableFuture<Accepted> submit(OrderKey key, Terms terms, Timing timing);
 
     /**
      * Gives the order that has this key. If there is none, it fails with {@code NEVER_ENTERED} once no FIX message with
@@ -68,8 +81,12 @@ public interface Front {
     /** The order keeps the first {@code cancelId} that it is given while it is open; see {@link OrderKey#ofCancel}. */
     CompletableFuture<Accepted> cancel(Trader viewer, OrderRef order, @Nullable String cancelId);
 
+    default CompletableFuture<Accepted> amend(Trader viewer, OrderRef order, Amendment amendment) {
+        return amend(viewer, order, amendment, now());
+    }
+
     /** The order shows {@link Order#amending} until no open child could break the new terms. */
-    CompletableFuture<Accepted> amend(Trader viewer, OrderRef order, Amendment amendment);
+    CompletableFuture<Accepted> amend(Trader viewer, OrderRef order, Amendment amendment, Timing timing);
 
     CompletableFuture<Order> order(Trader viewer, OrderRef order);
 
@@ -106,8 +123,12 @@ public interface Front {
     /** Fails as this trader's order would, if a kill switch or a limit forbids it. */
     CompletableFuture<Quote> quote(String trader, String contract, Terms terms);
 
+    default CompletableFuture<Desk> change(String by, DeskChange change) {
+        return change(by, change, now());
+    }
+
     /** Completes once every shard has committed the change. One that goes in slices may take more than five seconds. */
-    CompletableFuture<Desk> change(String by, DeskChange change);
+    CompletableFuture<Desk> change(String by, DeskChange change, Timing timing);
 
     /** Completes once every shard has committed this version of the desk. */
     CompletableFuture<Desk> awaitShards(DeskVersion version);
@@ -115,14 +136,20 @@ public interface Front {
     /** Fails with {@code CONFLICT} if saving these would replace a symbol under open orders, or take one that is in use. */
     CompletableFuture<?> checkListings(List<Contract> contracts);
 
+    default CompletableFuture<Order> settleByHand(
+            String by, String childId, List<Execution> fills, String note, boolean route) {
+        return settleByHand(by, childId, fills, note, route, now());
+    }
+
     /** Ends a child on an operator's word that these, with those already known, are all of its fills. */
-    CompletableFuture<Order> settleByHand(String by, String childId, List<Execution> fills, String note, boolean route);
+    CompletableFuture<Order> settleByHand(
+            String by, String childId, List<Execution> fills, String note, boolean route, Timing timing);
 
     /** Gives an order that reached its cap on children as many again. */
-    CompletableFuture<Order> resume(String by, String orderId);
+    CompletableFuture<Order> resume(String by, String orderId, Timing timing);
 
     /** Lets every shard go on without the venue's list of children. It changes nothing where that is not awaited. */
-    CompletableFuture<?> waive(String by, String venue);
+    CompletableFuture<?> waive(String by, String venue, Timing timing);
 
     CompletableFuture<ShardHealth> health(int shard);
 

@@ -9,6 +9,7 @@ import io.crossvenue.router.RouterEvent;
 import io.crossvenue.router.call.Call;
 import io.crossvenue.router.call.CallEnvelope;
 import io.crossvenue.router.call.Notice;
+import io.crossvenue.router.call.Timing;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -76,9 +77,13 @@ final class LeaderCalls {
     }
 
     <T> CompletableFuture<T> call(String by, Call call, Function<Notice, T> result) {
+        return call(by, call, Timing.NONE, result);
+    }
+
+    <T> CompletableFuture<T> call(String by, Call call, Timing timing, Function<Notice, T> result) {
         long nowNs = loop.nowNs();
         CallEnvelope envelope =
-                new CallEnvelope(links.nextId(), by, links.desk().version(), call);
+                new CallEnvelope(links.nextId(), by, links.desk().version(), call, timing);
         Pending<T> sent;
         try {
             CallEncoder.check(call);

@@ -11,6 +11,7 @@ import io.crossvenue.router.call.Call;
 import io.crossvenue.router.call.CallEnvelope;
 import io.crossvenue.router.call.EncodedLink;
 import io.crossvenue.router.call.Notice;
+import io.crossvenue.router.call.Timing;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -60,10 +61,10 @@ final class ShardClient {
     }
 
     /** A cancel or an amendment. The leader may only name its order, which is then read from a replica. */
-    CompletableFuture<Front.Accepted> change(String by, Call call) {
+    CompletableFuture<Front.Accepted> change(String by, Call call, Timing timing) {
         CompletableFuture<Front.Accepted> done = new CompletableFuture<>();
         Futures.when(
-                calls.call(by, call, Function.identity()),
+                calls.call(by, call, timing, Function.identity()),
                 answer -> {
                     if (answer instanceof Notice.OneAt named) {
                         fetch(by, named, done);

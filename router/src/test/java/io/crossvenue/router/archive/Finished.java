@@ -1,5 +1,6 @@
 package io.crossvenue.router.archive;
 
+import io.crossvenue.core.ChangeDate;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Arrival;
 import io.crossvenue.core.order.Child;
@@ -88,7 +89,7 @@ public final class Finished {
                 order.timeline(),
                 List.of(),
                 Trimmed.NONE,
-                0);
+                ChangeDate.NONE);
     }
 
     /** What T0 holds after the first n. */
@@ -164,6 +165,6 @@ public final class Finished {
                 Timeline.NONE,
                 List.of(),
                 Trimmed.NONE,
-                0);
+                ChangeDate.NONE);
     }
 }

@@ -3,6 +3,7 @@ package io.crossvenue.router.format;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.crossvenue.core.ChangeDate;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.ledger.CommandBatch;
 import io.crossvenue.core.ledger.LedgerState;
@@ -80,7 +81,7 @@ class BinaryFormatsTest {
             Timeline.from(1),
             List.of(),
             Trimmed.NONE,
-            0);
+            ChangeDate.NONE);
 
     @Test
     void anyOrderComesBackAsCborWouldBringIt() {

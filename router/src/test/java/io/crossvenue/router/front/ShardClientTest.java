@@ -23,6 +23,7 @@ import io.crossvenue.router.call.Call;
 import io.crossvenue.router.call.CallEnvelope;
 import io.crossvenue.router.call.MessageLink;
 import io.crossvenue.router.call.Notice;
+import io.crossvenue.router.call.Timing;
 import io.crossvenue.router.call.VenueContact;
 import io.crossvenue.virtual.World;
 import java.time.Duration;
@@ -194,14 +195,16 @@ class ShardClientTest {
                 .toList();
         assertThat(kindOf(flood.get(LeaderCalls.PENDING_MAX))).isEqualTo(Refusal.Kind.UNAVAILABLE);
 
-        assertThat(client.change("ann", new Call.Cancel("ann", ORDER, null))).isNotDone();
+        assertThat(client.change("ann", new Call.Cancel("ann", ORDER, null), Timing.NONE))
+                .isNotDone();
         assertThat(client.calls.call("risk", new Call.Revise(1, new DeskChange.SetKill(Kill.DESK, true)), Notice::id))
                 .isNotDone();
     }
 
     @Test
     void aChangeWhoseOrderCannotBeFetchedHasAnUnknownOutcome() {
-        CompletableFuture<Front.Accepted> answer = client.change("ann", new Call.Cancel("ann", ORDER, null));
+        CompletableFuture<Front.Accepted> answer =
+                client.change("ann", new Call.Cancel("ann", ORDER, null), Timing.NONE);
         leader.say(new Notice.OneAt(leader.only().id(), "id", 12, true));
 
         CallEnvelope fetch = own.only();

@@ -10,6 +10,8 @@ import io.crossvenue.core.desk.DeskVersion;
 import io.crossvenue.core.desk.Revision;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.router.RouterSettings;
+import io.crossvenue.router.call.LastWord;
+import io.crossvenue.router.call.Timing;
 import io.crossvenue.router.shard.leader.LeaderTerm;
 import io.crossvenue.router.shard.leader.RouterContext;
 import java.util.List;
@@ -55,7 +57,7 @@ public final class DeskKeeper {
     }
 
     /** On shard 0. Returns the version that the change makes, which a repeat of the token also gets. */
-    public DeskVersion revise(long token, String by, DeskChange change) {
+    public DeskVersion revise(long token, String by, DeskChange change, LastWord lastWord) {
         DeskVersion earlier = token == 0 ? null : own().past().madeBy(token);
         if (earlier != null) {
             return earlier;
@@ -64,9 +66,11 @@ public final class DeskKeeper {
                 ? term.leader.ahead().staging().joined(token, staged.slices())
                 : change;
         stagedAtNs -= change instanceof DeskChange.Staged ? STAGING_HELD_NS : 0;
+        lastWord.checkDeskChange(own(), whole);
         DeskBounds.check(own(), whole);
         own().requireNoRevokedKey(whole);
-        propose(Revision.following(own().version(), token, by, term.wallMicros(), change));
+        propose(Revision.following(own().version(), token, by, term.wallMicros(), change)
+                .with(lastWord.date()));
         return own().version();
     }
 
@@ -93,7 +97,7 @@ public final class DeskKeeper {
                     Revision.following(DeskVersion.NONE, 0, Revision.CONFIGURATION, term.wallMicros(), first));
             copy();
         } else if (!added.venues().isEmpty()) {
-            revise(0, Revision.CONFIGURATION, added);
+            revise(0, Revision.CONFIGURATION, added, new LastWord(Timing.NONE, term.wallMicros()));
         }
     }
 

@@ -19,6 +19,7 @@ import io.crossvenue.router.AnswerOptions;
 import io.crossvenue.router.RouterEvent;
 import io.crossvenue.router.call.Call;
 import io.crossvenue.router.call.Caller;
+import io.crossvenue.router.call.LastWord;
 import io.crossvenue.router.call.Notice;
 import io.crossvenue.router.shard.reads.CommittedLedger;
 import io.crossvenue.router.shard.reads.OrderSearch;
@@ -30,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A leader's answers to calls about one order. Each answer is the order as committed. */
 public final class OrderHandler {
+    private final RouterContext context;
     private final Host host;
     private final LeaderTerm term;
     private final CommittedLedger committed;
@@ -41,14 +43,14 @@ public final class OrderHandler {
     private record Stored(@Nullable Order order, Holding holding) {}
 
     public OrderHandler(
-            Host host,
+            RouterContext context,
             LeaderTerm term,
             CommittedLedger committed,
             ArchiveLookup lookup,
-            EntryDeadline deadline,
-            AnswerOptions options) {
-        this.options = options;
-        this.host = host;
+            EntryDeadline deadline) {
+        this.context = context;
+        options = context.settings().answers();
+        host = context.host();
         this.term = term;
         this.committed = committed;
         this.lookup = lookup;
@@ -65,7 +67,10 @@ public final class OrderHandler {
             } else if (earlier == null) {
                 answer(
                         caller,
-                        deadline.enter(call.terms(), () -> term.leader.submit(key, call.terms(), checked)),
+                        deadline.enter(call.terms(), () -> {
+                            context.lastWord(caller).checkAge();
+                            return term.leader.submit(key, call.terms(), checked);
+                        }),
                         true);
             } else if (earlier.key().equals(key) && earlier.submitted().sameAs(call.terms())) {
                 boolean inMemory = ahead().orders().byKey(key) != null;
@@ -138,7 +143,9 @@ public final class OrderHandler {
                                 Kind.CONFLICT, earlier != null ? "amendId is already in use" : "the order has ended");
                     }
                     amendment.applyTo(order.terms()).checked(); // Which limits are valid depends on the side.
-                    answer(caller, order, term.leader.amend(order, amendment, checked, caller.by()));
+                    LastWord lastWord = context.lastWord(caller);
+                    lastWord.checkAmendment(order);
+                    answer(caller, order, term.leader.amend(order, amendment, checked, caller.by(), lastWord.date()));
                 }));
     }
 
@@ -152,6 +159,7 @@ public final class OrderHandler {
                 return;
             }
             requireOpen(order);
+            context.lastWord(caller).checkAge();
             term.leader.settleByHand(new Command.SettleByHand(settle, call.route()), refusal -> {
                 if (refusal == null) {
                     answer(caller, Objects.requireNonNull(ahead().orders().byNumber(order.number())), true);
@@ -165,6 +173,7 @@ public final class OrderHandler {
     public void resume(Caller caller, Call.Resume call) {
         find(caller, "", new OrderRef.ById(call.orderId()), order -> {
             requireOpen(order);
+            context.lastWord(caller).checkAge();
             term.leader.propose(new Command.Resume(order.number(), caller.by()));
             answer(caller, order, true);
         });

@@ -11,6 +11,8 @@ import io.crossvenue.platform.Host;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.platform.Network;
 import io.crossvenue.router.RouterSettings;
+import io.crossvenue.router.call.Caller;
+import io.crossvenue.router.call.LastWord;
 import io.crossvenue.router.clock.ClusterClock;
 import io.crossvenue.router.feeds.Feeds;
 import io.crossvenue.router.venues.AdapterFaults;
@@ -72,6 +74,11 @@ public record RouterContext(
                         .collect(Collectors.toMap(
                                 venue -> venue.terms().name(),
                                 venue -> new EarlyDialNetwork(host.network(venue.tls())))));
+    }
+
+    /** The checks on a change that a leader is about to propose. */
+    public LastWord lastWord(Caller caller) {
+        return new LastWord(caller.envelope().timing(), clock.ofCluster().micros());
     }
 
     /** Opens connections for a shard's order session at a venue. */

@@ -54,12 +54,11 @@ final class LeaderService {
         this.market = market;
         lookup = new ArchiveLookup(context.host(), term, archive);
         orders = new OrderHandler(
-                context.host(),
+                context,
                 term,
                 new CommittedLedger(() -> committed),
                 lookup,
-                new EntryDeadline(term, archive, context.settings().archive().retentionMillis()),
-                context.settings().answers());
+                new EntryDeadline(term, archive, context.settings().archive().retentionMillis()));
         new Housekeeping(context.settings(), term, committed, archive).start();
         if (committed.ids().shard() == 0) {
             new ClockAlerts(term, context.clock().wrong()).start();
@@ -140,6 +139,7 @@ final class LeaderService {
         } else if (call instanceof Call.Resume resume) {
             orders.resume(caller, resume);
         } else if (call instanceof Call.Waive waive) {
+            context.lastWord(caller).checkAge();
             term.leader.propose(new Command.Waive(waive.venue(), caller.by()));
             tell(caller, new Notice.Saved(id));
         } else if (call instanceof Call.OpenSession open) {
@@ -158,8 +158,12 @@ final class LeaderService {
                     new Notice.HealthIs(id, HealthCheck.of(committed, term.leader, market, router, term.wallMicros())));
         } else if (call instanceof Call.Revise revise) {
             term.hurry(); // It may be a kill switch.
-            tell(caller, new Notice.DeskAt(id, desk.revise(revise.token(), caller.by(), revise.change())));
+            tell(
+                    caller,
+                    new Notice.DeskAt(
+                            id, desk.revise(revise.token(), caller.by(), revise.change(), context.lastWord(caller))));
         } else if (call instanceof Call.StageDesk stage) {
+            context.lastWord(caller).checkAge();
             desk.stage(stage.token(), stage.index(), stage.slice());
             tellDesk(caller);
         } else if (call instanceof Call.CheckListings check) {

@@ -1,0 +1,133 @@
+package io.crossvenue.api;
+
+import io.crossvenue.platform.Loop;
+import io.crossvenue.router.call.Timing;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
+
+/**
+ * Tells when the bytes that one API thread reads can have reached its machine. That is the moment of reading, unless the
+ * thread has stalled: what it reads then may have waited since the stall began. Use it only on its loop.
+ */
+public final class ReadClock {
+    static final long TICK_NS = TimeUnit.MILLISECONDS.toNanos(20);
+    /** A tick that comes this long after the last shows a stall. */
+    static final long STALL_NS = TimeUnit.MILLISECONDS.toNanos(60);
+    /** Reading what gathered during a stall takes less time than the stall did, and at most this. */
+    static final long DRAIN_MAX_NS = TimeUnit.SECONDS.toNanos(1);
+    /** After a stall this long the whole machine may have been frozen, and its senders' TCP may be backing off. */
+    static final long FROZEN_NS = TimeUnit.MICROSECONDS.toNanos(Timing.AGE_MAX_MICROS);
+
+    private static final long BACK_OFF_MAX_NS = TimeUnit.SECONDS.toNanos(120);
+    /** A loop looks at its sockets between any two ticks, but perhaps not between a stall and the tick that ends it. */
+    private static final int DRAIN_TICKS = 2;
+
+    private final Loop loop;
+    private final LongSupplier clockMicros;
+    private final RandomGenerator random;
+    /** Those that may not have been drained yet, oldest first. */
+    private final Deque<Stall> stalls = new ArrayDeque<>();
+
+    private Stall freeze;
+    private long ticks;
+    /** The last tick, or the end of a later stall. */
+    private long awakeNs;
+
+    private long tickNs;
+    private long tickBeforeNs;
+
+    private record Stall(long fromNs, long endNs, long untilNs, long untilTick) {}
+
+    /**
+     * When some bytes came, on the loop's monotonic clock.
+     *
+     * @param resent they are a connection's first since the machine may have been frozen, so even the kernel may have got them late
+     */
+    public record Span(long earliestNs, long latestNs, boolean resent) {}
+
+    /** @param clockMicros the cluster's clock */
+    public ReadClock(Loop loop, LongSupplier clockMicros, RandomGenerator random) {
+        this.loop = loop;
+        this.clockMicros = clockMicros;
+        this.random = random;
+        tickNs = loop.nowNs();
+        tickBeforeNs = tickNs;
+        awakeNs = tickNs;
+        freeze = new Stall(tickNs, tickNs, tickNs, 0);
+        loop.schedule(TICK_NS, this::tick);
+    }
+
+    /** For a connection that has just opened. */
+    public Line line() {
+        return new Line();
+    }
+
+    private void tick() {
+        long nowNs = loop.nowNs();
+        noteStall(nowNs);
+        ticks++;
+        tickBeforeNs = tickNs;
+        tickNs = nowNs;
+        awakeNs = nowNs;
+        while (!stalls.isEmpty() && ticks >= stalls.getFirst().untilTick && nowNs - stalls.getFirst().untilNs >= 0) {
+            stalls.removeFirst();
+        }
+        loop.schedule(TICK_NS, this::tick);
+    }
+
+    /** The first to see a stall may be a read, and not a tick. */
+    private void noteStall(long nowNs) {
+        long lengthNs = nowNs - awakeNs;
+        if (lengthNs < STALL_NS) {
+            return;
+        }
+        awakeNs = nowNs;
+        // Bytes that came just before the last tick may have missed that turn's look at the sockets.
+        stalls.addLast(new Stall(tickBeforeNs, nowNs, nowNs + Math.min(lengthNs, DRAIN_MAX_NS), ticks + DRAIN_TICKS));
+        if (lengthNs >= FROZEN_NS) {
+            freeze = new Stall(tickBeforeNs, nowNs, nowNs + Math.min(lengthNs, BACK_OFF_MAX_NS), 0);
+        }
+    }
+
+    /** One connection. Its requests are ordered by their places on it, whatever the clocks say. */
+    public final class Line {
+        private final long source = random.nextLong() >>> 1 | 1;
+        /** While what it reads counts as resent, this stays at the first such read. */
+        private long heardNs = loop.nowNs();
+
+        private boolean resent;
+        private long requests;
+
+        private Line() {}
+
+        /** For the next request, which has been read in this turn of the loop. */
+        public Timing next() {
+            return next(read());
+        }
+
+        /** For the next request, whose last byte came within this span. */
+        public Timing next(Span span) {
+            long nowMicros = clockMicros.getAsLong();
+            long nowNs = loop.nowNs();
+            return Timing.arrived(
+                    nowMicros - (nowNs - span.earliestNs) / 1_000,
+                    nowMicros - (nowNs - span.latestNs) / 1_000,
+                    source,
+                    ++requests);
+        }
+
+        /** For bytes that have been read in this turn of the loop. */
+        public Span read() {
+            long nowNs = loop.nowNs();
+            noteStall(nowNs);
+            boolean surviving = heardNs - freeze.endNs < 0 || (resent && nowNs - heardNs < TICK_NS);
+            resent = surviving && nowNs - freeze.untilNs < 0;
+            heardNs = heardNs - freeze.endNs < 0 || !resent ? nowNs : heardNs;
+            long earliestNs = stalls.isEmpty() ? nowNs : stalls.getFirst().fromNs;
+            return new Span(resent ? Math.min(earliestNs, freeze.fromNs) : earliestNs, nowNs, resent);
+        }
+    }
+}

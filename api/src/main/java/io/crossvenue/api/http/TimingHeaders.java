@@ -1,0 +1,46 @@
+package io.crossvenue.api.http;
+
+import io.crossvenue.api.json.Words;
+import io.crossvenue.core.Refusal;
+import io.crossvenue.core.desk.Desk;
+import io.crossvenue.router.call.Timing;
+import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.http.HttpServerResponse;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The headers by which a client says when its user decided on a change, and what they were looking at. */
+public final class TimingHeaders {
+    public static final String DECIDED = "Crossvenue-Decided";
+    public static final String SEEN = "Crossvenue-Seen";
+    public static final String REVISION = "Crossvenue-Revision";
+
+    private TimingHeaders() {}
+
+    /** Throws a {@link Refusal} if a header is malformed. */
+    static Timing read(HttpServerRequest request, Timing arrived) {
+        String decided = single(request, DECIDED);
+        String seen = single(request, SEEN);
+        Timing timing = decided == null ? arrived : arrived.decidedAt(Words.micros(DECIDED, decided));
+        if (seen == null) {
+            return timing;
+        }
+        Refusal.require(seen.matches("[1-9][0-9]{0,8}"), SEEN + " must be a number from a " + REVISION + " header");
+        return timing.seeing(Integer.parseInt(seen));
+    }
+
+    static void tell(HttpServerResponse response, Desk desk) {
+        if (desk.revision() > 0 && !response.headWritten()) {
+            response.putHeader(REVISION, Integer.toString(desk.revision()));
+        }
+    }
+
+    private static @Nullable String single(HttpServerRequest request, String name) {
+        if (!request.headers().contains(name)) {
+            return null;
+        }
+        List<String> values = request.headers().getAll(name);
+        Refusal.require(values.size() == 1, name + " is given more than once");
+        return values.get(0);
+    }
+}

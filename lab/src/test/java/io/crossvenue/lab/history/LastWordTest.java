@@ -1,0 +1,175 @@
+package io.crossvenue.lab.history;
+
+import static io.crossvenue.lab.history.Routers.ANN;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossvenue.core.Refusal.Kind;
+import io.crossvenue.core.desk.Desk;
+import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.Kill;
+import io.crossvenue.core.order.Amendment;
+import io.crossvenue.core.order.OrderRef;
+import io.crossvenue.router.call.Timing;
+import io.crossvenue.router.front.Front;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** A change gets its date at one router, and reaches the leader only after others. */
+class LastWordTest {
+    private static final OrderRef QUOTE = new OrderRef.ByKey(Routers.key("quote"));
+    private static final DeskChange KILL = new DeskChange.SetKill(Kill.DESK, true);
+    private static final DeskChange RESUME = new DeskChange.SetKill(Kill.DESK, false);
+
+    private final Routers routers = Routers.trading(1);
+    private final Routers.Node slow = routers.follower();
+    private final Routers.Node quick = routers.others(slow).stream()
+            .filter(node -> !node.leads())
+            .findFirst()
+            .orElseThrow();
+
+    @Test
+    void anOvertakenAmendmentIsRefusedForGoodEvenByTheNextLeader() {
+        routers.rest("quote");
+        Timing held = arrivedNow();
+        routers.runFor(200);
+        routers.result(amend(quick, "later", 200, null));
+        routers.leader().host.kill();
+        routers.leader();
+
+        assertThat(routers.refusal(amend(slow, "held", 900, held.forGood()))).isEqualTo(Kind.OVERTAKEN);
+        assertThat(size()).isEqualTo(200);
+    }
+
+    @Test
+    void anAmendmentThatMayHaveBeenTheLastWordIsRefusedButNotForGood() {
+        routers.rest("quote");
+        long pausedMicros = arrivedNow().date().earliestMicros();
+        routers.runFor(500);
+        routers.result(amend(quick, "other", 200, null));
+        Timing sometime = Timing.arrived(pausedMicros, arrivedNow().date().latestMicros(), 7, 1);
+
+        assertThat(routers.refusal(amend(slow, "held", 900, sometime))).isEqualTo(Kind.UNAVAILABLE);
+        assertThat(size()).isEqualTo(200);
+        routers.result(amend(slow, "held", 900, null));
+        assertThat(size()).isEqualTo(900);
+    }
+
+    @Test
+    void aConnectionsChangesKeepTheirOrderThoughAllWereReadAfterOnePause() {
+        routers.rest("quote");
+        long pausedMicros = arrivedNow().date().earliestMicros();
+        routers.runFor(1_000);
+        long wokeMicros = arrivedNow().date().latestMicros();
+
+        routers.result(amend(slow, "first", 200, Timing.arrived(pausedMicros, wokeMicros, 7, 1)));
+        routers.result(amend(slow, "third", 400, Timing.arrived(pausedMicros, wokeMicros, 7, 3)));
+
+        assertThat(routers.refusal(amend(slow, "second", 300, Timing.arrived(pausedMicros, wokeMicros, 7, 2))))
+                .isEqualTo(Kind.OVERTAKEN);
+        assertThat(routers.refusal(amend(slow, "other", 500, Timing.arrived(pausedMicros, wokeMicros, 8, 9))))
+                .isEqualTo(Kind.UNAVAILABLE);
+        assertThat(size()).isEqualTo(400);
+    }
+
+    @Test
+    void aRepeatIsRecognisedHoweverOldOrOvertaken() {
+        routers.rest("quote");
+        Timing first = arrivedNow();
+        routers.result(amend(slow, "first", 200, first));
+        routers.runFor(5_000);
+        routers.result(amend(quick, "later", 300, null));
+
+        assertThat(routers.result(amend(slow, "first", 200, first)).changed()).isFalse();
+        assertThat(routers.result(slow.send(front -> front.submit(Routers.key("quote"), Routers.RESTING, first)))
+                        .changed())
+                .isFalse();
+        assertThat(size()).isEqualTo(300);
+    }
+
+    @Test
+    void aQuoterWhoAmendsBackToBackOverEveryRouterIsNeverRefused() {
+        routers.rest("quote");
+        for (int turn = 1; turn <= 90; turn++) {
+            routers.result(amend(routers.nodes.get(turn % 3), "q-" + turn, 100 + turn, null));
+        }
+        assertThat(size()).isEqualTo(190);
+    }
+
+    @Test
+    void ageRefusesAnythingButAKillOrARevocation() {
+        routers.rest("quote");
+        routers.ask(front -> front.change("ops", new DeskChange.AddKey("ann", "k1")));
+        routers.runFor(100);
+        Timing old = arrivedNow();
+        routers.runFor(3_100);
+
+        assertThat(routers.refusal(amend(slow, "old", 200, old))).isEqualTo(Kind.UNAVAILABLE);
+        assertThat(routers.refusal(slow.send(front -> front.submit(Routers.key("old"), Routers.RESTING, old))))
+                .isEqualTo(Kind.UNAVAILABLE);
+        assertThat(routers.refusal(change(slow, RESUME, old))).isEqualTo(Kind.UNAVAILABLE);
+        assertThat(routers.result(change(slow, new DeskChange.RevokeKey("ann", ""), old))
+                        .traderWithKeyHash("k1"))
+                .isNull();
+        assertThat(routers.result(change(slow, KILL, old)).kills()).containsExactly(Kill.DESK);
+    }
+
+    @Test
+    void aKillIsSavedUnlessAResumeSurelyCameLater() {
+        Timing before = arrivedNow();
+        routers.runFor(500);
+        routers.result(quick.send(front -> front.change("ops", RESUME)));
+        Timing sometime = Timing.arrived(
+                before.date().earliestMicros(), arrivedNow().date().latestMicros(), 7, 1);
+
+        assertThat(routers.refusal(change(slow, KILL, before))).isEqualTo(Kind.OVERTAKEN);
+        assertThat(routers.result(change(slow, KILL, sometime)).kills()).containsExactly(Kill.DESK);
+    }
+
+    @Test
+    void aRepeatedResumeIsSavedOnceAndLiftsNoLaterKill() {
+        routers.ask(front -> front.change("ops", KILL));
+        routers.runFor(100);
+        long decidedMicros = arrivedNow().date().earliestMicros();
+        routers.result(change(slow, RESUME, arrivedNow().decidedAt(decidedMicros)));
+        routers.runFor(100);
+        int killedAt = routers.ask(front -> front.change("other", KILL)).revision();
+        routers.runFor(100);
+
+        Desk desk = routers.result(change(quick, RESUME, arrivedNow().decidedAt(decidedMicros)));
+
+        assertThat(desk.kills()).containsExactly(Kill.DESK);
+        assertThat(desk.revision()).isEqualTo(killedAt);
+    }
+
+    @Test
+    void aResumeLiftsOnlyTheKillThatItsOperatorSaw() {
+        int seen = routers.ask(front -> front.change("ops", KILL)).revision();
+        int newer = routers.ask(front -> front.change("other", KILL)).revision();
+        routers.ask(front -> front.change("other", new DeskChange.AddKey("ann", "k1")));
+        routers.runFor(100);
+
+        assertThat(routers.refusal(change(slow, RESUME, arrivedNow().seeing(seen))))
+                .isEqualTo(Kind.OVERTAKEN);
+        assertThat(routers.result(change(slow, RESUME, arrivedNow().seeing(newer)))
+                        .kills())
+                .isEmpty();
+    }
+
+    private Timing arrivedNow() {
+        return routers.result(slow.send(front -> CompletableFuture.completedFuture(front.now())));
+    }
+
+    private CompletableFuture<Front.Accepted> amend(Routers.Node at, String id, long size, Timing timing) {
+        return at.send(
+                front -> front.amend(ANN, QUOTE, new Amendment(id, size, 0), timing == null ? front.now() : timing));
+    }
+
+    private CompletableFuture<Desk> change(Routers.Node at, DeskChange change, Timing timing) {
+        return at.send(front -> front.change("ops", change, timing));
+    }
+
+    private long size() {
+        routers.await(() -> routers.order("quote").amending() == null);
+        return routers.order("quote").terms().size();
+    }
+}

@@ -1,0 +1,121 @@
+package io.crossvenue.router.call;
+
+import io.crossvenue.core.ChangeDate;
+import io.crossvenue.core.Refusal;
+import io.crossvenue.core.Refusal.Kind;
+import io.crossvenue.core.desk.Desk;
+import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.DeskRows;
+import io.crossvenue.core.desk.Revision;
+import io.crossvenue.core.order.Order;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * Keeps a change that was held up from taking effect after a later one. A leader asks it after any wait, once it knows
+ * that the change is no repeat, and just before proposing. Each check throws a {@link Refusal}.
+ *
+ * @param nowMicros by the cluster's clock, as the dates are
+ */
+public record LastWord(Timing timing, long nowMicros) {
+    /** Two routers' readings of the cluster's clock differ by less, even while they hear different clocks. */
+    static final long TOLERANCE_MICROS = 150_000;
+    /** Two dates usually err by less between them. A kernel notes a packet's arrival only to its own tick. */
+    static final long RESOLUTION_MICROS = 10_000;
+    /** A change of this age loses the benefit of the doubt. */
+    static final long HELD_MICROS = 250_000;
+
+    /** Where a change that is already saved stands to this one. */
+    private enum Saved {
+        EARLIER,
+        PERHAPS_LATER,
+        LATER,
+        /** By more than any clock can err. */
+        SURELY_LATER
+    }
+
+    /** To be stored with the change. A router whose clock runs ahead must not get to overtake what follows. */
+    public ChangeDate date() {
+        return timing.date().noLaterThan(nowMicros);
+    }
+
+    /** For a change that its target's state decides, and that nothing overtakes. */
+    public void checkAge() {
+        timing.requireInTime(nowMicros);
+    }
+
+    public void checkAmendment(Order order) {
+        refuseIfOvertaken(compare(order.amendedAt()), "amendment of this order");
+        checkAge();
+    }
+
+    /** A kill or a revocation has no age limit, and is saved if there is any doubt. */
+    public void checkDeskChange(Desk desk, DeskChange change) {
+        boolean stop = DeskRows.onlyStops(change);
+        Predicate<DeskChange> undone = DeskRows.undoneBy(change);
+        List<Revision> history = desk.history();
+        Saved latest = history.stream()
+                .filter(revision -> compare(revision.dated()) != Saved.EARLIER && undone.test(revision.change()))
+                .map(revision -> compare(revision.dated()))
+                .max(Comparator.naturalOrder())
+                .orElse(Saved.EARLIER);
+        if (!stop || latest != Saved.PERHAPS_LATER) {
+            refuseIfOvertaken(latest, "change to the same setting");
+        }
+        if (!stop) {
+            checkSeen(desk, undone);
+            checkAge();
+        }
+    }
+
+    private void checkSeen(Desk desk, Predicate<DeskChange> undone) {
+        if (timing.seenRevision() == 0) {
+            return;
+        }
+        for (Revision unseen : desk.past().after(timing.seenRevision())) {
+            if (!isOwnStep(unseen.date()) && undone.test(unseen.change())) {
+                throw new Refusal(
+                        Kind.OVERTAKEN,
+                        unseen.by() + " changed this in revision " + unseen.number() + ", after you saw revision "
+                                + timing.seenRevision() + "; look again");
+            }
+        }
+    }
+
+    private boolean isOwnStep(ChangeDate saved) {
+        return saved.sharesSourceWith(timing.date())
+                && saved.sequence() == timing.date().sequence();
+    }
+
+    private Saved compare(ChangeDate saved) {
+        ChangeDate own = timing.date();
+        if (own.sharesSourceWith(saved)) {
+            return saved.sequence() > own.sequence() ? Saved.SURELY_LATER : Saved.EARLIER;
+        }
+        // A date in the future is from clocks that have since been set back. It would refuse everything until then.
+        if (own.equals(ChangeDate.NONE) || saved.latestMicros() > nowMicros + TOLERANCE_MICROS) {
+            return Saved.EARLIER;
+        }
+        long gapMicros = saved.earliestMicros() - own.latestMicros();
+        if (gapMicros > RESOLUTION_MICROS) {
+            return gapMicros > TOLERANCE_MICROS ? Saved.SURELY_LATER : Saved.LATER;
+        }
+        boolean suspect = !timing.fixed() && nowMicros - own.earliestMicros() > HELD_MICROS;
+        return saved.latestMicros() - own.earliestMicros() > (suspect ? -RESOLUTION_MICROS : RESOLUTION_MICROS)
+                ? Saved.PERHAPS_LATER
+                : Saved.EARLIER;
+    }
+
+    /** The refusal is final only if the change cannot have been the last word, or if a repeat would fare no better. */
+    private void refuseIfOvertaken(Saved saved, String what) {
+        if (saved == Saved.SURELY_LATER || (saved != Saved.EARLIER && timing.fixed())) {
+            throw new Refusal(Kind.OVERTAKEN, "the request was held up, and a later " + what + " has overtaken it");
+        } else if (saved != Saved.EARLIER) {
+            throw new Refusal(
+                    Kind.UNAVAILABLE,
+                    "the request was held up, and another " + what
+                            + " may have overtaken it; send it again only if it is still wanted");
+        }
+    }
+}

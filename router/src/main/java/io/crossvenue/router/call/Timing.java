@@ -1,0 +1,77 @@
+package io.crossvenue.router.call;
+
+import io.crossvenue.core.ChangeDate;
+import io.crossvenue.core.Refusal;
+
+/**
+ * What a leader needs to tell whether a change is still its caller's last word. Times are by the cluster's clock.
+ *
+ * @param lapsesMicros when it becomes too old to take effect; 0 for never. A cancel, a kill or a revocation ignores it.
+ * @param fixed a repeat would have the same date, so there is no use in inviting one
+ * @param seenRevision of the desk, which the caller was looking at; 0 if they did not say
+ */
+public record Timing(ChangeDate date, long lapsesMicros, boolean fixed, int seenRevision) {
+    /** For a call that changes nothing, or that a router makes for itself. */
+    public static final Timing NONE = new Timing(ChangeDate.NONE, 0, false, 0);
+
+    /** Under the 4 s for which a front waits, so that nothing is begun after its caller has been told of a timeout. */
+    public static final long AGE_MAX_MICROS = 3_000_000;
+    /** From a user's decision. It leaves a client time to try every router. */
+    public static final long DECIDED_AGE_MAX_MICROS = 30_000_000;
+    /** A request has room for this many changes before the next of its source. */
+    public static final int PARTS_MAX = 128;
+
+    /**
+     * For a request that reached a router within this span.
+     *
+     * @param source positive
+     * @param place of the request among those of its source
+     */
+    public static Timing arrived(long earliestMicros, long latestMicros, long source, long place) {
+        ChangeDate date = new ChangeDate(earliestMicros, latestMicros, source, place * PARTS_MAX);
+        return new Timing(date, earliestMicros + AGE_MAX_MICROS, false, 0);
+    }
+
+    /** For a request that says when its user decided. That can only make it older. All its repeats share a source. */
+    public Timing decidedAt(long micros) {
+        return new Timing(
+                new ChangeDate(date.earliestMicros(), date.latestMicros(), -micros, 0).noLaterThan(micros),
+                Math.min(lapsesMicros, micros + DECIDED_AGE_MAX_MICROS),
+                micros <= date.earliestMicros(),
+                seenRevision);
+    }
+
+    public boolean statesDecision() {
+        return date.source() < 0;
+    }
+
+    public Timing seeing(int revision) {
+        return new Timing(date, lapsesMicros, fixed, revision);
+    }
+
+    /** For one of a request's changes, which follow each other in the order of their indexes. */
+    public Timing part(int index) {
+        ChangeDate later =
+                new ChangeDate(date.earliestMicros(), date.latestMicros(), date.source(), date.sequence() + index);
+        return new Timing(later, lapsesMicros, fixed, seenRevision);
+    }
+
+    /** For the rest of a job that was begun in time. */
+    public Timing ageless() {
+        return new Timing(date, 0, fixed, seenRevision);
+    }
+
+    /** For a change that may rightly wait, and that is repeated with this date until a leader answers. */
+    public Timing forGood() {
+        return new Timing(date, 0, true, seenRevision);
+    }
+
+    public void requireInTime(long nowMicros) {
+        if (lapsesMicros != 0 && nowMicros > lapsesMicros) {
+            throw new Refusal(
+                    Refusal.Kind.UNAVAILABLE,
+                    "the request was held up, and may be " + (nowMicros - date.earliestMicros()) / 1_000
+                            + " ms old; send it again if it is still wanted");
+        }
+    }
+}
