@@ -127,6 +127,9 @@ public final class Tag {
     /** In a venue's Logon: it takes expiries that are multiples of this many microseconds. */
     public static final int EXPIRY_STEP = 20015;
 
+    /** In a venue's Logon: an immediate order may have an expiry too, and is rejected if it arrives after that. */
+    public static final int EXPIRES_IMMEDIATE = 20016;
+
     /** User-defined, from traders: for how many milliseconds an immediate order is worked. */
     public static final int WORK_FOR_MS = 20100;
 

@@ -98,6 +98,7 @@ final class FixOrderSession implements OrderSession, OrderClient.Listener {
     public void loggedOn(long venueMicros) {
         guarantees = (client.givesLists() ? Guarantees.ALL : Guarantees.ALL.withoutLists())
                 .withExpiry(client.expiryStepMicros())
+                .withImmediateExpiry(client.expiresImmediate())
                 .withReduce(client.reduces());
         router.loggedOn(venueMicros);
     }

@@ -14,6 +14,7 @@ import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.venue.CorrectionPage;
+import io.crossvenue.core.venue.Guarantees;
 import io.crossvenue.core.venue.ListedChild;
 import io.crossvenue.core.venue.StatusPage;
 import io.crossvenue.core.venue.VenueOrder;
@@ -227,6 +228,24 @@ public abstract class AdapterContract {
         assertFalse(end.cancelledOnRequest(), "an expiry was reported as the desk's own cancel");
         assertTrue(end.atMicros() >= expiry, "it ended " + (expiry - end.atMicros()) + " microseconds early");
         assertFalse(queryUntil(logon, child, ChildState.CANCELLED).cancelledOnRequest(), "the same, in its status");
+    }
+
+    @Test
+    public final void aVenueThatIsSaidToExpireImmediateOrdersTradesOnlyOneThatIsInTime() throws InterruptedException {
+        Logon logon = logOn();
+        Guarantees kept = call(logon.session::guarantees);
+        long step = kept.expiryStepMicros();
+        assumeTrue(step != 0 && kept.expiresImmediate());
+        venue.offer(60);
+        VenueOrder late = child(logon, "A-1", OFFER_PRICE, true, (logon.venueMicros - 1) / step * step);
+        VenueOrder timely = child(logon, "A-2", OFFER_PRICE, true, (logon.venueMicros + MINUTE_MICROS) / step * step);
+
+        run(() -> logon.session.place(late));
+        Found end = logon.events.await(Found.class, report -> report.state().ended());
+        assertEquals(0, end.filled(), "an immediate order traded after its expiry");
+
+        run(() -> logon.session.place(timely));
+        assertEquals(60, queryUntil(logon, timely, ChildState.CANCELLED).filled(), "the one that was in time");
     }
 
     @Test

@@ -4,7 +4,6 @@ import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.venue.VenueConnection;
-import io.crossvenue.core.venue.VenueOrder;
 import io.crossvenue.core.venue.VenueReport;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +20,9 @@ final class ChildWatch extends Inquiry {
     /** The only connection on which it may be written. Null once that chance is used or gone, and if inherited. */
     @Nullable
     VenueConnection boundTo;
+
+    /** It may be written only within this time of being proposed. */
+    long writeWithinNs;
 
     long filled;
     boolean acknowledged;
@@ -63,7 +65,7 @@ final class ChildWatch extends Inquiry {
     int asked;
 
     ChildWatch(Order order, Child child, long nowNs) {
-        super(VenueOrder.of(order.terms(), child));
+        super(order.terms(), child);
         this.order = order.number();
         orderExpiresMicros = order.terms().expireAtMicros();
         parentAgeNs =

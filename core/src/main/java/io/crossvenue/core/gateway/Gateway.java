@@ -3,17 +3,17 @@ package io.crossvenue.core.gateway;
 import io.crossvenue.core.Invariant;
 import io.crossvenue.core.RoutingEvent;
 import io.crossvenue.core.Time;
-import io.crossvenue.core.desk.Finality;
+import io.crossvenue.core.correction.Stray;
 import io.crossvenue.core.desk.SelfTrade;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.venue.CorrectionPage;
 import io.crossvenue.core.venue.ListedChild;
 import io.crossvenue.core.venue.StatusPage;
 import io.crossvenue.core.venue.VenueConnection;
-import io.crossvenue.core.venue.VenueOrder;
 import io.crossvenue.core.venue.VenueReport;
 import io.crossvenue.core.venue.VenueReport.About;
 import io.crossvenue.core.venue.VenueReport.Trouble;
@@ -35,11 +35,7 @@ public final class Gateway {
     /** A sick venue's answers are still to come, so its measured round trips understate the wait. */
     private static final long SICK_DELAY_NS = 250 * Time.MILLIS;
 
-    /** However slow its venue, a child that is held up on its way may not enter later than this after its order's expiry. */
-    private static final long ENTRY_AFTER_EXPIRY_MICROS = 1_000_000;
-
     private final Time time;
-    private final QueryTiming queryTiming;
     private final Listener listener;
     private final int shards;
     private final StatusPoller poller;
@@ -71,6 +67,11 @@ public final class Gateway {
         void committed(long tookNs);
 
         void count(RoutingEvent event);
+
+        /** Whether the desk has never given the venue another finality. It is asked about children that do not store theirs. */
+        default boolean alwaysOrdered(String venue) {
+            return false;
+        }
     }
 
     public Gateway(
@@ -84,11 +85,10 @@ public final class Gateway {
         this.venue = venue;
         this.shards = shards;
         this.time = time;
-        this.queryTiming = queryTiming;
         this.listener = listener;
         poller = new StatusPoller(venue, shards, term, time, queryTiming, pace, listener);
         timing = poller.timing;
-        expiry = new VenueExpiry(time, timing);
+        expiry = new VenueExpiry(time, poller, queryTiming);
         corrections = new CorrectionPoller(time, poller);
         massStatus = new MassStatus(time, poller);
         reductions = new ChildReductions(time, poller, this, listener);
@@ -111,13 +111,14 @@ public final class Gateway {
     }
 
     /** Cancels a stray, and asks about it for as long as its owner wants. */
-    public void chase(VenueOrder stray, StrayInquiry.Owner owner) {
+    public void chase(Stray stray, StrayInquiry.Owner owner) {
         poller.open(new StrayInquiry(time, poller, stray, owner));
     }
 
     /** {@code held} gives the child as the ledger holds it at the time, or null once its order has left memory. */
-    public void askIfLive(VenueOrder child, Supplier<@Nullable Child> held, Consumer<LiveInquiry.Obstacle> then) {
-        poller.open(new LiveInquiry(time, poller, child, held, then));
+    public void askIfLive(
+            Terms terms, Child child, Supplier<@Nullable Child> held, Consumer<LiveInquiry.Obstacle> then) {
+        poller.open(new LiveInquiry(time, poller, terms, child, held, then));
     }
 
     public CorrectionPoller corrections() {
@@ -192,24 +193,8 @@ public final class Gateway {
         return watch != null && watch.cancelWanted;
     }
 
-    /** For a child proposed now, whose commit may take this long. It comes from the venue's clock, never from ours. */
-    public long lastEntryMicros(Order order, long commitNs) {
-        if (venue.finality() != Finality.DEADLINE) {
-            return 0;
-        }
-        long windowMicros = (commitNs + queryTiming.entryWindowNs(timing)) / 1_000;
-        long expireAtMicros = order.terms().expireAtMicros();
-        if (expireAtMicros != 0) {
-            windowMicros = Math.min(windowMicros, expireAtMicros - time.wallMicros() + ENTRY_AFTER_EXPIRY_MICROS);
-        }
-        return timing.venueMicros(time.nowNs()) + windowMicros;
-    }
-
-    /** For a resting child of the order that is proposed now. */
-    public VenueExpiry.Expiry expiryFor(Order order) {
-        long stepMicros =
-                order.terms().expireAtMicros() == 0 ? 0 : poller.guarantees().expiryStepMicros();
-        return stepMicros == 0 ? VenueExpiry.Expiry.NONE : expiry.onVenueClock(order, stepMicros);
+    public VenueExpiry expiry() {
+        return expiry;
     }
 
     /** This shard's share of the venue's limit, as lowered by its refusals. */
@@ -238,13 +223,15 @@ public final class Gateway {
             poller.scheduler.limit(terms, shards);
         }
         venue = terms;
+        poller.finality.today = terms.finality();
     }
 
     /** This leader has proposed the child, and binds it to the connection that is logged on now. */
-    public void proposed(Order order, Child child) {
+    public void proposed(Order order, Child child, VenueExpiry.ChildEnd end) {
         Invariant.check(poller.session() != null, "a child was planned for a venue that is not logged on");
         ChildWatch watch = new ChildWatch(order, child, time.nowNs());
         watch.boundTo = poller.session();
+        watch.writeWithinNs = end.writeWithinNs();
         poller.proposed(watch);
     }
 
@@ -258,10 +245,10 @@ public final class Gateway {
         watch.boundTo = null;
         long now = time.nowNs();
         listener.committed(now - watch.proposedNs);
-        long lastEntry = watch.venueOrder.lastEntryMicros();
         if (!bound.equals(poller.session())
                 || watch.cancelWanted
-                || (lastEntry != 0 && timing.venueMicros(now) >= lastEntry)) {
+                || watch.leftUnder != venue.finality()
+                || expiry.tooLateToWrite(watch)) {
             listener.count(RoutingEvent.INTENT_ABANDONED);
             conclude(watch, ChildState.ABANDONED, 0, "never sent");
             return;
@@ -414,7 +401,7 @@ public final class Gateway {
         } else if (watch != null) {
             notFound(watch, (VenueReport.NotFound) report);
         }
-        poller.heardAside(report, venue.finality());
+        poller.heardAside(report);
     }
 
     /** A venue that has stopped reading goes on reporting resting children's fills, which shows nothing. */
@@ -453,7 +440,7 @@ public final class Gateway {
         if (answer && !watch.acknowledged) {
             listener.count(RoutingEvent.CHILD_FOUND_BY_QUERY);
         }
-        poller.heard(watch, child, answer, venue.finality());
+        poller.heard(watch, child, answer);
         if (watch.fills.heard(report)) {
             poller.readOn(watch);
         }
@@ -466,9 +453,7 @@ public final class Gateway {
     private void notFound(ChildWatch watch, VenueReport.NotFound answer) {
         answered(watch, answer.queryId(), answer.atMicros(), answer.asOfMicros());
         boolean ours = watch.covers(answer.queryId());
-        boolean cannotArrive =
-                watch.venueOrder.cannotArrive(answer.asOfMicros(), venue.finality(), poller.guarantees());
-        if (ours && cannotArrive && !watch.acknowledged) {
+        if (ours && !watch.acknowledged && poller.finality.cannotArrive(watch, answer.asOfMicros())) {
             listener.count(RoutingEvent.NOT_FOUND_FINAL);
             conclude(watch, ChildState.LOST, answer.asOfMicros(), "not found");
         } else {

@@ -1,6 +1,9 @@
 package io.crossvenue.core.gateway;
 
 import io.crossvenue.core.Time;
+import io.crossvenue.core.desk.Finality;
+import io.crossvenue.core.order.Child;
+import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.venue.VenueConnection;
 import io.crossvenue.core.venue.VenueOrder;
 import org.jspecify.annotations.Nullable;
@@ -8,6 +11,10 @@ import org.jspecify.annotations.Nullable;
 /** One reason for a {@link StatusPoller} to ask about one child, with the queries that it has sent for that reason. */
 abstract class Inquiry extends WatchList.Link {
     final VenueOrder venueOrder;
+
+    /** Its venue's when it left; null if a release up to 0.3.0 sent it. */
+    final @Nullable Finality leftUnder;
+
     final FillCursor fills = new FillCursor();
     long lastQueryId;
 
@@ -17,8 +24,9 @@ abstract class Inquiry extends WatchList.Link {
     /** Queries from this id on were sent after the child, or on a later connection. */
     private long firstQueryId = Long.MAX_VALUE;
 
-    Inquiry(VenueOrder venueOrder) {
-        this.venueOrder = venueOrder;
+    Inquiry(Terms terms, Child child) {
+        venueOrder = VenueOrder.of(terms, child);
+        leftUnder = child.intent().finality();
     }
 
     /** This is the only place where a query about one child is written. */

@@ -1,10 +1,9 @@
 package io.crossvenue.core.gateway;
 
 import io.crossvenue.core.Time;
-import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildState;
-import io.crossvenue.core.venue.VenueOrder;
+import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.venue.VenueReport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -46,10 +45,11 @@ public final class LiveInquiry extends SideInquiry {
     LiveInquiry(
             Time time,
             StatusPoller poller,
-            VenueOrder venueOrder,
+            Terms terms,
+            Child child,
             Supplier<@Nullable Child> held,
             Consumer<Obstacle> then) {
-        super(venueOrder);
+        super(terms, child);
         this.time = time;
         this.poller = poller;
         this.held = held;
@@ -81,7 +81,7 @@ public final class LiveInquiry extends SideInquiry {
     }
 
     @Override
-    void heard(VenueReport report, Finality finality) {
+    void heard(VenueReport report) {
         Child child = held.get();
         if (child == null || child.state().ended()) {
             end(Obstacle.NONE);

@@ -1,13 +1,13 @@
 package io.crossvenue.core.gateway;
 
-import io.crossvenue.core.desk.Finality;
-import io.crossvenue.core.venue.VenueOrder;
+import io.crossvenue.core.order.Child;
+import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.venue.VenueReport;
 
 /** An inquiry that no order waits for. It says when to ask and what an answer proves, and the poller does the rest. */
 abstract class SideInquiry extends Inquiry {
-    SideInquiry(VenueOrder venueOrder) {
-        super(venueOrder);
+    SideInquiry(Terms terms, Child child) {
+        super(terms, child);
     }
 
     /** Called before each query. If it says no, it has {@linkplain StatusPoller#close closed} itself. */
@@ -19,7 +19,7 @@ abstract class SideInquiry extends Inquiry {
     /** From this query to the next. */
     abstract long delayNs();
 
-    abstract void heard(VenueReport report, Finality finality);
+    abstract void heard(VenueReport report);
 
     void connected() {}
 }

@@ -34,6 +34,7 @@ final class StatusPoller {
     private static final long SLEEP_NS = 5_000 * Time.MILLIS;
 
     final VenueTiming timing = new VenueTiming();
+    final VenueFinality finality;
     final VenueHealth health;
     final ChildOutcomes outcomes;
     final MessageScheduler scheduler;
@@ -78,6 +79,7 @@ final class StatusPoller {
         this.queryTiming = queryTiming;
         this.pace = pace;
         this.listener = listener;
+        finality = new VenueFinality(venue.finality(), this::guarantees, () -> listener.alwaysOrdered(venue.name()));
         health = new VenueHealth(time, timing);
         outcomes = new ChildOutcomes(time, timing);
         scheduler = new MessageScheduler(time, venue, shards, health, this::sendCancel, this::sendQuery);
@@ -161,7 +163,7 @@ final class StatusPoller {
     }
 
     /** The venue has told of the child, which the ledger now holds like this. */
-    void heard(ChildWatch watch, Child child, boolean answer, Finality finality) {
+    void heard(ChildWatch watch, Child child, boolean answer) {
         boolean justArrived = !watch.acknowledged;
         if (justArrived) {
             outcomes.answered(watch, child.state() == ChildState.REJECTED);
@@ -174,7 +176,8 @@ final class StatusPoller {
         } else if (watch.quiet()) {
             confirm(watch);
         } else if (watch.cancelCommitted && !watch.ended && (answer || justArrived)) {
-            cancelAgain(watch, justArrived && finality != Finality.ORDERED);
+            cancelAgain(
+                    watch, justArrived && (finality.today != Finality.ORDERED || watch.leftUnder != Finality.ORDERED));
         } else if (watch.alarm == null) {
             active.add(watch);
             await(watch, overdueNs());
@@ -352,10 +355,10 @@ final class StatusPoller {
         });
     }
 
-    void heardAside(VenueReport report, Finality finality) {
+    void heardAside(VenueReport report) {
         List<SideInquiry> inquiries = asides.get(report.childId());
         if (inquiries != null) {
-            inquiries.forEach(inquiry -> inquiry.heard(report, finality));
+            inquiries.forEach(inquiry -> inquiry.heard(report));
         }
     }
 

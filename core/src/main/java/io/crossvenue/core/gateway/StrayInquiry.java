@@ -1,9 +1,8 @@
 package io.crossvenue.core.gateway;
 
 import io.crossvenue.core.Time;
-import io.crossvenue.core.desk.Finality;
+import io.crossvenue.core.correction.Stray;
 import io.crossvenue.core.order.ChildState;
-import io.crossvenue.core.venue.VenueOrder;
 import io.crossvenue.core.venue.VenueReport;
 
 /**
@@ -36,8 +35,8 @@ public final class StrayInquiry extends SideInquiry {
         void notFound();
     }
 
-    StrayInquiry(Time time, StatusPoller poller, VenueOrder venueOrder, Owner owner) {
-        super(venueOrder);
+    StrayInquiry(Time time, StatusPoller poller, Stray stray, Owner owner) {
+        super(stray.terms(), stray.child());
         this.time = time;
         this.poller = poller;
         this.owner = owner;
@@ -71,7 +70,7 @@ public final class StrayInquiry extends SideInquiry {
     }
 
     @Override
-    void heard(VenueReport report, Finality finality) {
+    void heard(VenueReport report) {
         if (report instanceof VenueReport.Found found) {
             boolean live = found.state() == ChildState.WORKING;
             cancelRefusedMicros = live ? Long.MAX_VALUE : cancelRefusedMicros;
@@ -81,7 +80,7 @@ public final class StrayInquiry extends SideInquiry {
                 sinceNs = time.nowNs();
             }
         } else if (report instanceof VenueReport.NotFound answer && covers(answer.queryId())) {
-            notFound(answer, finality);
+            notFound(answer);
         } else if (report instanceof VenueReport.Unclear reply
                 && reply.about() == VenueReport.About.CANCEL
                 && reply.trouble() == VenueReport.Trouble.NONE) {
@@ -89,11 +88,10 @@ public final class StrayInquiry extends SideInquiry {
         }
     }
 
-    private void notFound(VenueReport.NotFound answer, Finality finality) {
-        if (venueOrder.cannotArrive(answer.asOfMicros(), finality, poller.guarantees())) {
+    private void notFound(VenueReport.NotFound answer) {
+        if (poller.finality.cannotArrive(this, answer.asOfMicros())) {
             owner.neverArrived();
-        } else if (!venueOrder.cannotArrive(Long.MAX_VALUE, finality, poller.guarantees())
-                && answer.asOfMicros() >= cancelRefusedMicros) {
+        } else if (!poller.finality.cannotArrive(this, Long.MAX_VALUE) && answer.asOfMicros() >= cancelRefusedMicros) {
             owner.notFound();
         }
     }

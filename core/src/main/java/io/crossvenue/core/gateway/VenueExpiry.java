@@ -1,46 +1,79 @@
 package io.crossvenue.core.gateway;
 
 import io.crossvenue.core.Time;
+import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.venue.Guarantees;
 import io.crossvenue.core.venue.VenueReport;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Translates between an order's expiry, on the shard's clock, and its child's, on the venue's. An expiry frees nothing:
- * a child ends only by its venue's word.
+ * Works out when a child ends: never after its order does. The venue is given that time, on its own clock and rounded
+ * down, wherever it can keep it. An end frees nothing: a child that was written ends only by its venue's word.
  */
 public final class VenueExpiry {
-    /** Clocks that seem this close are taken to agree, so that a whole second stays one. */
+    /** In place of a time left. */
+    public static final long UNLIMITED = Long.MAX_VALUE;
+
+    /** A venue's clock that seems this little ahead is taken to agree, since the shard's may be the slow one. */
     static final long SLACK_MICROS = 100_000;
 
-    /** Rounding down may cost an order no more than this part of its life. */
-    private static final int LIFE_DIVISOR = 10;
+    /** So many children that expire before their orders do give their size back at once. A crowd's waits its turn. */
+    private static final int PROMPT_PER_SEC = 200;
+
+    /** The end of the year 9999, which traders give for "never". A venue whose clock is ahead could not write a later date. */
+    private static final long LAST_MICROS = 253_402_300_799_000_000L;
 
     private final Time time;
+    private final StatusPoller poller;
     private final VenueTiming timing;
+    private final QueryTiming queryTiming;
+    private final TokenBucket prompt;
 
-    /** As an intent holds it. */
-    public record Expiry(long micros, boolean late) {
-        public static final Expiry NONE = new Expiry(0, false);
-    }
+    /** The first two are as an intent holds them. */
+    public record ChildEnd(long lastEntryMicros, long expireMicros, long writeWithinNs) {}
 
-    VenueExpiry(Time time, VenueTiming timing) {
+    VenueExpiry(Time time, StatusPoller poller, QueryTiming queryTiming) {
         this.time = time;
-        this.timing = timing;
+        this.poller = poller;
+        this.queryTiming = queryTiming;
+        timing = poller.timing;
+        prompt = new TokenBucket(PROMPT_PER_SEC, 1, 1, time.nowNs());
     }
 
-    /** For a child proposed now. It is rounded down, unless that is costly or leaves the child no time. */
-    Expiry onVenueClock(Order order, long stepMicros) {
-        long expireAt = order.terms().expireAtMicros();
-        long now = time.latestMicros();
-        long offset = timing.venueMicros(time.nowNs()) - now;
-        long exact = expireAt + (Math.abs(offset) <= SLACK_MICROS ? 0 : offset);
-        long over = Math.floorMod(exact, stepMicros);
-        long spare = Math.min((expireAt - order.createdAtMicros()) / LIFE_DIVISOR, expireAt - now - SLACK_MICROS);
-        return over == 0 || over <= spare
-                ? new Expiry(exact - over, false)
-                : new Expiry(exact - over + stepMicros, true);
+    /**
+     * For a child proposed now, whose commit may take {@code commitNs}. It is null if the child would have no time.
+     *
+     * @param sendForNs how much longer an immediate order may send. If its trader set that time, it bounds the trading too.
+     */
+    public @Nullable ChildEnd endOf(Order order, boolean rests, long sendForNs, long commitNs) {
+        long venueNow = timing.venueMicros(time.nowNs());
+        long end = onVenueClock(order);
+        if (order.terms().options().workForMillis() > 0 && sendForNs != UNLIMITED) {
+            end = Math.min(end, venueNow + sendForNs / 1_000);
+        }
+        long lastEntry = poller.finality.today == Finality.DEADLINE
+                ? Math.min(end, venueNow + (commitNs + queryTiming.entryWindowNs(timing)) / 1_000)
+                : 0;
+        long expiry = expiry(end, rests);
+        return sendForNs <= 0 || passed(lastEntry) || passed(expiry)
+                ? null
+                : new ChildEnd(lastEntry, expiry, sendForNs);
+    }
+
+    /** Whether a resting child that is proposed now would reach the venue before its expiry there. */
+    public boolean hasTimeToRest(Order order) {
+        long expiry = order.terms().expireAtMicros() == 0 ? 0 : expiry(onVenueClock(order), true);
+        return expiry == 0 || expiry - timing.venueMicros(time.nowNs()) > timing.measuredRoundTripNs() / 1_000;
+    }
+
+    /** A commit can take any time, as when routers are paused. */
+    boolean tooLateToWrite(ChildWatch watch) {
+        return time.nowNs() - watch.proposedNs >= watch.writeWithinNs
+                || (watch.orderExpiresMicros != 0 && time.latestMicros() >= watch.orderExpiresMicros)
+                || passed(watch.venueOrder.lastEntryMicros())
+                || passed(watch.venueOrder.expireMicros());
     }
 
     /** Whether the venue has taken the child, and should by now be ending it. */
@@ -52,10 +85,12 @@ public final class VenueExpiry {
                 && timing.venueMicros(time.nowNs()) + SLACK_MICROS >= expiry;
     }
 
-    /** Whether the report says only that the child has expired, and its order has no time left to use the size. */
+    /** Whether the report says only that a resting child has expired, and may wait for its order's own expiry. */
     boolean canWait(ChildWatch watch, VenueReport.Found report) {
         long expiry = watch.venueOrder.expireMicros();
-        return expiry != 0
+        long leftMicros = watch.orderExpiresMicros - time.wallMicros();
+        boolean onlyExpired = expiry != 0
+                && !watch.venueOrder.immediate()
                 && report.state() == ChildState.CANCELLED
                 && report.atMicros() >= expiry
                 && report.queryId() == 0
@@ -64,7 +99,32 @@ public final class VenueExpiry {
                 && report.executions().isEmpty()
                 && watch.acknowledged
                 && !watch.ended
-                && !watch.cancelWanted
-                && watch.orderExpiresMicros - time.wallMicros() <= Guarantees.EXPIRY_STEP_MAX_MICROS + SLACK_MICROS;
+                && !watch.cancelWanted;
+        if (!onlyExpired || leftMicros > Guarantees.EXPIRY_STEP_MAX_MICROS + SLACK_MICROS) {
+            return false;
+        } else if (leftMicros > SLACK_MICROS && prompt.has(0, time.nowNs())) {
+            prompt.take();
+            return false;
+        }
+        return true;
+    }
+
+    /** The venue's clock is known only to be at least what it last said, which errs on the early side. */
+    private long onVenueClock(Order order) {
+        long expireAt = order.terms().expireAtMicros();
+        long offset = timing.venueMicros(time.nowNs()) - time.latestMicros();
+        return expireAt == 0
+                ? UNLIMITED
+                : Math.min(LAST_MICROS, expireAt + (offset > SLACK_MICROS ? offset : Math.min(0, offset)));
+    }
+
+    private long expiry(long end, boolean rests) {
+        Guarantees kept = poller.guarantees();
+        long step = rests || kept.expiresImmediate() ? kept.expiryStepMicros() : 0;
+        return step == 0 || end == UNLIMITED ? 0 : end - Math.floorMod(end, step);
+    }
+
+    private boolean passed(long venueMicros) {
+        return venueMicros != 0 && timing.venueMicros(time.nowNs()) >= venueMicros;
     }
 }

@@ -63,13 +63,14 @@ final class ChildEnds {
             learnTerms(order, child, book);
         }
         if (!order.isFinal()) {
-            inform(order, scheduler.workOf(order), child, asked);
+            inform(order, scheduler.workOf(order), child, asked, venueMicros);
         }
     }
 
-    private void inform(Order order, OrderWork work, Child child, boolean asked) {
+    private void inform(Order order, OrderWork work, Child child, boolean asked, long venueMicros) {
         boolean withdrawn = child.intent().resting() && child.state() == ChildState.CANCELLED;
-        boolean dropped = withdrawn && !asked;
+        long expiry = child.intent().expireMicros();
+        boolean dropped = withdrawn && !asked && (expiry == 0 || venueMicros < expiry);
         boolean refused = child.state() == ChildState.REJECTED || child.state() == ChildState.LOST;
         boolean shortLived = child.filled() == 0 && child.endedAtMicros() - child.createdAtMicros() < SHORT_LIFE_MICROS;
         if (refused || (dropped && shortLived)) {

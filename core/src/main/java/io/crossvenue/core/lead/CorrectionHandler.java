@@ -15,7 +15,6 @@ import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.core.venue.CorrectionPage;
-import io.crossvenue.core.venue.VenueOrder;
 import io.crossvenue.core.venue.VenueReport;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -83,7 +82,7 @@ final class CorrectionHandler {
             Order held = ledger().orders().byNumber(order.number());
             return held == null ? null : held.child(child.id());
         };
-        gateway.askIfLive(VenueOrder.of(order.terms(), child), current, obstacle -> {
+        gateway.askIfLive(order.terms(), child, current, obstacle -> {
             Refusal refusal = switch (obstacle) {
                 case NONE -> propose(command);
                 case LIVE -> conflict(child, "%s still reports %s as live; cancel its order instead");
@@ -106,26 +105,25 @@ final class CorrectionHandler {
 
     void chase(Stray stray) {
         String childId = stray.child().id();
-        gateways.apply(stray.child().venue())
-                .chase(VenueOrder.of(stray.terms(), stray.child()), new StrayInquiry.Owner() {
-                    @Override
-                    public boolean stillWanted() {
-                        if (time.wallMicros() - stray.sinceMicros() > STRAY_LIFE_MICROS) {
-                            neverArrived();
-                        }
-                        return ledger().followUps().strays().containsKey(childId);
-                    }
+        gateways.apply(stray.child().venue()).chase(stray, new StrayInquiry.Owner() {
+            @Override
+            public boolean stillWanted() {
+                if (time.wallMicros() - stray.sinceMicros() > STRAY_LIFE_MICROS) {
+                    neverArrived();
+                }
+                return ledger().followUps().strays().containsKey(childId);
+            }
 
-                    @Override
-                    public void neverArrived() {
-                        proposals.propose(new Command.ForgetStray(childId));
-                    }
+            @Override
+            public void neverArrived() {
+                proposals.propose(new Command.ForgetStray(childId));
+            }
 
-                    @Override
-                    public void notFound() {
-                        proposals.propose(new Command.StrayNotFound(childId));
-                    }
-                });
+            @Override
+            public void notFound() {
+                proposals.propose(new Command.StrayNotFound(childId));
+            }
+        });
     }
 
     void strayEnded(String childId) {

@@ -6,6 +6,9 @@ import io.crossvenue.core.Refusal;
 import io.crossvenue.core.RoutingEvent;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.correction.Stray;
+import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.DeskChanges;
+import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.gateway.Gateway;
 import io.crossvenue.core.gateway.QueryPace;
 import io.crossvenue.core.ledger.Command;
@@ -302,6 +305,10 @@ public final class Leader {
     /** The committed ledger has accepted the order's newest child, from an entry of this term. */
     public void committed(Order order) {
         Child child = order.children().get(order.children().size() - 1);
+        Order latest = ahead().orders().byNumber(order.number());
+        if (latest != null && (Stop.revokes(latest.stop()) || ahead().kills().by(latest) != null)) {
+            gateway(child.venue()).cancel(child.id());
+        }
         gateway(child.venue()).committed(child.id());
     }
 
@@ -476,6 +483,14 @@ public final class Leader {
             listener.count(RoutingEvent.CHILD_REDUCED);
             liquidity.restingSizes.changed(before, proposals.order(number));
             return true;
+        }
+
+        @Override
+        public boolean alwaysOrdered(String venue) {
+            return ahead().desk().history().stream()
+                    .flatMap(revision -> DeskChanges.each(revision.change(), DeskChange.PutVenues.class))
+                    .flatMap(put -> put.venues().stream())
+                    .allMatch(terms -> !terms.name().equals(venue) || terms.finality() == Finality.ORDERED);
         }
 
         @Override

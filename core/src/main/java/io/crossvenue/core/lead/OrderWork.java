@@ -1,6 +1,7 @@
 package io.crossvenue.core.lead;
 
 import io.crossvenue.core.Time;
+import io.crossvenue.core.gateway.VenueExpiry;
 import io.crossvenue.core.market.OwnOrders.Own;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderOptions;
@@ -18,6 +19,9 @@ final class OrderWork {
 
     /** With this much still to place, an order has more at stake in its price than in its time. */
     private static final long BLOCK_SIZE = 10_000;
+
+    /** However short an order's time, its first children have this long to commit and reach their venues. */
+    private static final long FIRST_ROUND_NS = 100 * Time.MILLIS;
 
     final Backoff backoff = new Backoff();
     /** Its legs that wait for the desk's resting orders to get out of their way. */
@@ -102,6 +106,16 @@ final class OrderWork {
             size += waits.get(i).size();
         }
         return size;
+    }
+
+    /** How long a child that is proposed now may wait to be written. */
+    long sendForNs(Terms terms, long nowNs) {
+        if (!terms.immediate()) {
+            return VenueExpiry.UNLIMITED;
+        } else if (terms.options().workForMillis() == 0) {
+            return WORK_FOR_NS; // It asks for one round, and names no time.
+        }
+        return Math.max(timeLeftNs(terms, nowNs), arrival == null ? 0 : FIRST_ROUND_NS);
     }
 
     long timeLeftNs(Terms terms, long nowNs) {

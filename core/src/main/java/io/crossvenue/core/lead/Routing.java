@@ -6,7 +6,7 @@ import io.crossvenue.core.Time;
 import io.crossvenue.core.gateway.Availability;
 import io.crossvenue.core.gateway.Gateway;
 import io.crossvenue.core.gateway.Quantiles;
-import io.crossvenue.core.gateway.VenueExpiry.Expiry;
+import io.crossvenue.core.gateway.VenueExpiry;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.market.Market;
@@ -255,7 +255,10 @@ final class Routing {
 
     private void rest(Order order, OrderWork work) {
         Predicate<Book> usable = book -> scheduler.usable(order, work, book);
-        RestingPlacement.Place place = resting.place(order, order.free(), usable);
+        RestingPlacement.Place place = resting.place(
+                order,
+                order.free(),
+                usable.and(book -> liquidity.gateway(book).expiry().hasTimeToRest(order)));
         if (place == null) {
             holds.unplaced(order, work, resting.whyUnplaced(order, usable));
             return;
@@ -340,9 +343,13 @@ final class Routing {
             return null;
         }
         Gateway gateway = liquidity.gateway(book);
-        long lastEntry = gateway.lastEntryMicros(order, 2 * commits.at(0.99));
+        long sendForNs = work.sendForNs(order.terms(), time.nowNs());
+        VenueExpiry.ChildEnd end = gateway.expiry().endOf(order, rests, sendForNs, 2 * commits.at(0.99));
+        if (end == null) {
+            scheduler.later(order, work, TAKER_AGE_MICROS * 1_000);
+            return null;
+        }
         int tick = liquidity.rules(book).tick();
-        Expiry expiry = rests ? gateway.expiryFor(order) : Expiry.NONE;
         try {
             proposals.propose(new Command.Route(
                     order.number(),
@@ -351,13 +358,13 @@ final class Routing {
                             price,
                             size,
                             rests,
-                            lastEntry,
+                            end.lastEntryMicros(),
                             tick,
                             gateway.fence(),
-                            expiry.micros(),
-                            expiry.late(),
+                            end.expireMicros(),
+                            false,
                             0,
-                            null)));
+                            gateway.terms().finality())));
         } catch (Refusal bug) {
             events.accept(RoutingEvent.INTENT_REFUSED);
             scheduler.later(order, work, Gateway.STUCK_NS);
@@ -365,7 +372,7 @@ final class Routing {
         }
         Order routed = proposals.order(order.number());
         Child child = routed.children().get(routed.children().size() - 1);
-        gateway.proposed(routed, child);
+        gateway.proposed(routed, child, end);
         liquidity.opened(routed, child);
         work.backoff.sending(book.venue(), time.nowNs());
         if (work.amendmentChildren > 0) {

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param tick the listing's, as the leader knew it; 0 for the one that the desk has
  * @param fence from the venue's adapter, which gets it back with every call about the child
  * @param expireMicros when the venue ends it by itself, on that venue's clock; else 0
- * @param expiresLate that time had to be rounded up, so the child still needs a cancel when its order expires
+ * @param expiresLate a release up to 0.3.0 rounded that time up, so the child still needs a cancel when its order expires
  * @param askedSize the smaller size that its venue may have been asked for, and has not confirmed; else 0
  * @param finality its venue's when it left; null if a release up to 0.3.0 sent it
  */

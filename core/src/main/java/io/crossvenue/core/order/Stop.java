@@ -1,5 +1,7 @@
 package io.crossvenue.core.order;
 
+import org.jspecify.annotations.Nullable;
+
 /** Why an order takes no new children. It ends once those that it has are settled. */
 public enum Stop {
     TRADER(Status.CANCELLED),
@@ -41,5 +43,10 @@ public enum Stop {
 
     public Status unlessFilled() {
         return unlessFilled;
+    }
+
+    /** Whether the order must trade no more. The other reasons only keep it from having more children. */
+    public static boolean revokes(@Nullable Stop stop) {
+        return stop == TRADER || stop == OPERATOR || stop == KILL_SWITCH || stop == EXPIRY || stop == RELISTED;
     }
 }

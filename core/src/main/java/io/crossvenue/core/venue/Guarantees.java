@@ -19,6 +19,7 @@ import java.util.stream.Stream;
  * @param expiryStepMicros it ends an order at its {@link VenueOrder#expireMicros}, which must be a multiple of this: 1
  *     for any time, up to 1,000,000 for whole seconds. With 0 it is sent no expiry.
  * @param reduces it carries out {@link VenueConnection#reduce}
+ * @param expiresImmediate an immediate child has an expiry too, and trades nothing if it arrives after that
  */
 public record Guarantees(
         Set<Finality> finalities,
@@ -26,10 +27,11 @@ public record Guarantees(
         boolean listsOrders,
         boolean reportsBusts,
         long expiryStepMicros,
-        boolean reduces) {
+        boolean reduces,
+        boolean expiresImmediate) {
 
     public static final long EXPIRY_STEP_MAX_MICROS = 1_000_000;
-    /** All but what an adapter has to claim by {@link #withExpiry} and {@link #withReduce}. */
+    /** All but what an adapter has to claim by {@link #withExpiry}, {@link #withImmediateExpiry} and {@link #withReduce}. */
     public static final Guarantees ALL =
             new Guarantees(Set.of(Finality.values()), Set.of(SelfTrade.values()), true, true);
 
@@ -41,17 +43,34 @@ public record Guarantees(
         }
     }
 
+    /** For a venue that takes no expiry on an immediate order. */
+    public Guarantees(
+            Set<Finality> finalities,
+            Set<SelfTrade> selfTrades,
+            boolean listsOrders,
+            boolean reportsBusts,
+            long expiryStepMicros,
+            boolean reduces) {
+        this(finalities, selfTrades, listsOrders, reportsBusts, expiryStepMicros, reduces, false);
+    }
+
     /** For a venue that takes no expiry and reduces no order. */
     public Guarantees(Set<Finality> finalities, Set<SelfTrade> selfTrades, boolean listsOrders, boolean reportsBusts) {
         this(finalities, selfTrades, listsOrders, reportsBusts, 0, false);
     }
 
     public Guarantees withExpiry(long stepMicros) {
-        return new Guarantees(finalities, selfTrades, listsOrders, reportsBusts, stepMicros, reduces);
+        return new Guarantees(finalities, selfTrades, listsOrders, reportsBusts, stepMicros, reduces, expiresImmediate);
+    }
+
+    /** It counts only together with {@link #withExpiry}. */
+    public Guarantees withImmediateExpiry(boolean kept) {
+        return new Guarantees(finalities, selfTrades, listsOrders, reportsBusts, expiryStepMicros, reduces, kept);
     }
 
     public Guarantees withReduce(boolean keepsPlace) {
-        return new Guarantees(finalities, selfTrades, listsOrders, reportsBusts, expiryStepMicros, keepsPlace);
+        return new Guarantees(
+                finalities, selfTrades, listsOrders, reportsBusts, expiryStepMicros, keepsPlace, expiresImmediate);
     }
 
     public boolean keeps(Finality finality) {
@@ -84,6 +103,6 @@ public record Guarantees(
 
     /** For a venue that takes no request for a list, of orders or of corrections. */
     public Guarantees withoutLists() {
-        return new Guarantees(finalities, selfTrades, false, false, expiryStepMicros, reduces);
+        return new Guarantees(finalities, selfTrades, false, false, expiryStepMicros, reduces, expiresImmediate);
     }
 }

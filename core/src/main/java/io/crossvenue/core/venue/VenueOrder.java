@@ -1,6 +1,5 @@
 package io.crossvenue.core.venue;
 
-import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.Intent;
 import io.crossvenue.core.order.Outcome;
@@ -14,7 +13,8 @@ import io.crossvenue.core.order.Terms;
  * @param lastEntryMicros when a {@code deadline} venue must stop taking it, on that venue's clock; else 0
  * @param fence what {@link VenueConnection#fence} said when the child was planned
  * @param expireMicros when the venue must end it, on that venue's clock; 0 for never. It is a multiple of {@link
- *     Guarantees#expiryStepMicros}, and may have passed by the time that it arrives.
+ *     Guarantees#expiryStepMicros}, and may have passed by the time that it arrives. An immediate child has one
+ *     only under {@link Guarantees#withImmediateExpiry}.
  */
 public record VenueOrder(
         String childId,
@@ -57,12 +57,5 @@ public record VenueOrder(
                 terms.options().postOnly(),
                 intent.fence(),
                 intent.expireMicros());
-    }
-
-    /** Whether "not found" as of this time, in answer to a query sent after the child, is the venue's last word. */
-    public boolean cannotArrive(long asOfMicros, Finality finality, Guarantees guarantees) {
-        return lastEntryMicros != 0
-                ? guarantees.keeps(Finality.DEADLINE) && asOfMicros > lastEntryMicros
-                : finality == Finality.ORDERED && guarantees.keeps(finality);
     }
 }

@@ -86,7 +86,7 @@ class SendOnceTest {
     }
 
     @Test
-    void aSlowVenuesDeadlineEndsASecondAfterTheOrdersExpiry() {
+    void aSlowVenuesDeadlineEndsAtTheOrdersExpiry() {
         TestShard shard = new TestShard(Finality.DEADLINE);
         shard.a.asks(5_000, 100_000);
         for (int i = 0; i < 4; i++) {
@@ -98,7 +98,7 @@ class SendOnceTest {
 
         shard.submit(new Terms(Side.BUY, Outcome.YES, 100, 5_200, TimeInForce.GTD, expireAt));
 
-        assertThat(shard.a.child().lastEntryMicros()).isEqualTo(expireAt + 1_000_000);
+        assertThat(shard.a.child().lastEntryMicros()).isEqualTo(expireAt);
     }
 
     @Test

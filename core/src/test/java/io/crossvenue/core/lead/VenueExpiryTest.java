@@ -13,6 +13,7 @@ import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TimeInForce;
 import io.crossvenue.core.venue.Guarantees;
 import io.crossvenue.core.venue.VenueOrder;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -36,9 +37,12 @@ class VenueExpiryTest {
         "1, 0, 20500, 20500",
         "1, 60000, 20500, 80500",
         "1, -60000, 20500, -39500",
-        "1000000, -30, 20000, 20000",
+        "1, -30, 20500, 20470",
+        "1, 30, 20500, 20500",
+        "1000000, 30, 20000, 20000",
+        "1000000, -30, 20000, 19000",
         "1000000, 0, 20900, 20000",
-        "1000000, 0, 1500, 2000"
+        "1000000, 0, 1500, 1000"
     })
     void theExpiryIsOnTheVenuesClockAndInItsSteps(long stepMicros, long offsetMs, long lifeMs, long sentMs) {
         a.guarantees = Guarantees.ALL.withExpiry(stepMicros);
@@ -51,6 +55,17 @@ class VenueExpiryTest {
         assertThat(a.child().expireMicros())
                 .isEqualTo(sentMs == 0 ? 0 : at(sentMs))
                 .isEqualTo(shard.order(order).children().get(0).intent().expireMicros());
+    }
+
+    @Test
+    void theLastDayOfAllDoesNotPassIntoAFifthDigitAtAVenueThatIsAhead() {
+        long last = Instant.parse("9999-12-31T23:59:59Z").toEpochMilli() * 1_000;
+        a.clockOffsetMicros = 2_000_000;
+        a.logOn();
+
+        shard.submit(new Terms(Side.BUY, Outcome.YES, 100, 4_000, TimeInForce.GTD, last));
+
+        assertThat(a.child().expireMicros()).isEqualTo(last);
     }
 
     @Test
@@ -93,13 +108,29 @@ class VenueExpiryTest {
     }
 
     @Test
-    void aChildWhoseExpiryWasRoundedUpIsCancelledOnTime() {
+    void withUnderASecondToLiveAnOrderRestsOnlyWhereItCanBeEndedInTime() {
         a.guarantees = Guarantees.ALL.withExpiry(1_000_000);
-        rest(1_500);
+        Terms terms = new Terms(Side.BUY, Outcome.YES, 100, 4_000, TimeInForce.GTD, at(900));
+        shard.submit(terms);
+        shard.waitMillis(100);
+        shard.b.logOn();
+        shard.submit(terms);
 
-        shard.waitMillis(1_510);
+        assertThat(a.orders).isEmpty();
+        assertThat(shard.b.orders).isNotEmpty();
+    }
 
-        assertThat(a.cancels).containsExactly(a.child());
+    @Test
+    void anOrderStillTakesAfterItsChildsWholeSecond() {
+        a.guarantees = Guarantees.ALL.withExpiry(1_000_000);
+        rest(20_900);
+        shard.waitMillis(20_000);
+        a.reports(ChildState.CANCELLED, 0);
+
+        a.asks(4_000, 100);
+        shard.waitMillis(800);
+
+        assertThat(a.orders).extracting(VenueOrder::immediate).containsExactly(false, true);
     }
 
     @Test

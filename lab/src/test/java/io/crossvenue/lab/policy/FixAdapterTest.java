@@ -1,5 +1,6 @@
 package io.crossvenue.lab.policy;
 
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -23,6 +24,7 @@ import io.crossvenue.venuefix.FixAdapter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -48,7 +50,7 @@ class FixAdapterTest extends AdapterContract {
 
     @Override
     protected TestVenue startVenue() {
-        return new Simulated(folder.resolve("alder.jsonl"));
+        return new Simulated(folder.resolve("alder.jsonl"), "seconds");
     }
 
     @Test
@@ -178,8 +180,22 @@ class FixAdapterTest extends AdapterContract {
                 "the desk's own cancel");
     }
 
-    private void assertFails(VenueAdapter adapter, ThrowingConsumer<AdapterContract> test, String complaint)
-            throws Exception {
+    @Test
+    void anAdapterPassesOnlyIfItGivesTheVenueAnImmediateOrdersExpiry() {
+        ThrowingConsumer<AdapterContract> test =
+                AdapterContract::aVenueThatIsSaidToExpireImmediateOrdersTradesOnlyOneThatIsInTime;
+        VenueAdapter forgetful = rewriting(child -> with(child, child.side(), child.price(), false));
+
+        assertThatCode(() -> run(new FixAdapter(), "exact", test)).doesNotThrowAnyException();
+        assertThatThrownBy(() -> run(forgetful, "exact", test)).hasMessageContaining("traded after its expiry");
+    }
+
+    private void assertFails(VenueAdapter adapter, ThrowingConsumer<AdapterContract> test, String complaint) {
+        assertThatThrownBy(() -> run(adapter, "seconds", test)).hasMessageContaining(complaint);
+    }
+
+    private void run(VenueAdapter adapter, String expiry, ThrowingConsumer<AdapterContract> test) throws Throwable {
+        Path record = Files.createTempDirectory(folder, "other").resolve("alder.jsonl");
         AdapterContract contract = new AdapterContract() {
             @Override
             protected VenueAdapter newAdapter() {
@@ -188,12 +204,12 @@ class FixAdapterTest extends AdapterContract {
 
             @Override
             protected TestVenue startVenue() {
-                return new Simulated(folder.resolve("other.jsonl"));
+                return new Simulated(record, expiry);
             }
         };
         contract.start();
         try {
-            assertThatThrownBy(() -> test.accept(contract)).hasMessageContaining(complaint);
+            test.accept(contract);
         } finally {
             contract.stop();
         }
@@ -248,7 +264,7 @@ class FixAdapterTest extends AdapterContract {
         private final Path record;
         private final Venue venue;
 
-        Simulated(Path record) {
+        Simulated(Path record, String expiry) {
             this.record = record;
             Map<String, Object> keys = Map.of(
                     "name",
@@ -262,7 +278,7 @@ class FixAdapterTest extends AdapterContract {
                     "contracts",
                     1,
                     "venue",
-                    Map.of("expiry", "seconds", "reduces", true));
+                    Map.of("expiry", expiry, "reduces", true));
             venue = new Venue(host, JSON.convertValue(keys, VenueConfig.class));
         }
 

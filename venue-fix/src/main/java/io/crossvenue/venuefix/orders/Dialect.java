@@ -45,7 +45,12 @@ public final class Dialect {
 
     /** A venue's Logon names the optional requests that it takes: mass status, corrections and perhaps reductions. A step of 0 takes no expiry. */
     public static void answerLogon(
-            FixConnection fix, String senderCompId, String targetCompId, long expiryStepMicros, boolean reduces) {
+            FixConnection fix,
+            String senderCompId,
+            String targetCompId,
+            long expiryStepMicros,
+            boolean expiresImmediate,
+            boolean reduces) {
         List<String> taken = Stream.concat(LIST_REQUESTS.stream(), Stream.ofNullable(reduces ? REDUCE : null))
                 .toList();
         FixWriter out = beginLogon(fix, senderCompId, targetCompId).number(Tag.NO_MSG_TYPES, taken.size());
@@ -53,7 +58,14 @@ public final class Dialect {
         if (expiryStepMicros != 0) {
             out.number(Tag.EXPIRY_STEP, expiryStepMicros);
         }
+        if (expiresImmediate) {
+            out.character(Tag.EXPIRES_IMMEDIATE, 'Y');
+        }
         out.send();
+    }
+
+    static boolean expiresImmediate(FixFields logon) {
+        return logon.has(Tag.EXPIRES_IMMEDIATE) && either(logon, Tag.EXPIRES_IMMEDIATE, 'Y', 'N');
     }
 
     static long expiryStepMicros(FixFields logon) {

@@ -22,6 +22,7 @@ public final class OrderClient {
     private boolean loggedOn;
     private boolean givesLists;
     private boolean reduces;
+    private boolean expiresImmediate;
     private long expiryStepMicros;
 
     private OrderClient(
@@ -70,6 +71,11 @@ public final class OrderClient {
         return expiryStepMicros;
     }
 
+    /** Whether it offered to keep an immediate order's expiry too. */
+    public boolean expiresImmediate() {
+        return expiresImmediate;
+    }
+
     /** Makes what was sent leave now, and not at the end of this turn of the loop. */
     public void flush() {
         fix.flush();
@@ -102,6 +108,7 @@ public final class OrderClient {
             givesLists = Dialect.givesLists(logon);
             reduces = Dialect.reduces(logon);
             expiryStepMicros = Dialect.expiryStepMicros(logon);
+            expiresImmediate = Dialect.expiresImmediate(logon);
             loggedOn = true;
             listener.loggedOn(venueMicros);
         }

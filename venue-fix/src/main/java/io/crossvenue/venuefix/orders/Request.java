@@ -13,7 +13,7 @@ public sealed interface Request {
      *
      * @param lastEntryMicros when a {@code deadline} venue stops taking it; 0 for never
      * @param postOnly the venue rejects it if it would trade on arrival
-     * @param expireMicros when the venue ends it, if it rests; 0 for never
+     * @param expireMicros when the venue ends it; 0 for never
      */
     record NewOrder(
             String id,

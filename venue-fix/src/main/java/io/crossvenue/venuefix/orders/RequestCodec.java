@@ -100,7 +100,9 @@ public final class RequestCodec {
                 !expires && Dialect.either(in, Tag.TIME_IN_FORCE, IMMEDIATE, UNTIL_CANCELLED),
                 in.has(Tag.VALID_UNTIL_TIME) ? in.micros(Tag.VALID_UNTIL_TIME) : 0,
                 in.has(Tag.EXEC_INST) && in.character(Tag.EXEC_INST) == PARTICIPATE_DONT_INITIATE,
-                expires ? in.micros(Tag.EXPIRE_TIME) : 0);
+                expires || (in.character(Tag.TIME_IN_FORCE) == IMMEDIATE && in.has(Tag.EXPIRE_TIME))
+                        ? in.micros(Tag.EXPIRE_TIME)
+                        : 0);
     }
 
     private static boolean buy(FixFields in) {

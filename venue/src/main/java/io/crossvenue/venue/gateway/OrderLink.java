@@ -4,6 +4,7 @@ import io.crossvenue.fix.FixConnection;
 import io.crossvenue.fix.FixFields;
 import io.crossvenue.fix.FixSettings;
 import io.crossvenue.fix.Tag;
+import io.crossvenue.venue.config.VenueSettings;
 import io.crossvenue.venue.engine.EngineReport;
 import io.crossvenue.venue.runtime.Context;
 import io.crossvenue.venue.runtime.DelayLine;
@@ -54,6 +55,7 @@ final class OrderLink implements FixConnection.Listener {
                                 context.config().name(),
                                 joined.name,
                                 context.settings().expiry().stepMicros(),
+                                context.settings().expiry() == VenueSettings.Expiry.EXACT,
                                 context.settings().reduces());
                         answered = true;
                     }));
