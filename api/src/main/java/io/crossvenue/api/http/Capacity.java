@@ -21,6 +21,9 @@ public final class Capacity {
     private final Pool requests;
     private final Pool streams;
     private final Pool exports;
+    private final Pool operatorExports = new Pool("exports", 4, 2);
+    private final ByteBudget unreadRequests;
+    private final ByteBudget unreadAnswers;
 
     Capacity(int connectionsMax, ConnectionWatch.Patience patience, Pool requests, Pool streams, Pool exports) {
         int kept = Math.max(1, connectionsMax / KEPT);
@@ -32,6 +35,10 @@ public final class Capacity {
         this.requests = requests;
         this.streams = streams;
         this.exports = exports;
+        // Both are in direct memory, of which a JVM allows as much as it has heap.
+        long memory = Runtime.getRuntime().maxMemory();
+        unreadRequests = new ByteBudget(memory / 8, memory / 32);
+        unreadAnswers = new ByteBudget(memory / 4, memory / 16);
     }
 
     public static Capacity standard(int connectionsMax) {
@@ -73,6 +80,21 @@ public final class Capacity {
 
     Pool exports() {
         return exports;
+    }
+
+    /** For the whole desk's fills, so that traders' exports cannot keep an operator's out. */
+    Pool operatorExports() {
+        return operatorExports;
+    }
+
+    /** Pipelined requests that wait their turn. */
+    ByteBudget unreadRequests() {
+        return unreadRequests;
+    }
+
+    /** Answers that their sockets have no room for. Connections with no key share one owner, whose name is empty. */
+    ByteBudget unreadAnswers() {
+        return unreadAnswers;
     }
 
     void report(Metrics metrics) {

@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * One HTTP connection's deadline and its place. Deadlines are for whole heads and bodies, so a client cannot put one off by
  * sending a byte now and then. Used only on the connection's loop.
  */
-final class ConnectionWatch {
+final class ConnectionWatch implements RequestFeed.Listener {
+    private static final int MIB = 1 << 20;
     private static final AttributeKey<ConnectionWatch> KEY = AttributeKey.valueOf(ConnectionWatch.class, "watch");
 
     private final Channel channel;
@@ -27,6 +28,11 @@ final class ConnectionWatch {
     private final Capacity capacity;
     private final Patience patience;
     private final ReadClock.Line line;
+    private final RequestFeed feed;
+    /** The trader whose key the connection showed first, or empty. */
+    private String owner = "";
+
+    private Runnable refundAnswer = () -> {};
     private Loop.Timer timer = () -> {};
     private @Nullable Runnable giveBack;
     private @Nullable CompletableFuture<?> awaited;
@@ -41,7 +47,7 @@ final class ConnectionWatch {
      *
      * @param first for its TLS handshake and the head of its first request
      * @param next from an answer until the whole head of the next request
-     * @param body for each MiB of a body, or part of one
+     * @param body for each MiB of a body that it sends or is sent, or part of one
      */
     record Patience(Duration first, Duration next, Duration body) {
         static final Patience STANDARD =
@@ -54,12 +60,15 @@ final class ConnectionWatch {
         this.loop = loop;
         this.capacity = capacity;
         this.patience = patience;
+        feed = new RequestFeed(
+                channel, new UnreadInput(channel, loop, line, capacity.unreadRequests(), () -> owner), this);
     }
 
     @SuppressWarnings("FutureReturnValueIgnored")
     static void start(Channel channel, Loop loop, Capacity capacity, ReadClock readClock) {
         ConnectionWatch watch = new ConnectionWatch(channel, loop, capacity, capacity.patience(), readClock.line());
         channel.attr(KEY).set(watch);
+        watch.feed.start();
         watch.allow(watch.patience.first);
         watch.check();
         channel.closeFuture().addListener(closed -> watch.closed());
@@ -81,7 +90,7 @@ final class ConnectionWatch {
 
     /** Of the request whose last byte has just been passed on. */
     Timing timing() {
-        return line.next();
+        return line.next(feed.span());
     }
 
     /** A request's head has arrived. Until the {@link RequestGate} takes it, it counts as answered. */
@@ -102,7 +111,7 @@ final class ConnectionWatch {
         waiting = false;
     }
 
-    /** For a call that could have been turned away, and so never for a cancel or an operator's change. */
+    /** See {@link PendingAnswer#abandon}. */
     void abandonIfClosed(CompletableFuture<?> answer) {
         awaited = answer.isDone() ? null : answer;
     }
@@ -113,8 +122,38 @@ final class ConnectionWatch {
         requested();
     }
 
+    /** Whether the client can no longer be answered. */
+    boolean clientGone() {
+        return feed.gone();
+    }
+
+    @Override
+    public void gone() {
+        if (awaited != null) {
+            PendingAnswer.abandon(awaited);
+        }
+    }
+
+    @Override
+    public boolean stuck(long bytes) {
+        String charged = owner;
+        if (!capacity.unreadAnswers().charge(charged, bytes)) {
+            return false;
+        }
+        refundAnswer = () -> capacity.unreadAnswers().refund(charged, bytes);
+        allow(patience.body.multipliedBy(1 + bytes / MIB));
+        return true;
+    }
+
+    @Override
+    public void unstuck() {
+        refundAnswer.run();
+        requested();
+    }
+
     /** Moves the connection out of the pending ones, where others could displace it. Throws a {@link Refusal} if it must stay. */
     void admit(Trader trader) {
+        owner = owner.isEmpty() ? trader.name() : owner;
         if (giveBack == null && channel.isOpen()) {
             giveBack = capacity.admit(channel, trader);
         }
@@ -127,18 +166,18 @@ final class ConnectionWatch {
 
     /** One slow timer for each connection costs less than one for each request. */
     private void check() {
+        timer = loop.schedule(patience.first.toNanos() / 2, this::check);
         if (waiting && loop.nowNs() - deadlineNs >= 0) {
-            PendingConnections.drop(channel);
-        } else {
-            timer = loop.schedule(patience.first.toNanos() / 2, this::check);
+            if (feed.gone()) {
+                PendingConnections.drop(channel);
+            } else {
+                feed.end();
+            }
         }
     }
 
     private void closed() {
         timer.cancel();
-        if (awaited != null) {
-            PendingAnswer.abandon(awaited);
-        }
         if (giveBack != null) {
             giveBack.run();
         }

@@ -136,6 +136,8 @@ public final class HttpApi implements AutoCloseable {
                 .setPort(address.port())
                 .setAcceptBacklog(BACKLOG)
                 .setIdleTimeout(IDLE_SECONDS)
+                // Vert.x then queues no writes of its own, which would wait for ever on a client that has gone.
+                .setStrictThreadMode(true)
                 .setHttp2ClearTextEnabled(false)
                 .setHandle100ContinueAutomatically(true)
                 .setUseSemicolonAsQueryParamDelimiter(false)

@@ -86,6 +86,14 @@ final class HttpCall {
         return body(List.of(known));
     }
 
+    /** Throws a {@link Refusal} if the body says anything. */
+    HttpCall withoutBody() {
+        Refusal.require(
+                body.toString().replaceAll("\\s", "").matches("|\\{}|null"),
+                "this call takes no body, and would ignore the one that it has");
+        return this;
+    }
+
     Query query(String... known) {
         try {
             return new Query(routed().queryParams(), List.of(known));

@@ -14,6 +14,9 @@ import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TimeInForce;
 import io.crossvenue.router.call.Timing;
 import io.crossvenue.router.front.Front;
+import io.crossvenue.router.front.PendingAnswer;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,19 +24,20 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
-import java.util.stream.IntStream;
 
 /** Several cancels, amendments and new orders in one request. Each goes its own way, and has its own outcome. */
 final class OrderBatch {
     private static final int CHANGES_MAX = 100;
 
     private final Front front;
+    private final Capacity.Pool requests;
 
     /** A change that has been read, and not yet sent. */
     private record Change(
             Function<Timing, CompletableFuture<Front.Accepted>> send, ToIntFunction<Front.Accepted> status) {}
 
-    OrderBatch(Front front) {
+    OrderBatch(Front front, Capacity.Pool requests) {
+        this.requests = requests;
         this.front = front;
     }
 
@@ -41,8 +45,9 @@ final class OrderBatch {
     CompletableFuture<HttpAnswer> send(HttpCall call) {
         JsonFields body = call.body("cancel", "amend", "submit");
         Trader trader = call.trader();
+        List<Change> cancels = read(body, "cancel", List.of("orderId"), item -> cancel(trader, item));
         Map<String, List<Change>> changes = new LinkedHashMap<>();
-        changes.put("cancel", read(body, "cancel", List.of("orderId"), item -> cancel(trader, item)));
+        changes.put("cancel", cancels);
         changes.put(
                 "amend",
                 read(body, "amend", List.of("orderId", "amendId", "size", "limit"), item -> amend(trader, item)));
@@ -51,14 +56,42 @@ final class OrderBatch {
         Refusal.require(
                 count >= 1 && count <= CHANGES_MAX,
                 "give from 1 to " + CHANGES_MAX + " changes in cancel, amend and submit");
+        Runnable giveBack = () -> {};
+        try {
+            giveBack = admit(call, count > cancels.size());
+        } catch (Refusal | Problem refusal) {
+            if (cancels.isEmpty()) {
+                throw refusal;
+            }
+            Change refused = new Change(timing -> CompletableFuture.failedFuture(refusal), accepted -> 0);
+            changes.replaceAll(
+                    (name, list) -> name.equals("cancel") ? list : Collections.nCopies(list.size(), refused));
+        }
+        return start(call, changes, giveBack);
+    }
+
+    /** Returns what gives its place back. Cancels need none, and go ahead even if the rest is refused. */
+    private Runnable admit(HttpCall call, boolean needsPlace) {
+        if (needsPlace && ConnectionWatch.of(call.request()).clientGone()) {
+            throw Problem.clientGone();
+        }
+        return needsPlace ? requests.take(call.trader().name()) : () -> {};
+    }
+
+    private static CompletableFuture<HttpAnswer> start(
+            HttpCall call, Map<String, List<Change>> changes, Runnable giveBack) {
+        List<CompletableFuture<?>> sent = new ArrayList<>();
         Map<String, List<CompletableFuture<Consumer<JsonOut>>>> outcomes = new LinkedHashMap<>();
         changes.forEach((name, list) -> outcomes.put(
                 name,
-                IntStream.range(0, list.size())
-                        .mapToObj(index -> start(list.get(index), call.timing().part(index)))
+                list.stream()
+                        .map(change -> start(change, call.timing().part(sent.size()), sent))
                         .toList()));
+        ConnectionWatch.of(call.request())
+                .abandonIfClosed(new PendingAnswer<>(() -> sent.forEach(PendingAnswer::abandon)));
         return CompletableFuture.allOf(
                         outcomes.values().stream().flatMap(List::stream).toArray(CompletableFuture[]::new))
+                .whenComplete((done, failure) -> giveBack.run())
                 .thenApply(done -> HttpAnswer.ok(
                         outcomes,
                         (out, all) -> all.forEach((name, list) -> out.list(
@@ -88,12 +121,18 @@ final class OrderBatch {
     }
 
     /** Whatever becomes of one change, even at once, the others' outcomes must still be told. */
-    private static CompletableFuture<Consumer<JsonOut>> start(Change change, Timing timing) {
-        return CompletableFuture.completedFuture(change)
-                .thenCompose(read -> read.send.apply(timing))
-                .handle((accepted, failure) -> failure == null
-                        ? saved(change.status.applyAsInt(accepted), accepted.order())
-                        : Problem.of(failure)::write);
+    private static CompletableFuture<Consumer<JsonOut>> start(
+            Change change, Timing timing, List<CompletableFuture<?>> sent) {
+        CompletableFuture<Front.Accepted> answer;
+        try {
+            answer = change.send.apply(timing);
+        } catch (RuntimeException failure) {
+            answer = CompletableFuture.failedFuture(failure);
+        }
+        sent.add(answer);
+        return answer.handle((accepted, failure) -> failure == null
+                ? saved(change.status.applyAsInt(accepted), accepted.order())
+                : Problem.of(failure)::write);
     }
 
     private static Consumer<JsonOut> saved(int status, Order order) {

@@ -26,6 +26,7 @@ final class OrderStreams {
     }
 
     /** Completes when the stream has ended. */
+    @SuppressWarnings("FutureReturnValueIgnored")
     CompletableFuture<HttpAnswer> open(HttpCall call) {
         Query query = call.query("cursor", "live", "heartbeat", "small");
         Refusal.require(
@@ -35,6 +36,8 @@ final class OrderStreams {
         // soon as it is connected cannot be ahead of its own stream.
         OrderWebSocket stream = new OrderWebSocket(apiThread, call, query);
         open.add(stream);
+        // Vert.x tells of neither an upgrade nor a failure if the connection closes at the wrong moment.
+        HttpApi.channel(call.request().connection()).closeFuture().addListener(closed -> stream.closed());
         call.request().toWebSocket().onComplete(stream::upgraded, failure -> {
             // If the client has gone, Vert.x would still try the upgrade at the request's end, and log its own failure.
             call.request().endHandler(null);

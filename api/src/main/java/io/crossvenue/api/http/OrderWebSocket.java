@@ -78,7 +78,7 @@ final class OrderWebSocket implements Front.StreamListener, StreamOutbox.Socket 
     void upgraded(ServerWebSocket opened) {
         socket = opened;
         if (opened.isClosed()) {
-            end(HttpAnswer.empty(OrderStreams.UPGRADED));
+            closed();
             return;
         }
         channel.config().setOption(ChannelOption.SO_SNDBUF, KERNEL_BYTES);
@@ -98,9 +98,13 @@ final class OrderWebSocket implements Front.StreamListener, StreamOutbox.Socket 
                 .frameHandler(this::received)
                 .pongHandler(pong -> unansweredPings = 0)
                 .exceptionHandler(failure -> close(BROKEN, "the connection failed"))
-                .closeHandler(unused -> end(HttpAnswer.empty(OrderStreams.UPGRADED)));
+                .closeHandler(unused -> closed());
         checkKey();
         outbox.writeSoon();
+    }
+
+    void closed() {
+        end(HttpAnswer.empty(OrderStreams.UPGRADED));
     }
 
     void notUpgraded(Throwable failure) {

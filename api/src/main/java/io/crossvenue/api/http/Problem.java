@@ -19,6 +19,10 @@ final class Problem extends RuntimeException {
         this.status = status;
     }
 
+    static Problem clientGone() {
+        return new Problem(503, "the client has gone");
+    }
+
     static Problem of(Throwable failure) {
         if (failure instanceof CompletionException && failure.getCause() != null) {
             return of(failure.getCause());

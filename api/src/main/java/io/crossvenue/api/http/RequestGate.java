@@ -1,6 +1,7 @@
 package io.crossvenue.api.http;
 
 import io.crossvenue.api.ApiThread;
+import io.crossvenue.api.json.Words;
 import io.crossvenue.api.metrics.Metrics;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.Desk;
@@ -198,7 +199,9 @@ final class RequestGate implements Handler<RoutingContext> {
             working = true;
             watch.working();
             try {
+                requireClient();
                 if (!isRead()) {
+                    requireNoQuery();
                     timing = TimingHeaders.read(request, watch.timing());
                 }
                 // Again, since the key may have been revoked while a slow body arrived.
@@ -228,9 +231,7 @@ final class RequestGate implements Handler<RoutingContext> {
                     .front()
                     .confirmDesk()
                     .thenCompose(desk -> {
-                        if (request.response().closed()) {
-                            throw new Problem(503, "the client has gone");
-                        }
+                        requireClient();
                         return answer(authorize());
                     })
                     .whenComplete((answer, failure) -> {
@@ -240,8 +241,23 @@ final class RequestGate implements Handler<RoutingContext> {
                     });
         }
 
+        /** A cancel, a batch that may hold one, and an operator's change go on without their client. */
+        private void requireClient() {
+            if (watch.clientGone() && (operation.pool() != null || isRead())) {
+                throw Problem.clientGone();
+            }
+        }
+
+        /** No change takes a parameter, and ignoring one could do what its caller did not mean. */
+        private void requireNoQuery() {
+            String query = request.query();
+            if (query != null && !query.isEmpty()) {
+                throw new Problem(400, "this call takes no parameters in its URL, but has " + Words.quoted(query));
+            }
+        }
+
         private boolean isRead() {
-            return request.method().equals(HttpMethod.GET);
+            return request.method().equals(HttpMethod.GET) || request.method().equals(HttpMethod.HEAD);
         }
 
         /** A read notes the revision before it looks at the desk, and a change after, so neither claims to show more than it does. */
@@ -281,6 +297,11 @@ final class RequestGate implements Handler<RoutingContext> {
                 tellRevision(trader);
             }
             answer.send(request.response());
+            if (watch.clientGone()
+                    && !request.response().ended()
+                    && !request.response().closed()) {
+                request.response().end(); // An export that broke off must make way for the requests behind it.
+            }
             timers.computeIfAbsent(answer.status(), status -> metrics.requests(operation.id(), status))
                     .record(apiThread.loop().nowNs() - startNs, TimeUnit.NANOSECONDS);
             if (trader != null && operation.access() != Operation.Access.TRADER && !isRead()) {

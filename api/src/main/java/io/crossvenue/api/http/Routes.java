@@ -73,13 +73,14 @@ final class Routes {
         MarketCalls market = new MarketCalls(apiThread);
         trader(GET, ORDERS, "listOrders", orders::list);
         trader(GET, "/v1/orders/:orderId", "getOrder", orders::get);
-        // A cancel lowers risk, so it is never turned away. Each connection has one request at a time.
+        // A cancel lowers risk, so it is never turned away, even in a batch. Each connection has one request at a time.
         add(
                 DELETE,
                 "/v1/orders/:orderId",
-                new Operation("cancelOrder", Access.TRADER, null, BODY_BYTES_MAX, orders::cancel));
+                new Operation("cancelOrder", Access.TRADER, null, BODY_BYTES_MAX, bare(orders::cancel)));
         trader(PATCH, "/v1/orders/:orderId", "amendOrder", orders::amend);
-        trader(POST, "/v1/batch", "sendBatch", new OrderBatch(apiThread.front())::send);
+        OrderBatch batch = new OrderBatch(apiThread.front(), capacity.requests());
+        add(POST, "/v1/batch", new Operation("sendBatch", Access.TRADER, null, BODY_BYTES_MAX, batch::send));
         trader(GET, "/v1/orders/:orderId/explanation", "explainOrder", orders::explain);
         trader(GET, "/v1/books/:contract", "getBook", market::book);
         trader(POST, "/v1/quotes", "quoteOrder", market::quote);
@@ -105,11 +106,11 @@ final class Routes {
                 new Operation(
                         "exportDeskFills",
                         Access.OPERATOR,
-                        capacity.exports(),
+                        capacity.operatorExports(),
                         0,
                         call -> new FillExport(apiThread, call).ofDesk()));
         operator(GET, "/orders", "listOpenOrders", orders::listAllOpen);
-        operator(POST, "/orders/:orderId/resume", "resumeOrder", orders::resume);
+        operator(POST, "/orders/:orderId/resume", "resumeOrder", bare(orders::resume));
         operator(POST, "/children/:childId/settlement", "settleChild", orders::settleByHand);
     }
 
@@ -128,11 +129,12 @@ final class Routes {
         operator(PUT, "/kills", "setKill", risk::setKill);
         operator(PATCH, "/venues/:venue", "setVenueTerms", listings::setVenueTerms);
         operator(PUT, "/venues/:venue/fee", "setFee", listings::setFee);
-        operator(DELETE, "/venues/:venue/fee/:from", "withdrawFee", listings::withdrawFee);
+        operator(DELETE, "/venues/:venue/fee/:from", "withdrawFee", bare(listings::withdrawFee));
         operator(PUT, "/contracts/:contract", "putContract", listings::putContract);
         operator(PATCH, "/contracts/:contract", "patchContract", listings::patchContract);
         operator(PATCH, "/contracts/:contract/listings/:venue", "setListingTerms", listings::setListingTerms);
-        operator(DELETE, "/contracts/:contract/listings/:venue", "clearListingTerms", listings::clearListingTerms);
+        operator(
+                DELETE, "/contracts/:contract/listings/:venue", "clearListingTerms", bare(listings::clearListingTerms));
         upload("/v1/admin/contracts", "uploadContracts", listings::upload);
         operator(GET, "/traders", "listTraders", traders::list);
         upload("/v1/admin/traders", "uploadTraders", traders::upload);
@@ -141,16 +143,16 @@ final class Routes {
                 POST,
                 "/v1/admin/traders/:trader/keys",
                 new Operation("issueKey", Access.KEY_ISSUER, null, BODY_BYTES_MAX, traders::issueKey));
-        operator(DELETE, "/traders/:trader/keys", "revokeAllKeys", traders::revokeAllKeys);
-        operator(DELETE, "/traders/:trader/keys/:keyId", "revokeKey", traders::revokeKey);
+        operator(DELETE, "/traders/:trader/keys", "revokeAllKeys", bare(traders::revokeAllKeys));
+        operator(DELETE, "/traders/:trader/keys/:keyId", "revokeKey", bare(traders::revokeKey));
     }
 
     private void cluster() {
         ClusterCalls cluster = new ClusterCalls(apiThread, local, metrics.latency());
         operator(GET, "/health", "getHealth", cluster::health);
         operator(GET, "/latency", "getLatency", cluster::latency);
-        operator(POST, "/venues/:venue/waiver", "waiveVenue", cluster::waive);
-        operator(POST, "/handover", "handOver", inTime(cluster::handOver));
+        operator(POST, "/venues/:venue/waiver", "waiveVenue", bare(cluster::waive));
+        operator(POST, "/handover", "handOver", inTime(bare(cluster::handOver)));
         add(
                 POST,
                 "/v1/admin/vouch",
@@ -159,7 +161,10 @@ final class Routes {
         operator(GET, "/placement", "getPlacement", placement::show);
         operator(POST, "/placement", "changePlacement", inTime(placement::change));
         PullCalls pull = new PullCalls(apiThread, local);
-        add(POST, "/v1/admin/pull", new Operation("pullChildren", Access.RESCUER, null, BODY_BYTES_MAX, pull::start));
+        add(
+                POST,
+                "/v1/admin/pull",
+                new Operation("pullChildren", Access.RESCUER, null, BODY_BYTES_MAX, bare(pull::start)));
         add(GET, "/v1/admin/pull", new Operation("getPull", Access.RESCUER, null, 0, pull::report));
         operator(PUT, "/faults/isolate", "isolate", cluster::isolate);
         operator(PUT, "/faults/cut", "cutLink", cluster::cutLink);
@@ -195,6 +200,10 @@ final class Routes {
 
     private void upload(String path, String id, Operation.Work work) {
         add(POST, path, new Operation(id, Access.OPERATOR, null, UPLOAD_BYTES_MAX, inTime(work)));
+    }
+
+    private static Operation.Work bare(Operation.Work work) {
+        return call -> work.answer(call.withoutBody());
     }
 
     private Operation.Work inTime(Operation.Work work) {

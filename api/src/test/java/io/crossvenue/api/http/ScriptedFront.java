@@ -58,6 +58,8 @@ final class ScriptedFront implements Front {
     volatile Supplier<CompletableFuture<Accepted>> onSubmit =
             () -> CompletableFuture.completedFuture(new Accepted(order(1, "first", 0), true));
     volatile Function<Cursor, CompletableFuture<Page>> onOpenPage = from -> page(null);
+    final BlockingQueue<OrderRef> cancelled = new LinkedBlockingQueue<>();
+    final BlockingQueue<Timing> timings = new LinkedBlockingQueue<>();
     volatile long askedTradedSinceMicros;
     volatile Function<Cursor, CompletableFuture<Page>> onPage = from -> page(null);
     volatile boolean ready = true;
@@ -176,11 +178,13 @@ final class ScriptedFront implements Front {
     @Override
     public CompletableFuture<Accepted> submit(OrderKey key, Terms terms, Timing timing) {
         submitted.add(terms);
+        timings.add(timing);
         return onSubmit.get();
     }
 
     @Override
     public CompletableFuture<Accepted> cancel(Trader viewer, OrderRef order, String cancelId) {
+        cancelled.add(order);
         return CompletableFuture.completedFuture(new Accepted(order(1, "first", 0), true));
     }
 

@@ -1,0 +1,319 @@
+package io.crossvenue.api.http;
+
+import io.crossvenue.api.ReadClock;
+import io.crossvenue.platform.real.PendingConnections;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelDuplexHandler;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.ChannelPipeline;
+import io.netty.channel.ChannelPromise;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.channel.socket.ChannelInputShutdownReadComplete;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseEncoder;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.ssl.SslCloseCompletionEvent;
+import io.netty.util.ReferenceCountUtil;
+import java.io.IOException;
+import java.nio.channels.ClosedChannelException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives Vert.x a connection's requests one at a time, each once the last answer is in the socket. So a client that reads
+ * nothing costs one answer and little input. When the client has gone, the channel stays open until all that it sent has
+ * been passed on, since that may hold cancels. Used only on the connection's loop.
+ */
+@SuppressWarnings("FutureReturnValueIgnored")
+final class RequestFeed {
+    private final Channel channel;
+    private final UnreadInput input;
+    private final Listener listener;
+    private final Bytes bytes = new Bytes();
+    private final Messages messages = new Messages();
+    private final List<ChannelHandler> handlers = List.of(new Resets(), bytes, messages);
+    private final Deque<Decoded> decoded = new ArrayDeque<>();
+    /** Of the bytes that are being decoded. */
+    private ReadClock.@Nullable Span decoding;
+    /** Of the message that was passed on last. */
+    private ReadClock.@Nullable Span passed;
+
+    private boolean inBody;
+    private boolean answering;
+    /** The size of an answer that has been written and is not yet in the socket; else negative. */
+    private long leavingBytes = -1;
+
+    private boolean stuck;
+    private boolean feeding;
+    private boolean farewell;
+    private boolean gone;
+
+    /** Hears what becomes of the connection. */
+    interface Listener {
+        /** The socket has no room for the rest of an answer. Returns whether the router may keep it. */
+        boolean stuck(long bytes);
+
+        void unstuck();
+
+        /** No answer will reach the client any more. */
+        void gone();
+    }
+
+    private record Decoded(Object message, ReadClock.Span span) {}
+
+    RequestFeed(Channel channel, UnreadInput input, Listener listener) {
+        this.channel = channel;
+        this.input = input;
+        this.listener = listener;
+    }
+
+    void start() {
+        ChannelPipeline pipeline = channel.pipeline();
+        pipeline.addFirst(handlers.get(0));
+        pipeline.addBefore(pipeline.context(HttpRequestDecoder.class).name(), null, bytes);
+        pipeline.addAfter(pipeline.context(HttpResponseEncoder.class).name(), null, messages);
+        AdaptiveRecvByteBufAllocator buffers = new AdaptiveRecvByteBufAllocator(64, 2_048, UnreadInput.READ_BYTES_MAX);
+        channel.config().setRecvByteBufAllocator(buffers.maxMessagesPerRead(16));
+        outliveClient(true);
+        channel.closeFuture().addListener(closed -> closed());
+    }
+
+    /** When the request that has just been passed on came. */
+    ReadClock.Span span() {
+        return Objects.requireNonNull(passed);
+    }
+
+    boolean gone() {
+        return gone;
+    }
+
+    /** Closes the connection once what has been read from it has been passed on. */
+    void end() {
+        input.cut();
+        leave();
+    }
+
+    private void leave() {
+        if (!gone) {
+            gone = true;
+            listener.gone();
+        }
+        feedSoon();
+    }
+
+    private void outliveClient(boolean on) {
+        channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, on);
+        channel.config().setAutoClose(!on);
+    }
+
+    private void feedSoon() {
+        if (gone || !decoded.isEmpty() || !input.isEmpty()) {
+            channel.eventLoop().execute(this::feed);
+        }
+    }
+
+    private void feed() {
+        ChannelHandlerContext decoder = bytes.context;
+        if (feeding || decoder == null) {
+            return;
+        }
+        feeding = true;
+        try {
+            while (channel.isOpen() && (inBody || !(answering || (leavingBytes >= 0 && !gone))) && step(decoder)) {}
+            decoder.fireChannelReadComplete();
+        } finally {
+            feeding = false;
+        }
+        if (input.isCut() && input.isEmpty() && decoded.isEmpty()) {
+            PendingConnections.drop(channel);
+        }
+    }
+
+    /** Passes one message on, or decodes some more. Returns false if there is nothing to do. */
+    private boolean step(ChannelHandlerContext decoder) {
+        Decoded next = decoded.pollFirst();
+        if (next != null) {
+            answering |= next.message instanceof HttpRequest;
+            inBody = !(next.message instanceof LastHttpContent);
+            passed = next.span;
+            Objects.requireNonNull(messages.context).fireChannelRead(next.message);
+            return true;
+        }
+        UnreadInput.Slice slice = input.next();
+        if (slice == null) {
+            return false;
+        }
+        decoding = slice.span();
+        decoder.fireChannelRead(slice.bytes());
+        if (!decoded.isEmpty()) {
+            decoded.addLast(new Decoded(decoded.removeLast().message, slice.end()));
+        }
+        return true;
+    }
+
+    /** A WebSocket has no requests, and Vert.x sees to its bytes. */
+    private void upgraded() {
+        ChannelHandlerContext decoder = bytes.context;
+        if (decoder == null || gone || !decoded.isEmpty()) {
+            PendingConnections.drop(channel);
+            return;
+        }
+        bytes.context = null;
+        outliveClient(false);
+        for (UnreadInput.Slice slice = input.next(); slice != null; slice = input.next()) {
+            decoder.fireChannelRead(slice.bytes());
+        }
+        decoder.fireChannelReadComplete();
+        handlers.stream()
+                .filter(handler -> channel.pipeline().context(handler) != null)
+                .forEach(channel.pipeline()::remove);
+    }
+
+    private void closed() {
+        bytes.context = null;
+        input.clear();
+        decoded.forEach(each -> ReferenceCountUtil.release(each.message));
+        decoded.clear();
+        if (!gone) {
+            gone = true;
+            listener.gone();
+        }
+    }
+
+    /** Beneath TLS, which would close the channel on a reset, as Vert.x would. The end of the input follows. */
+    private static final class Resets extends ChannelInboundHandlerAdapter {
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            if (!(cause instanceof IOException)) {
+                context.fireExceptionCaught(cause);
+            }
+        }
+    }
+
+    /** Between TLS and the decoder. */
+    private final class Bytes extends ChannelDuplexHandler {
+        /** Null once the connection has closed, or is a WebSocket. */
+        @Nullable
+        ChannelHandlerContext context;
+
+        @Override
+        public void handlerAdded(ChannelHandlerContext added) {
+            context = added;
+        }
+
+        /** The newest bytes wait for the end of the read, which shows whether they are the last that came. */
+        @Override
+        public void channelRead(ChannelHandlerContext unused, Object read) {
+            if (!input.isEmpty()) {
+                feed();
+            }
+            input.add((ByteBuf) read);
+        }
+
+        @Override
+        public void channelReadComplete(ChannelHandlerContext unused) {
+            input.burstEnded(farewell);
+            if (input.isCut()) {
+                leave();
+            }
+            feed();
+        }
+
+        @Override
+        public void userEventTriggered(ChannelHandlerContext own, Object event) {
+            if (event instanceof ChannelInputShutdownEvent || event instanceof ChannelInputShutdownReadComplete) {
+                end();
+            } else {
+                farewell |= event instanceof SslCloseCompletionEvent;
+                own.fireUserEventTriggered(event);
+            }
+        }
+
+        /** A decoder that has been given part of a message asks for more, even while reading is paused. */
+        @Override
+        public void read(ChannelHandlerContext own) {
+            if (!input.paused()) {
+                own.read();
+            }
+        }
+    }
+
+    /** Between the codec and Vert.x. */
+    private final class Messages extends ChannelDuplexHandler {
+        @Nullable
+        ChannelHandlerContext context;
+
+        @Override
+        public void handlerAdded(ChannelHandlerContext added) {
+            context = added;
+        }
+
+        @Override
+        public void channelRead(ChannelHandlerContext own, Object message) {
+            if (!channel.isOpen()) {
+                ReferenceCountUtil.release(message);
+            } else if (bytes.context == null) {
+                own.fireChannelRead(message);
+            } else {
+                decoded.addLast(new Decoded(message, Objects.requireNonNull(decoding)));
+            }
+        }
+
+        @Override
+        public void write(ChannelHandlerContext own, Object message, ChannelPromise promise) {
+            HttpResponseStatus status = message instanceof HttpResponse head ? head.status() : null;
+            boolean upgrade = HttpResponseStatus.SWITCHING_PROTOCOLS.equals(status);
+            boolean last = message instanceof LastHttpContent && !HttpResponseStatus.CONTINUE.equals(status);
+            ChannelPromise written = last ? promise.unvoid() : promise;
+            if (upgrade) {
+                // Later, so that Netty and Vert.x have put in their own handlers.
+                written.addListener(done -> own.executor().execute(RequestFeed.this::upgraded));
+            } else if (last) {
+                answering = false;
+                leavingBytes = ((LastHttpContent) message).content().readableBytes();
+                written.addListener(done -> left(done.isSuccess()));
+            }
+            if (gone) {
+                ReferenceCountUtil.release(message);
+                written.tryFailure(new ClosedChannelException());
+            } else {
+                own.write(message, written);
+            }
+        }
+
+        @Override
+        public void flush(ChannelHandlerContext own) {
+            own.flush();
+            if (leavingBytes >= 0 && !stuck && !gone) {
+                stuck = listener.stuck(leavingBytes);
+                if (!stuck) {
+                    end();
+                }
+            }
+        }
+
+        private void left(boolean whole) {
+            leavingBytes = -1;
+            if (stuck) {
+                stuck = false;
+                listener.unstuck();
+            }
+            if (whole) {
+                feedSoon();
+            } else {
+                leave();
+            }
+        }
+    }
+}
