@@ -20,6 +20,9 @@ public interface Host {
     /** Storage that outlives a process but not a reboot. */
     Disk memory();
 
+    /** The most that the heap may hold. */
+    long heapBytes();
+
     /** A new generator, for use by one thread. */
     RandomGenerator newRandom();
 

@@ -14,6 +14,7 @@ public final class Machine {
     private final Storage memory;
     private final List<VirtualHost> processes = new ArrayList<>();
     private boolean powered = true;
+    private long heapBytes = 2L << 30;
 
     Machine(World world, String name) {
         this.world = world;
@@ -32,6 +33,15 @@ public final class Machine {
 
     public Storage memory() {
         return memory;
+    }
+
+    /** Of each process on it. */
+    public long heapBytes() {
+        return heapBytes;
+    }
+
+    public void setHeapBytes(long bytes) {
+        heapBytes = bytes;
     }
 
     /** A new process. Turns the power on if it was off. */

@@ -139,6 +139,11 @@ public final class VirtualHost implements Host {
     }
 
     @Override
+    public long heapBytes() {
+        return machine().heapBytes();
+    }
+
+    @Override
     public RandomGenerator newRandom() {
         return random.split();
     }

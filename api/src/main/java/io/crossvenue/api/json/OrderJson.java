@@ -19,9 +19,15 @@ import io.crossvenue.router.front.Cursor;
 import io.crossvenue.router.front.Front;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Orders, as traders send and see them. */
 public final class OrderJson {
+    /** An amendment that comes with no id is given one that counts upwards, which an order remembers at no cost. */
+    private static final String UNNAMED_PREFIX = UUID.randomUUID() + "-";
+
+    private static final AtomicLong UNNAMED = new AtomicLong();
+
     /** The one reason that is neither a stop nor a hold. */
     static final String CHILD_UNANSWERED = "child-unanswered";
 
@@ -45,9 +51,7 @@ public final class OrderJson {
     /** An amendment with no id of the trader's gets one that no repeat will have. */
     public static Amendment amendment(JsonFields body) {
         return new Amendment(
-                        body.has("amendId")
-                                ? body.text("amendId")
-                                : UUID.randomUUID().toString(),
+                        body.has("amendId") ? body.text("amendId") : UNNAMED_PREFIX + UNNAMED.incrementAndGet(),
                         body.has("size") ? body.size("size") : 0,
                         body.has("limit") ? body.limit("limit") : 0,
                         body.has("limit"))

@@ -70,6 +70,9 @@ public sealed interface Command {
         }
     }
 
+    /** An amendment with this id has been refused for good, so no copy of it may be taken. */
+    record SpendAmendId(long order, String amendId) implements Command {}
+
     /** The terms that an order is changing to take effect, if none of its unsettled children could break them. */
     record EnactAmendment(long order) implements Command {}
 

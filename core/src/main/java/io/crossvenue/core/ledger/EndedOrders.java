@@ -33,6 +33,7 @@ final class EndedOrders {
     private final List<Slab> slabs;
     private long first;
     private long end;
+    private long bytesHeld;
 
     /** False in a copy, since the original goes on filling the last slab. */
     private boolean ownsLast;
@@ -60,6 +61,7 @@ final class EndedOrders {
         slabs = new ArrayList<>(other.slabs);
         first = other.first;
         end = other.end;
+        bytesHeld = other.bytesHeld;
     }
 
     /** The place of the oldest. */
@@ -76,6 +78,10 @@ final class EndedOrders {
         return (int) (end - first);
     }
 
+    long bytesHeld() {
+        return bytesHeld;
+    }
+
     /** Returns its place. */
     long add(Order order, int trader, ByteWriter packed) {
         Slab slab = slabWithRoomFor(packed.size());
@@ -90,10 +96,12 @@ final class EndedOrders {
         slab.rows[row + KEY_HASH] = KeyHashes.of(order.key());
         slab.rows[row + TRADER] = (long) trader << 1 | (otherKeys ? 1 : 0);
         slab.rows[row + BYTES_END] = (long) start + packed.size();
+        bytesHeld += packed.size();
         return end++;
     }
 
     void removeFirst() {
+        bytesHeld -= get(first, BYTES_END) - slabOf(first).start(first);
         first++;
         if (slabs.size() > 1 && slabs.get(1).first <= first) {
             slabs.remove(0);

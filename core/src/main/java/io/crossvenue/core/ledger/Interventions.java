@@ -65,8 +65,12 @@ final class Interventions {
         Terms wanted = amendment.applyTo(latest);
         conflictIf(ledger.orders().byKey(order.keyOf(amendment)) != null, "amendId is already in use");
         conflictIf(
-                order.trimmed().ids().stream().anyMatch(ids -> ids.covers(amendment.id())),
+                order.trimmed().hasSpent(amendment.id()),
                 "amendId is that of an old amendment, which later ones have replaced");
+        conflictIf(
+                order.trimmed().idHashes().size() >= Trimming.ID_HASHES_MAX,
+                "the order has had " + Trimming.ID_HASHES_MAX
+                        + " amendments whose ids do not count upwards, and can remember no more; cancel it and send a new one");
         conflictIf(order.terms().immediate(), "an ioc order cannot be amended");
         conflictIf(
                 order.isFinal() || order.stop() != null || ledger.kills().by(order) != null,

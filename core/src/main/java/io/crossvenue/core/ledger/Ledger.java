@@ -289,7 +289,10 @@ public final class Ledger {
             return Reductions.confirm(draft, reduced.childId(), reduced.size()) && save(draft);
         } else if (command instanceof Command.Trim trim) {
             OrderDraft draft = draft(trim.order(), atMicros);
-            return Trimming.trim(draft, trim) && save(draft);
+            return Trimming.trim(draft, trim, rules) && save(draft);
+        } else if (command instanceof Command.SpendAmendId spend) {
+            OrderDraft draft = draft(spend.order(), atMicros);
+            return Trimming.spend(draft, spend.amendId()) && save(draft);
         } else if (command instanceof Command.Reinstate back) {
             Order order = Trimming.reinstated(draft(back.order(), atMicros).old, back.venue(), back.childId());
             return !order.isFinal() && save(new OrderDraft(order, atMicros, version + 1));

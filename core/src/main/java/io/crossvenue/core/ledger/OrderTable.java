@@ -51,6 +51,7 @@ public final class OrderTable {
 
     private int open;
     private int paused;
+    private long openBytes;
 
     OrderTable(Collection<Order> orders) {
         slots = new OrderSlots();
@@ -79,6 +80,7 @@ public final class OrderTable {
         finished = new EndedOrders(other.finished);
         open = other.open;
         paused = other.paused;
+        openBytes = other.openBytes;
     }
 
     public @Nullable Order byNumber(long number) {
@@ -166,6 +168,11 @@ public final class OrderTable {
 
     public int openCount() {
         return open;
+    }
+
+    /** About how much of the heap they all take. */
+    public long bytes() {
+        return openBytes + finished.bytesHeld();
     }
 
     public int pausedCount() {
@@ -275,6 +282,8 @@ public final class OrderTable {
             open++;
         }
         paused += (order.status() == Status.PAUSED ? 1 : 0) - (old != null && old.status() == Status.PAUSED ? 1 : 0);
+        openBytes += (order.isFinal() ? 0 : OrderWeight.of(order))
+                - (old == null || old.isFinal() ? 0 : OrderWeight.of(old));
         theirs.put(old, order);
     }
 }

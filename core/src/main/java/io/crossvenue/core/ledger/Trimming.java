@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  * that later ones have replaced. The order counts what it drops, so no child's id comes round again.
  */
 public final class Trimming {
+    /** An order that keeps this many takes no more amendments. */
+    static final int ID_HASHES_MAX = 100_000;
+
     /** A child that was never found is the likeliest to turn up, and should then count with its own size and price. */
     private static final long LOST_KEPT_MICROS = 60_000_000;
 
@@ -54,13 +57,24 @@ public final class Trimming {
                 order.trimmed().withChildren(order.trimmed().children() - 1));
     }
 
+    /** Returns whether the id could still have been used. An order that keeps all the ids that it may takes none. */
+    static boolean spend(OrderDraft draft, String amendId) {
+        if (draft.old.isFinal()
+                || draft.trimmed.hasSpent(amendId)
+                || draft.trimmed.idHashes().size() >= ID_HASHES_MAX) {
+            return false;
+        }
+        draft.trimmed = draft.trimmed.plusSpent(List.of(amendId));
+        return true;
+    }
+
     /** Returns whether anything was dropped. */
-    static boolean trim(OrderDraft draft, Command.Trim trim) {
+    static boolean trim(OrderDraft draft, Command.Trim trim, LedgerRules rules) {
         if (draft.old.isFinal()) {
             return false;
         }
         trimChildren(draft, trim.childrenKept());
-        trimAmendments(draft, trim.amendmentsKept());
+        trimAmendments(draft, trim.amendmentsKept(), rules);
         List<Note> notes = withoutOldest(draft.notes, Interventions::isRoutine, trim.childrenKept());
         boolean changed = notes.size() < draft.notes.size() || !draft.trimmed.equals(draft.old.trimmed());
         draft.notes = notes;
@@ -90,7 +104,7 @@ public final class Trimming {
     }
 
     /** The oldest step that stays keeps the amendment that was in force at it, for a FIX session to start from. */
-    private static void trimAmendments(OrderDraft draft, int kept) {
+    private static void trimAmendments(OrderDraft draft, int kept, LedgerRules rules) {
         Order order = draft.old;
         List<OrderStep> steps = draft.timeline.steps();
         int first = 0;
@@ -102,15 +116,21 @@ public final class Trimming {
         if (dropped <= 0) {
             return;
         }
-        List<IdRange> ids = before.ids();
-        for (Amendment amendment : draft.amendments.subList(0, dropped)) {
-            ids = IdRange.plus(ids, amendment.id());
-        }
-        draft.trimmed = new Trimmed(
-                before.children(), before.amendments() + dropped, before.listings(), ids, before.idHashes());
+        List<Amendment> old = draft.amendments.subList(0, dropped);
+        draft.trimmed = rules.atLeast(LedgerRules.FROM_0_4) ? before.plusAmendments(old) : forgetting(before, old);
         draft.amendments = List.copyOf(order.amendmentsFrom(draft.trimmed.amendments()));
         draft.timeline =
                 new Timeline(draft.timeline.firstVersion(), stepsLeft(order, steps, first), draft.timeline.cancelId());
+    }
+
+    /** As releases up to 0.3.0 trimmed, which their logs need in order to replay to the same state. */
+    private static Trimmed forgetting(Trimmed before, List<Amendment> dropped) {
+        List<IdRange> ids = before.ids();
+        for (Amendment amendment : dropped) {
+            ids = IdRange.plus(ids, amendment.id());
+        }
+        return new Trimmed(
+                before.children(), before.amendments() + dropped.size(), before.listings(), ids, before.idHashes());
     }
 
     /** An older step stays if a trade came under its terms, or the trade would be told under terms that it breaks. */

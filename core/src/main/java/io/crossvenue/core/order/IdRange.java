@@ -15,7 +15,34 @@ public record IdRange(String prefix, long from, long to, int count) {
     private static final int OVERTAKEN_MAX = 20;
 
     private static final int RANGES_MAX = 8;
+    /** A client may take a new prefix at each start. */
+    private static final int COUNTERS_MAX = 100;
+
     private static final int DIGITS_MAX = 18;
+
+    /** The ranges with one more id, if it fits any. What a range {@link #covers} stays covered for good. */
+    static List<IdRange> keepingCounters(List<IdRange> ranges, String id) {
+        IdRange one = of(id);
+        if (one == null) {
+            return ranges;
+        }
+        List<IdRange> counters = new ArrayList<>(ranges);
+        counters.removeIf(range -> range.count < COUNTER_MIN);
+        for (IdRange counter : counters) {
+            if (counter.prefix.equals(one.prefix)) {
+                return one.to <= counter.to
+                        ? ranges
+                        : ranges.stream()
+                                .map(range -> range.equals(counter) ? counter.followedBy(one) : range)
+                                .toList();
+            }
+        }
+        if (counters.size() < COUNTERS_MAX) {
+            counters.addAll(plus(
+                    ranges.stream().filter(range -> range.count < COUNTER_MIN).toList(), id));
+        }
+        return List.copyOf(counters);
+    }
 
     /** The ranges with one more id. When there are too many, the shortest of the others goes. */
     public static List<IdRange> plus(List<IdRange> ranges, String id) {

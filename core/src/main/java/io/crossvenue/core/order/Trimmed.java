@@ -1,5 +1,6 @@
 package io.crossvenue.core.order;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -11,17 +12,46 @@ import org.jspecify.annotations.Nullable;
  * @param amendments how many of the oldest
  * @param listings where those children were, which is all that it takes to book a late fill of one
  * @param ids those of the amendments' ids that counted upwards
- * @param idHashes of the other amendments' ids
+ * @param idHashes of the other amendments' ids, and of those that were refused for good
  */
 public record Trimmed(int children, int amendments, List<Listing> listings, List<IdRange> ids, List<Long> idHashes) {
     public static final Trimmed NONE = new Trimmed(0, 0, List.of(), List.of(), List.of());
 
     public Trimmed {
-        idHashes = Objects.requireNonNullElse(idHashes, List.of());
+        idHashes = IdHashes.of(Objects.requireNonNullElse(idHashes, List.of()));
     }
 
     public Trimmed withChildren(int count) {
         return new Trimmed(count, amendments, listings, ids, idHashes);
+    }
+
+    /** Whether an amendment with this id may have been dropped or refused for good. */
+    public boolean hasSpent(String id) {
+        return IdHashes.of(idHashes).has(id) || ids.stream().anyMatch(range -> range.covers(id));
+    }
+
+    /** With these amendments dropped too. Each id is kept, in a range if it comes from a counter, and else as its hash. */
+    public Trimmed plusAmendments(List<Amendment> dropped) {
+        List<IdRange> ranges = ids;
+        List<String> uncovered = new ArrayList<>();
+        for (Amendment amendment : dropped) {
+            ranges = IdRange.keepingCounters(ranges, amendment.id());
+            if (ranges.stream().noneMatch(range -> range.covers(amendment.id()))) {
+                uncovered.add(amendment.id());
+            }
+        }
+        return new Trimmed(children, amendments + dropped.size(), listings, ranges, idHashes).plusSpent(uncovered);
+    }
+
+    public Trimmed plusSpent(List<String> spent) {
+        return spent.isEmpty()
+                ? this
+                : new Trimmed(
+                        children,
+                        amendments,
+                        listings,
+                        ids,
+                        IdHashes.of(idHashes).plus(spent));
     }
 
     public @Nullable Listing listingOn(String venue) {

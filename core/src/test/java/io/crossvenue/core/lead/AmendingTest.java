@@ -26,6 +26,9 @@ import io.crossvenue.core.order.Status;
 import io.crossvenue.core.venue.VenueOrder;
 import io.crossvenue.core.venue.VenueReport;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -133,6 +136,34 @@ class AmendingTest {
 
         assertThat(shard.order(number)).isEqualTo(before);
         assertThat(shard.ledger.orders().byKey(new OrderKey("T", "C", "r7"))).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"random", "falling", "restarted", "many counters", "short counters"})
+    void noIdIsEverTakenTwice(String style) {
+        SplittableRandom random = new SplittableRandom(1);
+        List<String> ids = IntStream.range(0, 2_400)
+                .mapToObj(n -> switch (style) {
+                    case "random" -> new UUID(random.nextLong(), random.nextLong()).toString();
+                    case "falling" -> "q-" + (9_000 - n);
+                    case "restarted" -> "q-" + (n < 500 ? 10_000 + n : n);
+                    case "many counters" -> "run" + n / 100 + "-" + n % 100;
+                    default -> "run" + n / 10 + "-" + n % 10;
+                })
+                .toList();
+        long number = quote(0);
+        for (int n = 0; n < ids.size(); n++) {
+            requote(number, ids.get(n), 5_100 - n % 2 * 100);
+        }
+        Order before = shard.order(number);
+        assertThat(before.trimmed().amendments()).isGreaterThan(1_300);
+
+        for (String id : ids) {
+shard.waitMillis(1);
+            assertThatThrownBy(() -> shard.amend(number, new Amendment(id, 5_000, 0)), id)
+                    .hasMessageContaining("amendId");
+        }
+        assertThat(shard.order(number)).isEqualTo(before);
     }
 
     @ParameterizedTest

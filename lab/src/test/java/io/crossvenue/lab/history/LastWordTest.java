@@ -37,6 +37,9 @@ class LastWordTest {
         routers.leader();
 
         assertThat(routers.refusal(amend(slow, "held", 900, held.forGood()))).isEqualTo(Kind.OVERTAKEN);
+        assertThat(routers.refusal(amend(quick, "held", 900, null)))
+                .as("a copy with a new date")
+                .isEqualTo(Kind.CONFLICT);
         assertThat(size()).isEqualTo(200);
     }
 

@@ -130,6 +130,11 @@ public final class RealHost implements Host, AutoCloseable {
     }
 
     @Override
+    public long heapBytes() {
+        return Runtime.getRuntime().maxMemory();
+    }
+
+    @Override
     public RandomGenerator newRandom() {
         return new SplittableRandom(new SecureRandom().nextLong());
     }

@@ -44,6 +44,11 @@ final class MemoryHost implements Host {
     }
 
     @Override
+    public long heapBytes() {
+        return Runtime.getRuntime().maxMemory();
+    }
+
+    @Override
     public RandomGenerator newRandom() {
         return random.split();
     }

@@ -15,6 +15,7 @@ import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.core.order.Stop;
 import io.crossvenue.platform.Host;
+import io.crossvenue.replication.Membership;
 import io.crossvenue.router.AnswerOptions;
 import io.crossvenue.router.RouterEvent;
 import io.crossvenue.router.call.Call;
@@ -31,7 +32,10 @@ import org.jspecify.annotations.Nullable;
 
 /** A leader's answers to calls about one order. Each answer is the order as committed. */
 public final class OrderHandler {
+    private static final String LOG_BEHIND = "the shard's log is behind; try again shortly";
+
     private final RouterContext context;
+    private final OrderBudget budget;
     private final Host host;
     private final LeaderTerm term;
     private final CommittedLedger committed;
@@ -51,10 +55,18 @@ public final class OrderHandler {
         this.context = context;
         options = context.settings().answers();
         host = context.host();
+        budget = OrderBudget.of(
+                host.heapBytes(), shardsHeldMax(context.settings().membership()));
         this.term = term;
         this.committed = committed;
         this.lookup = lookup;
         this.deadline = deadline;
+    }
+
+    private static int shardsHeldMax(Membership membership) {
+        return -Math.floorDiv(
+                -membership.shards() * membership.replicas(),
+                membership.routers().size());
     }
 
     /** A repeat is recognised before any check that could refuse it. */
@@ -63,12 +75,13 @@ public final class OrderHandler {
         check(caller, key, (earlier, checked) -> {
             if (earlier == null && term.overloaded()) {
                 host.count(RouterEvent.OVERLOADED);
-                caller.refuse(new Refusal(Kind.UNAVAILABLE, "the shard's log is behind; try again shortly"));
+                caller.refuse(new Refusal(Kind.UNAVAILABLE, LOG_BEHIND));
             } else if (earlier == null) {
                 answer(
                         caller,
                         deadline.enter(call.terms(), () -> {
                             context.lastWord(caller).checkAge();
+                            budget.checkSubmit(ahead().orders());
                             return term.leader.submit(key, call.terms(), checked);
                         }),
                         true);
@@ -144,9 +157,30 @@ public final class OrderHandler {
                     }
                     amendment.applyTo(order.terms()).checked(); // Which limits are valid depends on the side.
                     LastWord lastWord = context.lastWord(caller);
-                    lastWord.checkAmendment(order);
+                    requireLastWord(lastWord, order, amendment);
+                    requireLogKeepsUp();
+                    budget.checkAmendment(ahead().orders(), order);
                     answer(caller, order, term.leader.amend(order, amendment, checked, caller.by(), lastWord.date()));
                 }));
+    }
+
+    /** A client's repeat would have a new date, so the log must hold the refusal. */
+    private void requireLastWord(LastWord lastWord, Order order, Amendment amendment) {
+        try {
+            lastWord.checkAmendment(order);
+        } catch (Refusal refusal) {
+            if (refusal.kind() == Kind.OVERTAKEN) {
+                term.leader.propose(new Command.SpendAmendId(order.number(), amendment.id()));
+            }
+            throw refusal;
+        }
+    }
+
+    private void requireLogKeepsUp() {
+        if (term.overloaded()) {
+            host.count(RouterEvent.OVERLOADED);
+            throw new Refusal(Kind.UNAVAILABLE, LOG_BEHIND);
+        }
     }
 
     /** The call is made again after a change of leader, and must then get the same answer. */

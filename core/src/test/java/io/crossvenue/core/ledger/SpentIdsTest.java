@@ -1,0 +1,49 @@
+package io.crossvenue.core.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.crossvenue.core.order.Amendment;
+import io.crossvenue.core.order.Holding;
+import io.crossvenue.core.order.Trimmed;
+import java.util.function.IntFunction;
+import org.junit.jupiter.api.Test;
+
+/** What it costs an order to remember the ids of the amendments that it has dropped. */
+class SpentIdsTest {
+    private final Ledger ledger = LedgerTest.withOneOrder();
+
+    @Test
+    void idsThatCountUpwardsLastPastTheBoundOnOthers() {
+        ledger.apply(new Command.AdoptRules(LedgerRules.FROM_0_4), 0);
+
+        assertThat(amend(102_000, n -> "q-" + n).idHashes()).hasSizeLessThan(20);
+    }
+
+    @Test
+    void anOrderThatCanRememberNoMoreIdsTakesNoMoreAmendments() {
+        ledger.apply(new Command.AdoptRules(LedgerRules.FROM_0_4), 0);
+
+        assertThatThrownBy(() -> amend(102_000, n -> n + "x")).hasMessageContaining("can remember no more");
+        assertThat(ledger.orders().byNumber(1).amendmentCount()).isGreaterThan(100_000);
+    }
+
+    @Test
+    void anOlderLogReplaysToTheStateThatItHad() {
+        assertThat(amend(2_000, n -> n + "x"))
+                .matches(trimmed ->
+                        trimmed.amendments() > 0 && trimmed.idHashes().isEmpty());
+    }
+
+    private Trimmed amend(int count, IntFunction<String> ids) {
+        Command.Checked checked = new Command.Checked(0, Holding.NONE);
+        for (int n = 1; n <= count; n++) {
+            ledger.apply(new Command.Amend(1, new Amendment(ids.apply(n), 50 + n % 2, 0), checked, "T"), 0);
+            ledger.apply(new Command.EnactAmendment(1), 0);
+            if (n % 200 == 0) {
+                ledger.apply(new Command.Trim(1, 1, 10), 0);
+            }
+        }
+        return ledger.orders().byNumber(1).trimmed();
+    }
+}

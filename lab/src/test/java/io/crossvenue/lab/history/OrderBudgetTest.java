@@ -1,0 +1,73 @@
+package io.crossvenue.lab.history;
+
+import static io.crossvenue.lab.history.Routers.ANN;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossvenue.core.order.Amendment;
+import io.crossvenue.core.order.OrderRef;
+import io.crossvenue.router.front.Front;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The routers' heaps have room for some dozens of orders. */
+class OrderBudgetTest {
+    private final Routers routers = Routers.trading(1);
+
+    @BeforeEach
+    void shrinkTheHeaps() {
+        routers.nodes.forEach(node -> node.machine.setHeapBytes(1 << 20));
+        routers.leader().host.kill();
+        routers.awaitReady();
+    }
+
+    @Test
+    void quotingStopsFirstAndNewOrdersNextWhileCancelsMakeRoom() {
+        routers.rest("quote");
+
+        assertThat(countUntilRefused(n -> amend("quote", n), "much amended orders"))
+                .isBetween(100, 999);
+        assertThat(countUntilRefused(n -> submit("o" + n), "open orders")).isBetween(10, 999);
+        assertThat(refusalOf(amend("o0", 9_000))).contains("memory");
+        assertThat(refusalOf(submit("o0"))).as("a repeat").isEmpty();
+
+        routers.cancel("quote");
+        assertThat(refusalOf(submit("after"))).isEmpty();
+        assertThat(refusalOf(amend("o0", 9_000))).isEmpty();
+    }
+
+    @Test
+    void finishedOrdersGiveTheirRoomBack() {
+        for (int n = 0; n < 1_500; n++) {
+            assertThat(refusalOf(submit("o" + n))).isEmpty();
+            routers.cancel("o" + n);
+        }
+    }
+
+    private int countUntilRefused(IntFunction<Function<Front, CompletableFuture<Front.Accepted>>> call, String advice) {
+        for (int n = 0; n < 1_000; n++) {
+            String refusal = refusalOf(call.apply(n));
+            if (!refusal.isEmpty()) {
+                assertThat(refusal).contains("memory", "cancel some " + advice);
+                return n;
+            }
+        }
+        return 1_000;
+    }
+
+    private String refusalOf(Function<Front, CompletableFuture<Front.Accepted>> call) {
+        return routers.ask(
+                front -> call.apply(front).handle((saved, failure) -> failure == null ? "" : failure.getMessage()));
+    }
+
+    private static Function<Front, CompletableFuture<Front.Accepted>> submit(String id) {
+        return front -> front.submit(Routers.key(id), Routers.RESTING);
+    }
+
+    private static Function<Front, CompletableFuture<Front.Accepted>> amend(String order, int n) {
+        return front ->
+                front.amend(ANN, new OrderRef.ByKey(Routers.key(order)), new Amendment("a" + n, 101 + n % 2, 0));
+    }
+}
