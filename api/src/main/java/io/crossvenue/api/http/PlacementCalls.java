@@ -9,10 +9,13 @@ import io.crossvenue.replication.Placement;
 import io.crossvenue.replication.ShardPlacement;
 import io.crossvenue.replication.placement.PlacementKeeper.Progress;
 import io.crossvenue.replication.placement.PlacementPlanner;
+import io.crossvenue.router.call.LastWord;
+import io.crossvenue.router.call.Timing;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -38,10 +41,12 @@ final class PlacementCalls {
     CompletableFuture<HttpAnswer> change(HttpCall call) {
         UnaryOperator<Placement> command = command(call.body("add", "move", "retire", "replicas"));
         LOG.info("Operator {} asks for a change to the placement", call.trader().name());
-        return local.changePlacement(command)
+        return local.changePlacement(unlessOvertaken(call.timing(), command))
                 .handleAsync(
                         (progress, failure) -> {
-                            if (failure instanceof IllegalArgumentException) {
+                            if (failure != null && failure.getCause() instanceof Refusal refusal) {
+                                throw refusal;
+                            } else if (failure instanceof IllegalArgumentException) {
                                 throw new Refusal(Refusal.Kind.CONFLICT, String.valueOf(failure.getMessage()));
                             } else if (failure != null) {
                                 throw new Refusal(Refusal.Kind.OUTCOME_UNKNOWN, failure.getMessage() + "; repeat it");
@@ -49,6 +54,29 @@ final class PlacementCalls {
                             return HttpAnswer.json(202, progress, this::write);
                         },
                         apiThread.loop());
+    }
+
+    /**
+     * A command is applied to each placement that this router hears of, until one has it. A placement's version is the
+     * time of its last change in milliseconds. The steps of a move count only until the command is first applied.
+     */
+    private UnaryOperator<Placement> unlessOvertaken(Timing timing, UnaryOperator<Placement> command) {
+        AtomicReference<Object> goals = new AtomicReference<>();
+        return placement -> {
+            Placement wanted = command.apply(placement);
+            Object now = List.of(
+                    placement.routers(),
+                    placement.shards().stream().map(ShardPlacement::goal).toList());
+            if (!now.equals(goals.getAndSet(now)) && !wanted.equals(placement)) {
+                try {
+                    new LastWord(timing, apiThread.front().clockMicros())
+                            .checkUnchangedSince(placement.version() * 1_000, "change to the placement");
+                } catch (Refusal refusal) {
+                    throw new IllegalArgumentException(refusal);
+                }
+            }
+            return wanted;
+        };
     }
 
     private static UnaryOperator<Placement> command(JsonFields body) {

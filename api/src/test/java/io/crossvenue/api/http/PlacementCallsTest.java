@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.net.http.HttpResponse;
+import java.time.Instant;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -24,6 +25,20 @@ class PlacementCallsTest {
 
         assertThat(TestServer.json(server.get(PATH, OPERATOR)).at("/shards/0").toString())
                 .contains("\"routers\":[0,1,2],\"goal\":[0,3,2]");
+    }
+
+    @Test
+    void aCommandThatWasDecidedBeforeAnotherIsRefused() {
+        String decided = Instant.now().minusSeconds(1).toString();
+        change("{'add':[{'id':3,'peer':'d:7100','http':'https://d:8100'}]}");
+
+        HttpResponse<String> held = server.send(
+                        server.request("POST", PATH, OPERATOR, "{\"retire\":1}").header(TimingHeaders.DECIDED, decided))
+                .join();
+
+        assertThat(held.statusCode()).isIn(409, 503);
+        assertThat(held.body()).contains("held up");
+        assertThat(server.get(PATH, OPERATOR).body()).doesNotContain("\"retired\":true");
     }
 
     @Test

@@ -150,7 +150,10 @@ final class TestServer implements LocalRouter, AutoCloseable {
     @Override
     public CompletableFuture<PlacementKeeper.Progress> changePlacement(UnaryOperator<Placement> command) {
         try {
-            placement = command.apply(placement);
+            Placement wanted = command.apply(placement);
+            if (!wanted.equals(placement)) {
+                placement = new Placement(System.currentTimeMillis(), wanted.routers(), wanted.shards());
+            }
         } catch (IllegalArgumentException e) {
             return CompletableFuture.failedFuture(e);
         }

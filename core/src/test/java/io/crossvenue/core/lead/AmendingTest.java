@@ -159,7 +159,7 @@ class AmendingTest {
         assertThat(before.trimmed().amendments()).isGreaterThan(1_300);
 
         for (String id : ids) {
-shard.waitMillis(1);
+            shard.waitMillis(1);
             assertThatThrownBy(() -> shard.amend(number, new Amendment(id, 5_000, 0)), id)
                     .hasMessageContaining("amendId");
         }

@@ -50,6 +50,13 @@ public record LastWord(Timing timing, long nowMicros) {
         checkAge();
     }
 
+    /** For what keeps no dates of its own, but is known to have changed at about this time. It gives way only if it was held up. */
+    public void checkUnchangedSince(long changedMicros, String what) {
+        if (nowMicros - timing.date().earliestMicros() > HELD_MICROS) {
+            refuseIfOvertaken(compare(ChangeDate.at(changedMicros)), what);
+        }
+    }
+
     /** A kill or a revocation has no age limit, and is saved if there is any doubt. */
     public void checkDeskChange(Desk desk, DeskChange change) {
         boolean stop = DeskRows.onlyStops(change);
