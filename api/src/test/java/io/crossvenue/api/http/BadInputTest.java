@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.net.Socket;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
+import java.util.Locale;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -24,6 +25,31 @@ class BadInputTest {
     @BeforeEach
     void forgetEarlierOrders() {
         SERVER.front.submitted.clear();
+    }
+
+    @Test
+    void noChangeIgnoresAQueryOrABody() throws IOException {
+        json(SERVER.get("/v1/openapi.json", null))
+                .path("paths")
+                .forEachEntry((path, methods) -> methods.forEachEntry((verb, call) -> {
+                    String method = verb.toUpperCase(Locale.ROOT);
+                    String url = path.replaceAll("\\{.*?}", "x");
+                    if (!method.equals("GET")) {
+                        assertThat(SERVER.call(method, url + "?outcome=no", ScriptedFront.OPERATOR, ORDER)
+                                        .body())
+                                .as(path)
+                                .contains("takes no parameters");
+                    }
+                    if (!method.equals("GET") && !call.has("requestBody")) {
+                        assertThat(SERVER.call(method, url, ScriptedFront.OPERATOR, "{\"size\":1}")
+                                        .body())
+                                .as(path)
+                                .contains("takes no body");
+                    }
+                }));
+        assertThat(SERVER.front.submitted).isEmpty();
+        assertThat(SERVER.call("DELETE", "/v1/orders/K1", ALICE, " { } ").statusCode())
+                .isEqualTo(202);
     }
 
     @ParameterizedTest

@@ -56,6 +56,20 @@ class OrderWebSocketTest {
     }
 
     @Test
+    void anUpgradeThatNeverEndsGivesItsPlaceBack() throws Exception {
+        String withBody = UPGRADE.replace("\r\n\r\n", "\r\nContent-Length: 9000\r\n\r\n");
+        for (String sent : List.of(withBody, withBody + "x".repeat(9_000), UPGRADE + "\b\0")) {
+            Socket client = server.raw(sent);
+            Front.StreamListener stream = server.front.streams.take();
+            client.close();
+            assertThat(server.front.closedStreams.take()).isSameAs(stream);
+        }
+        while (!server.get("/metrics", null).body().contains("\ncrossvenue_http_streams 0")) {
+            Thread.sleep(10);
+        }
+    }
+
+    @Test
     void smallUpdatesHaveEachFillOnceThoughStatesAreSkipped() throws Exception {
         open(server, "?small=true", builder -> builder.header("Authorization", "Bearer " + ALICE))
                 .request(Long.MAX_VALUE);

@@ -87,11 +87,30 @@ class OverloadTest {
         }
     }
 
+    @Test
+    @Timeout(60)
+    void theDesksExportHasPlacesOfItsOwn() throws Exception {
+        try (TestServer server = server(100)) {
+            CountDownLatch begun = new CountDownLatch(1);
+            server.front.onPage = from -> {
+                server.front.onPage = next -> ScriptedFront.page(null);
+                begun.countDown();
+                return new CompletableFuture<>();
+            };
+            var unused = server.send(server.request("GET", "/v1/fills", ALICE, ""));
+            begun.await();
+
+            assertThat(server.get("/v1/fills", BOB).statusCode()).isEqualTo(503);
+            assertThat(server.get("/v1/admin/fills", OPERATOR).statusCode()).isEqualTo(200);
+        }
+    }
+
     @ParameterizedTest
     @CsvSource({
         "INVALID,400",
         "NOT_FOUND,404",
         "CONFLICT,409",
+        "OVERTAKEN,409",
         "NOT_ALLOWED,422",
         "TOO_FAST,429",
         "FLOODED,429",
