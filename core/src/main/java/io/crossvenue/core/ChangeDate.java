@@ -19,6 +19,10 @@ public record ChangeDate(long earliestMicros, long latestMicros, long source, lo
         return source != 0 && source == other.source;
     }
 
+    public ChangeDate noEarlierThan(long micros) {
+        return new ChangeDate(Math.max(earliestMicros, micros), Math.max(latestMicros, micros), source, sequence);
+    }
+
     public ChangeDate noLaterThan(long micros) {
         return new ChangeDate(Math.min(earliestMicros, micros), Math.min(latestMicros, micros), source, sequence);
     }

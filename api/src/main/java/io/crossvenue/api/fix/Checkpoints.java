@@ -5,7 +5,7 @@ import io.crossvenue.api.fix.session.AcceptorSession;
 import io.crossvenue.api.fix.session.Logon;
 import io.crossvenue.core.session.FixSession;
 import io.crossvenue.core.session.FixSession.Checkpoint;
-import io.crossvenue.router.call.Call;
+import io.crossvenue.core.session.StreamPosition;
 import io.crossvenue.router.front.Cursor;
 import java.util.List;
 import java.util.NavigableMap;
@@ -87,11 +87,9 @@ final class Checkpoints {
         firstWanted = recoversItself ? logon.sequence() : confirmed.nextIn();
     }
 
+    /** A higher number proves nothing more, since some engines count each Logout that refused a Logon. */
     private static Checkpoint lastRead(FixSession was, long nextExpected) {
-        Checkpoint latest = was.latest();
-        if (latest != null && nextExpected >= latest.nextOut()) {
-            return latest;
-        }
+
         // An engine that has lost part of its store asks for what it once confirmed.
         return nextExpected == 0 || nextExpected >= was.confirmed().nextOut()
                 ? was.confirmed()
@@ -101,7 +99,7 @@ final class Checkpoints {
     /** From here a stream gives every open order from its beginning, as well as all that has changed. */
     private static Checkpoint withOpenOrders(Checkpoint checkpoint) {
         return checkpoint.at(checkpoint.cursor().stream()
-                .map(position -> position < 0 ? position : Call.Follow.openingSince(position))
+                .map(position -> position < 0 ? position : StreamPosition.openingSince(position))
                 .toList());
     }
 
@@ -151,7 +149,8 @@ final class Checkpoints {
     /** The trader has answered the TestRequest. */
     void read() {
         if (asked != null) {
-            confirmed = asked;
+            // With no report since, the trader's messages up to this answer need not be asked for again.
+            confirmed = session.lastReport() < asked.nextOut() ? now().at(asked.cursor()) : asked;
             refused.mergeBefore(confirmed.nextIn());
             asked = null;
             saver.saveSoon(this);
@@ -189,8 +188,7 @@ final class Checkpoints {
     /** Runs the task once the trader has confirmed what it needs to, and that has been saved or has failed to be. */
     void finish(Runnable then) {
         Runnable save = () -> saver.saveNow(this, saved -> tasks.run(then));
-        // A Logon that resets the numbers does not show how far the trader had read.
-        if (recoversItself && session.lastReport() >= confirmed.nextOut()) {
+        if (session.lastReport() >= confirmed.nextOut()) {
             onceRead = save;
             ask();
         } else {
@@ -229,7 +227,7 @@ final class Checkpoints {
                 ++serial,
                 origin,
                 confirmed,
-                now(),
+                null,
                 session.nextSequence(),
                 numbers.through(),
                 session.active() && recoversItself,

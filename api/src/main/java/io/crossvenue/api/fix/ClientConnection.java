@@ -28,7 +28,11 @@ final class ClientConnection implements SessionApplication {
     private final Front front;
     private final ConnectionCounts counts;
     private final SessionSaver saver;
+    private final LeftCancels leftCancels;
     private final long id;
+    /** Run when a Logon fails for want of the cluster. */
+    private final Runnable outOfReach;
+
     private final Consumer<ClientConnection> left;
     private final AcceptorSession session;
     private final SessionTasks tasks;
@@ -46,12 +50,16 @@ final class ClientConnection implements SessionApplication {
             ApiThread apiThread,
             ConnectionCounts counts,
             SessionSaver saver,
+            LeftCancels leftCancels,
             long id,
+            Runnable outOfReach,
             Consumer<ClientConnection> left) {
+        this.outOfReach = outOfReach;
         this.host = host;
         this.front = apiThread.front();
         this.counts = counts;
         this.saver = saver;
+        this.leftCancels = leftCancels;
         this.id = id;
         this.left = left;
         session = new AcceptorSession(
@@ -74,7 +82,10 @@ final class ClientConnection implements SessionApplication {
     public void logon(Logon logon) {
         String hash = Keys.hash(logon.key());
         Trader known = front.desk().traderWithKeyHash(hash);
-        Refusal.require(known != null || front.ready(), "this router is not ready; try another");
+        if (known == null && !front.ready()) {
+            outOfReach.run();
+            throw new Refusal(Refusal.Kind.UNAVAILABLE, "this router is not ready; try another");
+        }
         if (known == null || !known.name().equals(logon.trader())) {
             throw new Refusal(
                     Refusal.Kind.NOT_ALLOWED,
@@ -89,6 +100,7 @@ final class ClientConnection implements SessionApplication {
                         start = nextExpected -> startTrading(known, logon, was, nextExpected);
                         session.accept(logon);
                     } else {
+                        outOfReach.run();
                         session.end("this router cannot open the session; try another: "
                                 + ClusterRequests.refusalIn(failure).detail());
                     }
@@ -102,7 +114,7 @@ final class ClientConnection implements SessionApplication {
 
     private long startTrading(Trader known, Logon logon, FixSession was, long nextExpected) {
         Checkpoints resumed = new Checkpoints(tasks, saver, was, id, logon, nextExpected);
-        trading = new TradingSession(tasks, front, known, resumed, logon.cursor(), id);
+        trading = new TradingSession(tasks, front, known, resumed, logon.cursor(), id, leftCancels);
         checkpoints = resumed;
         resumed.saveFirst();
         LOG.debug("{} logged on over FIX", trader);

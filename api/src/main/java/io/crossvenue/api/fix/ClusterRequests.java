@@ -3,6 +3,8 @@ package io.crossvenue.api.fix;
 import io.crossvenue.api.fix.report.ReportedOrders;
 import io.crossvenue.api.fix.report.Reporter;
 import io.crossvenue.core.Refusal;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
@@ -10,8 +12,34 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** A session's calls to the cluster. */
-record ClusterRequests(SessionTasks tasks, ReportedOrders reportedOrders, Reporter reporter) {
-    private static final long RETRY_NS = TimeUnit.MILLISECONDS.toNanos(250);
+final class ClusterRequests {
+    static final long RETRY_NS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    private final SessionTasks tasks;
+    private final ReportedOrders reportedOrders;
+    private final Reporter reporter;
+    private final Map<Long, CompletableFuture<?>> underWay = new HashMap<>();
+
+    /** Hears a refusal, and whether any attempt or copy may have reached a leader unanswered. */
+    interface Refused {
+        void accept(Refusal refusal, boolean inDoubt);
+    }
+
+    ClusterRequests(SessionTasks tasks, ReportedOrders reportedOrders, Reporter reporter) {
+        this.tasks = tasks;
+        this.reportedOrders = reportedOrders;
+        this.reporter = reporter;
+    }
+
+    SessionTasks tasks() {
+        return tasks;
+    }
+
+    /** Completes once each call that is now under way has been answered or has failed. */
+    CompletableFuture<?> allEnded() {
+        return CompletableFuture.allOf(underWay.values().toArray(CompletableFuture[]::new))
+                .handle((unused, failure) -> null);
+    }
 
     /** Whether asking again later could give another answer. */
     static boolean passing(Refusal refusal) {
@@ -31,8 +59,11 @@ record ClusterRequests(SessionTasks tasks, ReportedOrders reportedOrders, Report
     @SuppressWarnings("FutureReturnValueIgnored")
     <T> void call(Supplier<CompletableFuture<T>> request, Consumer<T> answered, Consumer<Refusal> refused) {
         long call = reportedOrders.callBegan();
+        CompletableFuture<T> asked = request.get();
+        underWay.put(call, asked);
         // Unlike whenComplete, handle gives a failure no stack trace, and a flood is mostly refusals.
-        request.get().handle((answer, failure) -> {
+        asked.handle((answer, failure) -> {
+            underWay.remove(call);
             tasks.run(() -> {
                 if (failure == null) {
                     answered.accept(answer);
@@ -50,13 +81,12 @@ record ClusterRequests(SessionTasks tasks, ReportedOrders reportedOrders, Report
      * Makes a change that is safe to repeat. Once any attempt may have been saved, here or on another router, a passing
      * refusal proves nothing, so the change is repeated until a leader answers.
      */
-    <T> void change(
-            Supplier<CompletableFuture<T>> request, boolean inDoubt, Consumer<T> saved, Consumer<Refusal> refused) {
+    <T> void change(Supplier<CompletableFuture<T>> request, boolean inDoubt, Consumer<T> saved, Refused refused) {
         call(request, saved, refusal -> {
             if (leavesDoubt(refusal, inDoubt)) {
                 retry(() -> change(request, true, saved, refused));
             } else {
-                refused.accept(refusal);
+                refused.accept(refusal, inDoubt);
             }
         });
     }

@@ -5,6 +5,7 @@ import io.crossvenue.api.CutOff;
 import io.crossvenue.platform.Address;
 import io.crossvenue.platform.Connection;
 import io.crossvenue.platform.Host;
+import io.crossvenue.platform.Loop;
 import io.crossvenue.platform.Network;
 import io.crossvenue.platform.Tls;
 import io.crossvenue.router.front.Front;
@@ -24,7 +25,7 @@ public final class FixAcceptor implements AutoCloseable {
     private final List<Room> rooms;
     private final ConnectionCounts counts;
     private final RandomGenerator random;
-    private final Network.Listener listener;
+    private final FixPort port;
     private int nextRoom;
 
     private FixAcceptor(Host host, List<ApiThread> apiThreads, Address address, @Nullable Tls tls, int connectionsMax) {
@@ -32,16 +33,24 @@ public final class FixAcceptor implements AutoCloseable {
         counts = new ConnectionCounts(connectionsMax);
         random = host.newRandom();
         rooms = apiThreads.stream()
-                .map(apiThread -> new Room(apiThread, new SessionSaver(apiThread), new LinkedHashSet<>()))
+                .map(apiThread -> new Room(
+                        apiThread,
+                        new SessionSaver(apiThread),
+                        new LeftCancels(host, apiThread.loop()),
+                        new LinkedHashSet<>()))
                 .toList();
+        Network network = host.network(tls);
+        List<Loop> loops = apiThreads.stream().map(ApiThread::loop).toList();
+        port = new FixPort(host, apiThreads.get(0), address, at -> network.listen(loops, at, Door::new));
         for (Room room : rooms) {
             room.apiThread().loop().execute(() -> {
                 room.apiThread().front().onDeskChange(room::checkKeys);
-                CutOff.watch(room.apiThread(), () -> room.empty(CutOff.WHY));
+                CutOff.watch(room.apiThread(), () -> {
+                    port.suspect();
+                    room.empty(CutOff.WHY);
+                });
             });
         }
-        listener = host.network(tls)
-                .listen(apiThreads.stream().map(ApiThread::loop).toList(), address, Door::new);
     }
 
     /** Binds before it returns. Call it from outside any loop. */
@@ -51,7 +60,7 @@ public final class FixAcceptor implements AutoCloseable {
     }
 
     public Address address() {
-        return listener.address();
+        return port.address();
     }
 
     /** How many sessions are logged on. Any thread may ask. */
@@ -62,13 +71,14 @@ public final class FixAcceptor implements AutoCloseable {
     /** Stops listening, and has each loop log its traders out. */
     @Override
     public void close() {
-        listener.close();
+        port.stop();
         rooms.forEach(room ->
                 room.apiThread().loop().execute(() -> room.empty("this router is stopping; connect to another")));
     }
 
     /** One API thread's connections, used only on its loop. */
-    private record Room(ApiThread apiThread, SessionSaver saver, Set<ClientConnection> clients) {
+    private record Room(
+            ApiThread apiThread, SessionSaver saver, LeftCancels leftCancels, Set<ClientConnection> clients) {
         void checkKeys() {
             clients.forEach(ClientConnection::checkKey);
         }
@@ -93,8 +103,15 @@ public final class FixAcceptor implements AutoCloseable {
         @Override
         public void opened(Connection connection) {
             Room room = nextRoom();
-            ClientConnection client =
-                    new ClientConnection(host, room.apiThread(), counts, room.saver(), newConnectionId(), left -> {
+            ClientConnection client = new ClientConnection(
+                    host,
+                    room.apiThread(),
+                    counts,
+                    room.saver(),
+                    room.leftCancels(),
+                    newConnectionId(),
+                    () -> port.suspect(),
+                    left -> {
                         room.clients().remove(left);
                         counts.removeConnection(left.evict());
                     });

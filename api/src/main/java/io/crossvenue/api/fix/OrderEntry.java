@@ -2,6 +2,7 @@ package io.crossvenue.api.fix;
 
 import io.crossvenue.api.fix.report.Answers;
 import io.crossvenue.api.fix.report.ReportedOrder;
+import io.crossvenue.api.fix.report.ReportedOrders;
 import io.crossvenue.api.fix.request.ApplicationRequest;
 import io.crossvenue.api.fix.request.Origin;
 import io.crossvenue.core.Refusal;
@@ -24,24 +25,17 @@ final class OrderEntry {
     private final Origin origin;
     private final OrderKey key;
     private final FixOrigin message;
-    private final Runnable done;
+    private final CompletableFuture<Boolean> answered = new CompletableFuture<>();
     private boolean inDoubt;
     private boolean toldPending;
+    private boolean givenUp;
 
     /** The token differs from that of every other message. */
-    OrderEntry(
-            SessionContext sessionContext,
-            ApplicationRequest.NewOrder request,
-            OrderKey key,
-            long token,
-            Runnable done) {
+    OrderEntry(SessionContext sessionContext, ApplicationRequest.NewOrder request, OrderKey key, long token) {
         this.sessionContext = sessionContext;
         this.request = request;
         this.key = key;
-        this.done = () -> {
-            sessionContext.reporter().entering(key, false);
-            done.run();
-        };
+
         origin = request.origin();
         message = new FixOrigin(token, origin.staleAtMicros(), origin.address().fields());
         inDoubt = origin.resent();
@@ -53,7 +47,19 @@ final class OrderEntry {
         sessionContext.answers().rejectOrder(request, listed, refusal);
     }
 
-    void start() {
+    long token() {
+        return message.token();
+    }
+
+    /** A cancel is waiting, so no new attempt is made. The result completes once the outcome is known. */
+    CompletableFuture<?> giveUp() {
+        givenUp = true;
+        return answered;
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored")
+    void start(Runnable done) {
+        answered.thenRun(done);
         Terms terms;
         try {
             Terms stated = request.orderFields().terms();
@@ -70,6 +76,11 @@ final class OrderEntry {
         if (sessionContext.checkpoints().mayHaveRefused(origin.sequence())) {
             // The trader may think this order dead, so it is not entered.
             setTombstone(terms, stale(terms), "its terms differ");
+        } else if (givenUp) {
+            setTombstone(
+                    terms,
+                    new Refusal(Refusal.Kind.NOT_ALLOWED, "its cancel came before it could be entered"),
+                    "its terms differ");
         } else {
             submit(terms);
         }
@@ -138,7 +149,7 @@ final class OrderEntry {
     private void accepted(Front.Accepted accepted) {
         if (accepted.changed()) {
             sessionContext.reporter().created(accepted.order());
-            done.run();
+            finish();
         } else {
             found(accepted.order(), "its terms differ");
         }
@@ -147,7 +158,9 @@ final class OrderEntry {
     private void keepTrying(Terms terms) {
         if (!toldPending) {
             sessionContext.host().count(FixEvent.OUTCOME_UNKNOWN);
-            if (!sessionContext.reportedOrders().toldOf(key)) {
+            ReportedOrders told = sessionContext.reportedOrders();
+            // Pending New would take back whatever the session has told of the order.
+            if (!told.toldOf(key) && !(origin.resent() && told.hasForgottenAny())) {
                 sessionContext.answers().pendingNew(request, terms);
             }
         }
@@ -186,7 +199,7 @@ final class OrderEntry {
             }
             sessionContext.answers().status(reported);
         }
-        done.run();
+        finish();
     }
 
     private void reject(Refusal refusal) {
@@ -194,11 +207,16 @@ final class OrderEntry {
             sessionContext.host().count(FixEvent.STALE_REQUEST);
         }
         reject(sessionContext, request, refusal);
-        done.run();
+        finish();
     }
 
     private void rejectMessage(int reason, Refusal refusal) {
         sessionContext.answers().rejectMessage(origin, reason, refusal.detail());
-        done.run();
+        finish();
+    }
+
+    private void finish() {
+        sessionContext.reporter().entering(key, false);
+        answered.complete(true);
     }
 }

@@ -14,19 +14,14 @@ import java.util.function.Consumer;
 final class RequestSequencer {
     private final Executor executor;
     private final Map<Object, Turn> last = new HashMap<>();
-    private int unfinished;
 
     RequestSequencer(Executor executor) {
         this.executor = executor;
     }
 
-    int unfinished() {
-        return unfinished;
-    }
-
     /** The work is given a task, which it runs once it has finished. */
     void take(List<?> names, Consumer<Runnable> work) {
-        unfinished++;
+
         Turn turn = new Turn(names, work);
         for (Object name : names) {
             Turn before = last.put(name, turn);
@@ -56,7 +51,7 @@ final class RequestSequencer {
         }
 
         private void finish() {
-            unfinished--;
+
             names.forEach(name -> last.remove(name, this));
             for (Turn follower : followers) {
                 if (--follower.waitingFor == 0) {

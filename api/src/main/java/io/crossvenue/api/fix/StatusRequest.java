@@ -6,7 +6,6 @@ import io.crossvenue.api.fix.report.Trade;
 import io.crossvenue.api.fix.report.TradeCapture;
 import io.crossvenue.api.fix.request.ApplicationRequest;
 import io.crossvenue.core.order.Order;
-import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.fix.FixWriter;
 import io.crossvenue.fix.Tag;
 import java.util.HashSet;
@@ -21,11 +20,11 @@ record StatusRequest(SessionContext sessionContext, Runnable done) {
     private static final int FOR_ALL_ORDERS = 7;
     private static final int MATCHED_TRADES = 1;
 
-    void status(ApplicationRequest.Status request, OrderRef ref) {
+    void status(ApplicationRequest.Status request, Subject subject) {
         sessionContext
                 .calls()
                 .call(
-                        () -> sessionContext.find(ref),
+                        () -> sessionContext.finder().findOrKeepOut(subject, request.origin()),
                         order -> {
                             sessionContext
                                     .answers()
@@ -35,7 +34,7 @@ record StatusRequest(SessionContext sessionContext, Runnable done) {
                                             reference(request));
                             done.run();
                         },
-                        refusal -> {
+                        refusal -> sessionContext.afterTradersTick(() -> {
                             if (ClusterRequests.passing(refusal)) {
                                 sessionContext
                                         .answers()
@@ -44,7 +43,7 @@ record StatusRequest(SessionContext sessionContext, Runnable done) {
                                 sessionContext.answers().unknownOrder(request, reference(request), refusal.detail());
                             }
                             done.run();
-                        });
+                        }));
     }
 
     /** Every open order, then the others that were entered in the last 24 hours. */

@@ -4,22 +4,17 @@ import io.crossvenue.api.fix.report.Answers;
 import io.crossvenue.api.fix.report.ReportedOrders;
 import io.crossvenue.api.fix.report.Reporter;
 import io.crossvenue.api.fix.request.ApplicationRequest;
-import io.crossvenue.api.fix.request.OrderTarget;
 import io.crossvenue.api.fix.request.Origin;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.Trader;
 import io.crossvenue.core.order.Order;
-import io.crossvenue.core.order.OrderKey;
-import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.router.front.Cursor;
 import io.crossvenue.router.front.Front;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
-/** A session that has logged on: it follows its trader's orders, and starts each request in its turn. */
+/** A session that has logged on: it follows its trader's orders, and takes requests while it has room for them. */
 final class TradingSession implements Front.StreamListener {
     static final int REQUESTS_MAX = 2_000;
     /** Higher, so that a trader who has been told to wait can still cancel. */
@@ -30,30 +25,38 @@ final class TradingSession implements Front.StreamListener {
     private static final long LONG_AGO_MICROS = TimeUnit.MINUTES.toMicros(1);
 
     static final long WAIT_NS = TimeUnit.MILLISECONDS.toNanos(10);
-    /** The name under which long answers take turns. */
-    private static final String LISTING = "listing";
 
     private final SessionTasks tasks;
     private final StreamTurns turns;
-    private final RequestSequencer sequencer;
+    private final SessionRequests requests;
+    private final LeftCancels leftCancels;
+
     private final SessionContext sessionContext;
     /** The cursor in the Logon, if it had one. */
     private final Cursor claimed;
 
     private final Front.Subscription subscription;
-    private long lastToken;
+
     private boolean readingPaused;
     private boolean live;
     private int openingOrders;
 
     /** Throws a {@link Refusal} for a cursor that does not fit this cluster. */
     TradingSession(
-            SessionTasks tasks, Front front, Trader trader, Checkpoints checkpoints, Cursor claimed, long connection) {
+            SessionTasks tasks,
+            Front front,
+            Trader trader,
+            Checkpoints checkpoints,
+            Cursor claimed,
+            long connection,
+            LeftCancels leftCancels) {
+
+        this.leftCancels = leftCancels;
         this.tasks = tasks;
         this.claimed = claimed;
-        lastToken = connection;
+
         Cursor from = checkpoints.from();
-        sequencer = new RequestSequencer(tasks::soon);
+
         Answers answers = new Answers(tasks.session(), Long.toUnsignedString(connection, Character.MAX_RADIX));
         ReportedOrders reportedOrders = new ReportedOrders();
         Reporter reporter = new Reporter(tasks.session(), answers, reportedOrders, from, front::shardOf);
@@ -67,7 +70,9 @@ final class TradingSession implements Front.StreamListener {
                 answers,
                 reportedOrders,
                 reporter,
-                checkpoints);
+                checkpoints,
+                new ResentReplacements(tasks.session().traderClock(), front.clockMicros()));
+        requests = new SessionRequests(tasks, sessionContext, connection);
         subscription = front.stream(trader.name(), from, this);
     }
 
@@ -116,82 +121,34 @@ final class TradingSession implements Front.StreamListener {
 
     /** Whether every request has been answered. */
     boolean idle() {
-        return sequencer.unfinished() == 0;
+        return requests.unfinished() == 0;
     }
 
     void close() {
         subscription.close();
+        requests.handCancelsTo(leftCancels);
     }
 
     void handle(ApplicationRequest request) {
-        if (request.origin().replayed()) {
-            // An engine replays a whole gap at once, and its trader could do nothing about a refusal.
-            if (!readingPaused) {
-                pauseInputWhileBusy();
-            }
-        } else if (sequencer.unfinished()
-                >= (request instanceof ApplicationRequest.Cancel ? REQUESTS_AND_CANCELS_MAX : REQUESTS_MAX)) {
-            refuseAsTooMany(request.origin());
-            return;
+        // An engine replays a whole gap at once, and its trader could do nothing about a refusal.
+        boolean replayed = request.origin().replayed();
+        if (replayed && !readingPaused) {
+            pauseInputWhileBusy();
         }
+        int room = request instanceof ApplicationRequest.Cancel ? REQUESTS_AND_CANCELS_MAX : REQUESTS_MAX;
         try {
-            start(request);
+            if (replayed || requests.unfinished() < room) {
+                requests.start(request);
+            } else {
+                refuseAsTooMany(request);
+            }
         } catch (Refusal impossibleName) {
             refuse(request, impossibleName);
         }
     }
 
-    private void start(ApplicationRequest request) {
-        String trader = sessionContext.trader().name();
-        if (request instanceof ApplicationRequest.NewOrder order) {
-            OrderKey key = order.target().key(trader);
-            take(request, List.of(key), done -> new OrderEntry(sessionContext, order, key, ++lastToken, done).start());
-        } else if (request instanceof ApplicationRequest.Cancel cancel) {
-            OrderRef ref = cancel.target().ref(trader);
-            OrderKey own = new OrderKey(
-                    trader, cancel.target().symbol(), cancel.origin().id());
-            take(
-                    request,
-                    List.of(cancel.target().key(trader), own),
-                    done -> new CancelReplace(sessionContext, ref, done).cancel(cancel));
-        } else if (request instanceof ApplicationRequest.Replace replace) {
-            OrderRef ref = replace.target().ref(trader);
-            OrderTarget renamed =
-                    new OrderTarget(replace.target().symbol(), replace.origin().id(), null);
-            take(
-                    request,
-                    namesOf(replace.target(), renamed),
-                    done -> new CancelReplace(sessionContext, ref, done).replace(replace));
-        } else if (request instanceof ApplicationRequest.Status status) {
-            OrderRef ref = status.target().ref(trader);
-            take(
-                    request,
-                    namesOf(status.target()),
-                    done -> new StatusRequest(sessionContext, done).status(status, ref));
-        } else if (request instanceof ApplicationRequest.MassStatus mass) {
-            take(request, List.of(LISTING), done -> new StatusRequest(sessionContext, done).massStatus(mass));
-        } else if (request instanceof ApplicationRequest.Trades trades) {
-            take(request, List.of(LISTING), done -> new StatusRequest(sessionContext, done).trades(trades));
-        } else if (!request.origin().type().equals("j")) {
-            sessionContext
-                    .answers()
-                    .rejectMessage(
-                            request.origin(), Answers.UNSUPPORTED_TYPE, "MsgType(35) must be D, F, G, H, AF or AD");
-        }
-    }
-
-    private void take(ApplicationRequest request, List<?> names, Consumer<Runnable> work) {
-        Runnable answered = sessionContext.checkpoints().began(request.origin().sequence());
-        sequencer.take(
-                names,
-                done -> work.accept(() -> {
-                    answered.run();
-                    done.run();
-                }));
-    }
-
     private void pauseInputWhileBusy() {
-        boolean busy = sequencer.unfinished() >= REQUESTS_MAX / 2
+        boolean busy = requests.unfinished() >= REQUESTS_MAX / 2
                 || sessionContext.sink().crowded();
         if (busy != readingPaused) {
             readingPaused = busy;
@@ -202,9 +159,13 @@ final class TradingSession implements Front.StreamListener {
         }
     }
 
-    private void refuseAsTooMany(Origin origin) {
+    private void refuseAsTooMany(ApplicationRequest request) {
+        Origin origin = request.origin();
+        if (request instanceof ApplicationRequest.Replace replace) {
+            requests.passOver(replace);
+        }
         sessionContext.host().count(FixEvent.TOO_MANY_REQUESTS);
-        String why = sequencer.unfinished() + " requests of this session await an answer";
+        String why = requests.unfinished() + " requests of this session await an answer";
         Runnable answered = sessionContext.checkpoints().began(origin.sequence());
         sessionContext
                 .checkpoints()
@@ -217,12 +178,6 @@ final class TradingSession implements Front.StreamListener {
                             answered.run();
                         },
                         () -> tasks.session().end(why + "; connect to another router"));
-    }
-
-    private List<OrderKey> namesOf(OrderTarget... targets) {
-        return Stream.of(targets)
-                .map(target -> target.key(sessionContext.trader().name()))
-                .toList();
     }
 
     private void refuse(ApplicationRequest request, Refusal refusal) {

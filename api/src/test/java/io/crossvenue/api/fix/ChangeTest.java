@@ -189,6 +189,16 @@ class ChangeTest {
     }
 
     @Test
+    void aFillUnderTheOldLimitIsToldBeforeALargerSizeWithATighterOne() {
+        alice.send("G", "11=r|41=a|" + BUY_100.replace("0.55", "0.30").replace("38=100", "38=200"));
+        cluster.report("a", ChildState.FILLED, 100, 0);
+
+        assertThat(alice.heard(150, 38, 44, 14))
+                .containsExactly(
+                        "150=E 38=100 44=0.55 14=0", "150=F 38=100 44=0.55 14=100", "150=5 38=200 44=0.30 14=100");
+    }
+
+    @Test
     void aLargerSizeTakesEffectAtOnceAndTheNewClOrdIdNamesTheOrder() {
         alice.send("G", "11=r|41=a|" + BUY_100.replace("38=100", "38=150"));
         alice.send("G", "11=r|41=a|" + BUY_100.replace("38=100", "38=150"));

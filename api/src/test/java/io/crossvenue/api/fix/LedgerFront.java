@@ -14,6 +14,7 @@ import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.lead.ShardHealth;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.ledger.Ledger;
+import io.crossvenue.core.ledger.LedgerRules;
 import io.crossvenue.core.ledger.Tombstones;
 import io.crossvenue.core.money.FeeRates;
 import io.crossvenue.core.money.FeeSchedule;
@@ -36,8 +37,9 @@ import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.plan.MergedBook;
 import io.crossvenue.core.plan.Quote;
 import io.crossvenue.core.session.FixSession;
+import io.crossvenue.core.session.StreamPosition;
 import io.crossvenue.platform.Loop;
-import io.crossvenue.router.call.Call;
+import io.crossvenue.router.call.LastWord;
 import io.crossvenue.router.call.Timing;
 import io.crossvenue.router.front.Cursor;
 import io.crossvenue.router.front.Front;
@@ -69,6 +71,9 @@ final class LedgerFront implements Front {
 
     boolean inDoubt;
     boolean cutOff;
+    boolean down;
+    boolean tombstonesFull;
+    boolean amendmentsTooFast;
     /** Sessions can be neither opened nor saved. */
     boolean sessionsDown;
 
@@ -76,7 +81,10 @@ final class LedgerFront implements Front {
     private final Ledger ledger = new Ledger(new OrderIds("K", 0), this::publish);
     private final List<Follower> followers = new ArrayList<>();
     private final List<Runnable> deskListeners = new ArrayList<>();
+    private final List<Runnable> held = new ArrayList<>();
     private int executions;
+    private boolean holdsNext;
+    private boolean losesNext;
 
     record Failure(Refusal.Kind kind, boolean saved) {}
 
@@ -110,6 +118,7 @@ final class LedgerFront implements Front {
 
     LedgerFront(Loop loop) {
         this.loop = loop;
+        apply(new Command.AdoptRules(LedgerRules.CURRENT));
         FeeSchedule free = new FeeSchedule(FeeRates.FREE, FeeRates.FREE, 1, Rounding.UP);
         revise(new DeskChange.Together(List.of(
                 new DeskChange.PutVenues(Stream.of("alder", "birch")
@@ -194,9 +203,38 @@ final class LedgerFront implements Front {
         return new Cursor(List.of(version));
     }
 
+    /** The next submit or amendment reaches the ledger only at {@link #release}. */
+    void holdNextChange() {
+        holdsNext = true;
+    }
+
+    /** The same, and its caller is told at once that its outcome is unknown. */
+    void loseNextChange() {
+        holdsNext = true;
+        losesNext = true;
+    }
+
+    void release() {
+        held.forEach(loop::execute);
+        held.clear();
+    }
+
+    private <T> CompletableFuture<T> change(Supplier<T> work) {
+        if (!holdsNext) {
+            return call(work);
+        }
+        CompletableFuture<Boolean> released = new CompletableFuture<>();
+        held.add(() -> released.complete(true));
+        CompletableFuture<T> late = released.thenCompose(unused -> call(work));
+        boolean lost = losesNext;
+        holdsNext = false;
+        losesNext = false;
+        return lost ? CompletableFuture.failedFuture(new Refusal(Refusal.Kind.OUTCOME_UNKNOWN, "no answer")) : late;
+    }
+
     private <T> CompletableFuture<T> call(Supplier<T> work) {
         CompletableFuture<T> future = new CompletableFuture<>();
-        Failure failure = failures.poll();
+        Failure failure = down ? new Failure(Refusal.Kind.UNAVAILABLE, false) : failures.poll();
         try {
             T answer = failure == null || failure.saved() ? work.get() : null;
             if (failure != null) {
@@ -251,7 +289,7 @@ final class LedgerFront implements Front {
     @Override
     public CompletableFuture<Accepted> submit(OrderKey key, Terms terms, Timing timing) {
         submitted.putIfAbsent(key.clientOrderId(), terms);
-        return call(() -> {
+        return change(() -> {
             apply(new Command.AdvanceClock(loop.wallMicros()));
             boolean changed = apply(new Command.Submit(key, terms, CHECKED, Arrival.UNSEEN));
             Order order = ledger.orders().byKey(key);
@@ -266,7 +304,9 @@ final class LedgerFront implements Front {
     public CompletableFuture<Order> setTombstone(OrderKey key, Terms terms, long staleAtMicros) {
         return call(() -> {
             Order order = ledger.orders().byKey(key);
-            if (order == null) {
+            if (order == null && tombstonesFull) {
+                throw new Refusal(Refusal.Kind.UNAVAILABLE, "no room");
+            } else if (order == null) {
                 apply(new Command.SetTombstone(new Tombstones.Tombstone(key, staleAtMicros)));
                 throw Tombstones.refusal();
             }
@@ -285,8 +325,17 @@ final class LedgerFront implements Front {
 
     @Override
     public CompletableFuture<Accepted> amend(Trader viewer, OrderRef ref, Amendment amendment, Timing timing) {
-        return call(() -> {
-            boolean changed = apply(new Command.Amend(find(viewer, ref).number(), amendment, CHECKED, ""));
+        return change(() -> {
+            Order order = find(viewer, ref);
+            if (amendmentsTooFast) {
+                throw new Refusal(Refusal.Kind.TOO_FAST, "too fast");
+            }
+            LastWord lastWord = new LastWord(timing, clockMicros());
+            if (!order.amendments().contains(amendment)) {
+                lastWord.checkAmendment(order);
+                lastWord.checkNotKeptOut(ledger, order.keyOf(amendment));
+            }
+            boolean changed = apply(new Command.Amend(order.number(), amendment, CHECKED, "", lastWord.date()));
             return new Accepted(find(viewer, ref), changed);
         });
     }
@@ -316,11 +365,11 @@ final class LedgerFront implements Front {
     public Subscription stream(String trader, Cursor from, StreamListener listener) {
         Refusal.require(from.positions().size() <= 1, "cursor is not from this cluster");
         long after = from.equals(Cursor.START)
-                ? Call.Follow.FROM_NOW
+                ? StreamPosition.FROM_NOW
                 : from.positions().get(0);
         ledger.orders()
                 .of(trader)
-                .filter(order -> order.version() > (order.isFinal() ? Call.Follow.storedAfter(after) : after))
+                .filter(order -> order.version() > (order.isFinal() ? StreamPosition.storedAfter(after) : after))
                 .sorted(Comparator.comparingLong(Order::version))
                 .forEach(order -> stream.pass(() -> listener.changed(order, at(after))));
         Cursor now = at(ledger.version());

@@ -189,6 +189,20 @@ class OrderEntryTest {
     }
 
     @Test
+    void aResentOrderThatEndedLongAgoIsNeverPendingNew() {
+        for (int n = 0; n < 300; n++) {
+            alice.send("D", "11=a" + n + "|" + BUY_100);
+            cluster.fill("a" + n, "alder", 5_000, 100, 0);
+        }
+        alice.take();
+        bench.failNext(3, UNAVAILABLE, false);
+        alice.send("D", "97=Y|11=a0|" + BUY_100);
+        bench.pass(2);
+
+        assertThat(alice.heard(11, 39)).containsExactly("11=a0 39=2");
+    }
+
+    @Test
     void withoutALeaderOnlyTheMessageIsRejected() {
         bench.failNext(1, UNAVAILABLE, false);
         alice.send("D", "11=a|" + BUY_100);

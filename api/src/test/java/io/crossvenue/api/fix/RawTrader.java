@@ -29,6 +29,7 @@ final class RawTrader implements Connection.Handler {
 
     long nextOut = 1;
     long clockOffsetSec;
+    boolean wholeSeconds;
     boolean closed;
     boolean answersTestRequests = true;
     String cursor = "";
@@ -54,7 +55,7 @@ final class RawTrader implements Connection.Handler {
 
     /** So many seconds from now, as FIX writes it. */
     String time(long offsetSec) {
-        return DateTimeFormatter.ofPattern("yyyyMMdd-HH:mm:ss.SSS")
+        return DateTimeFormatter.ofPattern(wholeSeconds ? "yyyyMMdd-HH:mm:ss" : "yyyyMMdd-HH:mm:ss.SSS")
                 .format(Instant.ofEpochMilli(loop.wallMicros() / 1_000 + offsetSec * 1_000)
                         .atOffset(ZoneOffset.UTC));
     }

@@ -73,6 +73,26 @@ class SessionTest {
         assertThat(alice.closed).isTrue();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aRouterThatCanOpenNoSessionTakesNoConnectionUntilItCan(boolean cutOff) {
+        bench.cluster.sessionsDown = true;
+        bench.cluster.cutOff = cutOff;
+        if (cutOff) {
+            bench.pass(11);
+        } else {
+            assertThat(bench.logOn("alice").heard(35)).containsExactly("35=5");
+        }
+        assertThat(bench.connect("alice").closed).isTrue();
+
+        bench.cluster.sessionsDown = false;
+        bench.cluster.cutOff = false;
+        bench.pass(1);
+
+        assertThat(bench.logOn("alice").closed).isFalse();
+        assertThat(bench.acceptor.sessions()).isOne();
+    }
+
     @Test
     void revokingAKeyEndsItsSessionsAndNoOthers() {
         RawTrader alice = bench.logOn("alice");

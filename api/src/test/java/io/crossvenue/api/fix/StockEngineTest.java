@@ -17,6 +17,7 @@ import io.crossvenue.core.order.OrderOptions;
 import io.crossvenue.core.order.Status;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.session.FixSession;
+import io.crossvenue.core.session.FixSessions;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -161,7 +162,7 @@ class StockEngineTest {
     void aRefusedCancelIsRefusedAgainWhenALaterOrderHasItsOrigClOrdId() {
         long cancel = alice.nextOut;
         alice.send("F", "11=c|41=b|55=RAIN|54=1");
-        cluster.enter("b", cluster.named("a").submitted());
+        cluster.enter("b", cluster.named("a").submitted().with(OrderOptions.NONE));
         disconnect(true);
 
         logOnAgain();
@@ -210,6 +211,26 @@ class StockEngineTest {
         logOnAgain();
 
         assertThat(reports(97, 17)).containsExactly("97=Y 17=K001-2:e2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void anEngineWhoseCheckpointWasDroppedStillHearsOfItsFill(boolean resets) {
+        disconnect(false);
+        cluster.fill("a", "birch", 5_100, 90, 0);
+        for (int n = 0; n < 2 * FixSessions.PER_TRADER_MAX; n++) {
+            RawTrader other = bench.connect("engine-" + n);
+            other.send("A", LOGON + "|553=alice");
+            other.send("5", "");
+        }
+
+        if (resets) {
+            alice = bench.logOn("alice");
+        } else {
+            logOnAgain();
+        }
+
+        assertThat(reports(97, 17)).contains("97=Y 17=K001-2:e2");
     }
 
     @Test
@@ -313,6 +334,7 @@ class StockEngineTest {
     @Test
     void anOrderThatWasRejectedJustBeforeACrashIsNotEnteredByItsReplay() {
         kill(true);
+        bench.pass(3);
         long order = alice.nextOut;
         alice.send("D", "11=b|" + BUY_100);
         assertThat(alice.heard(11, 150)).endsWith("11=b 150=8");

@@ -228,6 +228,10 @@ public final class Ledger {
         return rules;
     }
 
+    public Tombstones tombstones() {
+        return tombstones;
+    }
+
     public KillSweeps kills() {
         return sweeper.state();
     }
@@ -331,7 +335,7 @@ public final class Ledger {
             advanceClock(tombstones.set(set.tombstone(), atMicros));
             return true;
         } else if (command instanceof Command.OpenSession open) {
-            return sessions.open(open.id(), open.connection(), open.reset());
+            return sessions.open(open.id(), open.connection(), open.reset(), rules.atLeast(LedgerRules.FROM_0_4));
         } else if (command instanceof Command.SaveSessions save) {
             return sessions.save(save.sessions());
         } else if (command instanceof Command.OfHistory step) {

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param serial rises with each of that connection's saves
  * @param origin where the session stood when its sequence numbers began
  * @param confirmed the last checkpoint that the trader is known to have read
- * @param latest a later one, which holds only if the trader's next Logon shows that it read that far
+ * @param latest a later one, which releases up to 0.3.0 stored; nothing goes by it
  * @param nextOut the router's next sequence number when this was saved
  * @param refusedThrough any of the trader's messages through this one may have been refused
  * @param refusing the connection may have refused more since, because its refusals do not wait to be saved
@@ -54,9 +54,10 @@ public record FixSession(
         }
     }
 
-    /** A session of which nothing is known, so anything may have been refused in it. */
-    public static FixSession unknown(Id id) {
-        return new FixSession(id, 0, 0, Checkpoint.START, Checkpoint.START, null, 1, 0, true, List.of());
+    /** A session of which nothing is known, so anything may have been refused in it, and missed since this cursor. */
+    static FixSession unknown(Id id, List<Long> cursor) {
+        Checkpoint start = Checkpoint.START.at(cursor);
+        return new FixSession(id, 0, 0, start, start, null, 1, 0, true, List.of());
     }
 
     /** The new connection will move the trader's sequence numbers on, after which they say nothing of {@code latest}. */

@@ -4,11 +4,15 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /** Every trader's FIX sessions, as part of a ledger. */
 public final class FixSessions {
-    /** Past this, the trader's session that logged on longest ago is forgotten. */
+    /** Past this, the trader's session that logged on longest ago is dropped. */
     public static final int PER_TRADER_MAX = 64;
+
+    /** No engine has this SenderCompID. Its session's cursor covers those of all that were dropped. */
+    private static final String DROPPED = "";
 
     /** Each trader's are in the order of their last logons. */
     private final Map<String, Map<FixSession.Id, FixSession>> byTrader = new TreeMap<>();
@@ -24,12 +28,22 @@ public final class FixSessions {
     }
 
     public FixSession get(FixSession.Id id) {
-        FixSession session = byTrader.getOrDefault(id.trader(), Map.of()).get(id);
-        return session == null ? FixSession.unknown(id) : session;
+        Map<FixSession.Id, FixSession> sessions = byTrader.getOrDefault(id.trader(), Map.of());
+        FixSession session = sessions.get(id);
+        if (session != null) {
+            return session;
+        }
+        FixSession dropped = sessions.get(new FixSession.Id(id.trader(), DROPPED));
+        return FixSession.unknown(
+                id, dropped == null ? List.of() : dropped.confirmed().cursor());
     }
 
-    /** Hands the session to a connection that is logging on. Returns whether anything changed. */
-    public boolean open(FixSession.Id id, long connection, boolean reset) {
+    /**
+     * Hands the session to a connection that is logging on. Returns whether anything changed.
+     *
+     * @param coversDropped false in the logs of releases up to 0.3.0, which kept nothing of a dropped session
+     */
+    public boolean open(FixSession.Id id, long connection, boolean reset, boolean coversDropped) {
         FixSession before = get(id);
         if (before.connection() == connection) {
             return false;
@@ -37,10 +51,33 @@ public final class FixSessions {
         Map<FixSession.Id, FixSession> sessions = of(id);
         sessions.remove(id);
         sessions.put(id, before.takenBy(connection, reset));
-        if (sessions.size() > PER_TRADER_MAX) {
-            sessions.remove(sessions.keySet().iterator().next());
+        FixSession.Id dropped = new FixSession.Id(id.trader(), DROPPED);
+        if (sessions.size() > PER_TRADER_MAX + (sessions.containsKey(dropped) ? 1 : 0)) {
+            FixSession oldest = sessions.values().stream()
+                    .filter(session -> !session.id().equals(dropped))
+                    .findFirst()
+                    .orElseThrow();
+            sessions.remove(oldest.id());
+            if (coversDropped) {
+                sessions.put(
+                        dropped,
+                        FixSession.unknown(
+                                dropped,
+                                covering(
+                                        get(dropped).confirmed().cursor(),
+                                        oldest.confirmed().cursor())));
+            }
         }
         return true;
+    }
+
+    /** An empty cursor is that of a session that was told nothing. */
+    private static List<Long> covering(List<Long> one, List<Long> other) {
+        List<Long> left = one.isEmpty() ? other : one;
+        List<Long> right = other.isEmpty() ? one : other;
+        return IntStream.range(0, left.size())
+                .mapToObj(shard -> StreamPosition.covering(left.get(shard), right.get(shard)))
+                .toList();
     }
 
     /** Drops a save that is out of date, or from a connection that another has replaced. Returns whether any was kept. */

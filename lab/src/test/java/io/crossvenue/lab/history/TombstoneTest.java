@@ -4,13 +4,19 @@ import static io.crossvenue.lab.history.Routers.buy;
 import static io.crossvenue.lab.history.Routers.key;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crossvenue.core.ChangeDate;
 import io.crossvenue.core.Refusal.Kind;
+import io.crossvenue.core.ledger.Tombstones;
+import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.FixOrigin;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderOptions;
+import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.core.order.Terms;
+import io.crossvenue.router.call.Timing;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A tombstone gives a FIX order a final answer before it is stale: its order, or that no copy will enter. */
@@ -65,6 +71,46 @@ class TombstoneTest {
 
         assertThat(lateCopy()).isEqualTo(Kind.NEVER_ENTERED);
         assertThat(routers.childrenAtVenue()).isZero();
+    }
+
+    @Test
+    void aTombstoneKeepsOutTheCopiesOfAReplacementAndLetsALaterOneIn() {
+        OrderRef order = new OrderRef.ById(routers.rest("a").id());
+        Amendment larger = new Amendment("g", 500, 0);
+        Timing copy = sentOverFix();
+        assertThat(routers.refusal(
+                        routers.follower().send(front -> front.setTombstone(key("g"), null, copy.lapsesMicros()))))
+                .isEqualTo(Kind.NEVER_ENTERED);
+
+        assertThat(routers.refusal(routers.leader().send(front -> front.amend(Routers.ANN, order, larger, copy))))
+                .isEqualTo(Kind.OVERTAKEN);
+        Timing later = sentOverFix();
+        assertThat(routers.ask(front -> front.amend(Routers.ANN, order, larger, later))
+                        .changed())
+                .isTrue();
+    }
+
+    @Test
+    void oneTradersQuestionsLeaveRoomForOthers() {
+        long staleAtMicros = terms.options().deadlineMicros();
+        List<CompletableFuture<Order>> asked = IntStream.rangeClosed(0, Tombstones.SHARE_MAX)
+                .mapToObj(n ->
+                        routers.leader().<Order>send(front -> front.setTombstone(key("q" + n), null, staleAtMicros)))
+                .toList();
+
+        assertThat(asked.stream().map(routers::refusal))
+                .containsOnly(Kind.NEVER_ENTERED, Kind.UNAVAILABLE)
+                .containsOnlyOnce(Kind.UNAVAILABLE);
+        assertThat(routers.refusal(setTombstone(routers.leader(), "a", terms))).isEqualTo(Kind.NEVER_ENTERED);
+        routers.runFor(181_000);
+        long later = sentOverFix().lapsesMicros();
+        assertThat(routers.refusal(routers.leader().send(front -> front.setTombstone(key("again"), null, later))))
+                .isEqualTo(Kind.NEVER_ENTERED);
+    }
+
+    private Timing sentOverFix() {
+        long nowMicros = routers.world.wallMicros();
+        return new Timing(ChangeDate.at(nowMicros), nowMicros + 120_000_000, true, 0);
     }
 
     private Kind lateCopy() {

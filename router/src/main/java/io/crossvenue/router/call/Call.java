@@ -42,7 +42,7 @@ public sealed interface Call {
 
     /** Answered with {@link Notice.One} if the key names an order, and otherwise refused as never entered. */
     @StoredAs("Fence")
-    record SetTombstone(OrderKey key, Terms terms, long staleAtMicros) implements Call {}
+    record SetTombstone(OrderKey key, @Nullable Terms terms, long staleAtMicros) implements Call {}
 
     /** Answered with {@link Notice.One} or {@link Notice.OneAt}. */
     record Cancel(String owner, OrderRef order, @Nullable String cancelId) implements Call {}
@@ -72,24 +72,12 @@ public sealed interface Call {
      */
     record Finished(long afterVersion, int limit, long tradedSinceMicros) implements Call {}
 
-    /** Answered with {@link Notice.Changes}, again and again, until it is abandoned or refused. */
-    record Follow(String trader, long afterVersion) implements Call {
-        /** In place of a version: whatever is in memory. */
-        public static final long FROM_NOW = -1;
-
-        /** In place of a version, for a stream cut short in its opening: as {@link #FROM_NOW}, plus all that ended since. */
-        public static long openingSince(long version) {
-            return FROM_NOW - 1 - version;
-        }
-
-        /** The version after which stored orders are wanted too. */
-        public static long storedAfter(long position) {
-            if (position == FROM_NOW) {
-                return Long.MAX_VALUE;
-            }
-            return position < FROM_NOW ? FROM_NOW - 1 - position : position;
-        }
-    }
+    /**
+     * Answered with {@link Notice.Changes}, again and again, until it is abandoned or refused.
+     *
+     * @param afterVersion a {@code StreamPosition}
+     */
+    record Follow(String trader, long afterVersion) implements Call {}
 
     /** Nobody awaits the call with the same id any more. Not answered. */
     record Abandon() implements Call {}

@@ -19,6 +19,7 @@ import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.plan.MergedBook;
 import io.crossvenue.core.plan.Quote;
 import io.crossvenue.core.session.FixSession;
+import io.crossvenue.core.session.StreamPosition;
 import io.crossvenue.platform.Host;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.replication.Membership;
@@ -134,7 +135,7 @@ public final class ClusterFront implements Front {
     }
 
     @Override
-    public CompletableFuture<Order> setTombstone(OrderKey key, Terms terms, long staleAtMicros) {
+    public CompletableFuture<Order> setTombstone(OrderKey key, @Nullable Terms terms, long staleAtMicros) {
         return map(
                 one(
                         shardOf(key.contract()),
@@ -215,7 +216,7 @@ public final class ClusterFront implements Front {
                 shards.stream()
                         .<OrderStream.Source>map(shard -> shard.reads::follow)
                         .toList(),
-                positions(from, Call.Follow.FROM_NOW),
+                positions(from, StreamPosition.FROM_NOW),
                 hold,
                 listener);
     }
@@ -321,7 +322,7 @@ public final class ClusterFront implements Front {
                 from.positions().isEmpty()
                         || (from.positions().size() == shards.size()
                                 && from.positions().stream()
-                                        .allMatch(each -> each >= 0 || start == Call.Follow.FROM_NOW)),
+                                        .allMatch(each -> each >= 0 || start == StreamPosition.FROM_NOW)),
                 "cursor is not one that this cluster gave out");
         return from.positions().isEmpty() ? Collections.nCopies(shards.size(), start) : from.positions();
     }

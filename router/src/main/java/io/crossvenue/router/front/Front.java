@@ -70,9 +70,11 @@ public interface Front {
 
     /**
      * Gives the order that has this key. If there is none, it fails with {@code NEVER_ENTERED} once no FIX message with
-     * the key that is stale by this time can become an order.
+     * the key that is stale by this time can become an order or an amendment.
+     *
+     * @param terms of the order that is being rejected; null for any other request
      */
-    CompletableFuture<Order> setTombstone(OrderKey key, Terms terms, long staleAtMicros);
+    CompletableFuture<Order> setTombstone(OrderKey key, @Nullable Terms terms, long staleAtMicros);
 
     default CompletableFuture<Accepted> cancel(Trader viewer, OrderRef order) {
         return cancel(viewer, order, null);

@@ -1,6 +1,7 @@
 package io.crossvenue.router.front;
 
 import io.crossvenue.core.order.Order;
+import io.crossvenue.core.session.StreamPosition;
 import io.crossvenue.router.call.Call;
 import io.crossvenue.router.call.Notice;
 import java.util.ArrayList;
@@ -87,10 +88,10 @@ final class OrderStream implements Front.Subscription {
         public void changes(Notice.Changes changes) {
             heard = changes.through();
             List<Order> orders = changes.orders();
-            if (told == Call.Follow.FROM_NOW) {
+            if (told == StreamPosition.FROM_NOW) {
                 // "Now" would mean a later time to whoever resumed from it, and orders that ended between would be
                 // missed.
-                told = Call.Follow.openingSince(orders.stream()
+                told = StreamPosition.openingSince(orders.stream()
                         .filter(Order::isFinal)
                         .mapToLong(order -> order.version() - 1)
                         .findFirst()

@@ -16,6 +16,7 @@ final class RecentKeys {
 
     private final StringBuilder text = new StringBuilder().append(KEY_MARK);
     private int count;
+    private boolean dropped;
 
     /** The mark before the newer half. */
     private int newerAt;
@@ -23,10 +24,15 @@ final class RecentKeys {
     void add(OrderKey key) {
         append(text, key);
         if (++count == KEPT) {
+            dropped |= newerAt > 0;
             text.delete(0, newerAt);
             newerAt = text.length() - 1;
             count = 0;
         }
+    }
+
+    boolean hasDroppedAny() {
+        return dropped;
     }
 
     boolean contains(OrderKey key) {

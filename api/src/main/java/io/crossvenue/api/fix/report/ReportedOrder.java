@@ -193,17 +193,18 @@ public final class ReportedOrder {
                 .orElse(order.ended().version());
     }
 
-    /** No fill may seem to break the terms that it is reported under, so wider terms go first and tighter ones last. */
+    /** No fill may seem to break the terms that it is reported under, so only wider terms that allow it go first. */
     private boolean goesBeforeFills(Terms next, long version) {
-        return widens(terms, next) || (!order.timeline().kept() && allowsFillsFrom(next, version));
+        return order.timeline().kept()
+                ? widens(terms, next) && allowsFills(next, at -> at == version)
+                : widens(terms, next) || (order.filled() <= next.size() && allowsFills(next, at -> at >= version));
     }
 
-    private boolean allowsFillsFrom(Terms next, long version) {
-        return order.filled() <= next.size()
-                && order.fills().stream()
-                        .skip(fills)
-                        .filter(fill -> fill.version() >= version)
-                        .allMatch(fill -> next.surplusMicros(fill.price(), fill.size(), fill.feeMicros()) >= 0);
+    private boolean allowsFills(Terms next, LongPredicate versions) {
+        return order.fills().stream()
+                .skip(fills)
+                .filter(fill -> versions.test(fill.version()))
+                .allMatch(fill -> next.surplusMicros(fill.price(), fill.size(), fill.feeMicros()) >= 0);
     }
 
     private long nextFillAt() {

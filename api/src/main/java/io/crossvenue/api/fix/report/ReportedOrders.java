@@ -44,6 +44,11 @@ public final class ReportedOrders {
         return byRef.containsKey(new OrderRef.ByKey(key)) || forgotten.contains(key);
     }
 
+    /** Whether the session may have told of an order that it no longer remembers. */
+    public boolean hasForgottenAny() {
+        return forgotten.hasDroppedAny();
+    }
+
     /** Returns a number for {@link #callEnded}. */
     public long callBegan() {
         callsInFlight.add(++calls);

@@ -20,7 +20,8 @@ public sealed interface ApplicationRequest {
                 new Replace(
                         Origin.of(message, Tag.CL_ORD_ID),
                         OrderTarget.read(message, Tag.ORIG_CL_ORD_ID),
-                        OrderFields.read(message));
+                        OrderFields.read(message),
+                        message.has(Tag.TRANSACT_TIME) ? message.micros(Tag.TRANSACT_TIME) : 0);
             case "H" ->
                 new Status(
                         Origin.of(message, Tag.CL_ORD_ID),
@@ -59,8 +60,12 @@ public sealed interface ApplicationRequest {
     /** OrderCancelRequest. */
     record Cancel(Origin origin, OrderTarget target) implements Change {}
 
-    /** OrderCancelReplaceRequest. */
-    record Replace(Origin origin, OrderTarget target, OrderFields orderFields) implements Change {}
+    /**
+     * OrderCancelReplaceRequest.
+     *
+     * @param transactMicros 0 if not stated
+     */
+    record Replace(Origin origin, OrderTarget target, OrderFields orderFields, long transactMicros) implements Change {}
 
     /** OrderStatusRequest. */
     record Status(

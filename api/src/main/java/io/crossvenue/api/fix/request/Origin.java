@@ -3,10 +3,7 @@ package io.crossvenue.api.fix.request;
 import io.crossvenue.api.fix.session.Header;
 import io.crossvenue.api.fix.session.Inbound;
 import io.crossvenue.api.fix.session.ReturnAddress;
-import io.crossvenue.core.order.FixOrigin;
-import io.crossvenue.core.order.Order;
 import io.crossvenue.fix.Tag;
-import java.util.concurrent.TimeUnit;
 
 /**
  * The message that a request came in, for its answers to refer to.
@@ -30,19 +27,9 @@ public record Origin(
         return named(message, message.text(idTag));
     }
 
-    /**
-     * Whether the order was sent after this message first was, so that the message cannot have meant it.
-     *
-     * @param nowMicros the cluster's time, as this copy of the message is handled
-     */
-    public boolean precedes(Order order, long nowMicros) {
-        FixOrigin entry = order.submitted().options().fix();
-        if (entry != null) {
-            return staleAtMicros < entry.staleAtMicros();
-        }
-        // Whole seconds are put down to the trader's clock, and the rest to the message's journey.
-        long skewSec = TimeUnit.MICROSECONDS.toSeconds(nowMicros - (copiesStaleAtMicros - Header.AGE_MICROS_MAX));
-        return staleAtMicros - Header.AGE_MICROS_MAX + TimeUnit.SECONDS.toMicros(skewSec) < order.createdAtMicros();
+    /** By the trader's clock. */
+    public long firstSentMicros() {
+        return staleAtMicros - Header.AGE_MICROS_MAX;
     }
 
     static Origin named(Inbound message, String id) {

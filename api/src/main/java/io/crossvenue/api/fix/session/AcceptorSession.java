@@ -28,6 +28,7 @@ public final class AcceptorSession extends FixLink implements MessageSink {
     private final SessionClock clock;
     private final SessionApplication application;
     private final ResendRequests resendRequests;
+    private final TraderClock traderClock = new TraderClock();
     private final SessionCharset charset = new SessionCharset(this);
     private SequenceNumbers sequenceNumbers = new SequenceNumbers();
     private InboundQueue inbound = new InboundQueue();
@@ -87,6 +88,10 @@ public final class AcceptorSession extends FixLink implements MessageSink {
     /** The first of the trader's numbers whose message has not been handled. */
     public long nextIn() {
         return inbound.next();
+    }
+
+    public TraderClock traderClock() {
+        return traderClock;
     }
 
     public long nextSequence() {
@@ -213,7 +218,7 @@ public final class AcceptorSession extends FixLink implements MessageSink {
         Refusal.require(message.type().equals("A"), "the first message must be a Logon");
         Refusal.require(senderCompId().equals(COMP_ID), "TargetCompID(56) must be " + COMP_ID);
         Header.checkForm(message);
-        Header.checkSender(message, targetCompId(), COMP_ID, clock);
+        checkSender(message);
         Logon logon = Logon.read(message);
         sequenceNumbers.heard(logonIn);
         inbound.handled(logonIn);
@@ -270,7 +275,7 @@ public final class AcceptorSession extends FixLink implements MessageSink {
 
     private boolean fromTheTrader(Inbound message, long sequence) {
         try {
-            Header.checkSender(message, targetCompId(), COMP_ID, clock);
+            checkSender(message);
             return true;
         } catch (BadField e) {
             if (stage == Stage.RUNNING) {
@@ -280,6 +285,10 @@ public final class AcceptorSession extends FixLink implements MessageSink {
             end(e.text());
             return false;
         }
+    }
+
+    private void checkSender(Inbound message) {
+        Header.checkSender(message, targetCompId(), COMP_ID, clock, traderClock);
     }
 
     private boolean passIfNext(long sequence) {

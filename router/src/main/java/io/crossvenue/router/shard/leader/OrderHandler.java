@@ -14,6 +14,7 @@ import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.core.order.Stop;
+import io.crossvenue.core.order.Terms;
 import io.crossvenue.platform.Host;
 import io.crossvenue.replication.Membership;
 import io.crossvenue.router.AnswerOptions;
@@ -102,9 +103,15 @@ public final class OrderHandler {
                 answer(caller, earlier, false);
                 return;
             }
+            Terms rejected = call.terms();
+            if (rejected == null) {
+                ahead().tombstones().requireShareLeft(call.key(), term.wallMicros());
+            }
             term.leader.propose(new Command.SetTombstone(new Tombstones.Tombstone(call.key(), call.staleAtMicros())));
-            deadline.check(call.terms());
-            deadline.requireNoLoss(call.terms());
+            if (rejected != null) {
+                deadline.check(rejected);
+                deadline.requireNoLoss(rejected);
+            }
             throw Tombstones.refusal();
         });
     }
@@ -157,9 +164,14 @@ public final class OrderHandler {
                     }
                     amendment.applyTo(order.terms()).checked(); // Which limits are valid depends on the side.
                     LastWord lastWord = context.lastWord(caller);
+<<<<<<< HEAD
                     requireLastWord(lastWord, order, amendment);
                     requireLogKeepsUp();
                     budget.checkAmendment(ahead().orders(), order);
+=======
+                    lastWord.checkAmendment(order);
+                    lastWord.checkNotKeptOut(ahead(), order.keyOf(amendment));
+>>>>>>> acbd4216 (Make a FIX trader's last word stand)
                     answer(caller, order, term.leader.amend(order, amendment, checked, caller.by(), lastWord.date()));
                 }));
     }

@@ -1,6 +1,7 @@
 package io.crossvenue.router.shard.reads;
 
 import io.crossvenue.core.order.Order;
+import io.crossvenue.core.session.StreamPosition;
 import io.crossvenue.platform.Host;
 import io.crossvenue.router.RouterEvent;
 import io.crossvenue.router.archive.FinishedOrders;
@@ -80,8 +81,8 @@ final class OrderLists {
 
     void follow(Caller caller, Call.Follow call) {
         // A version from the future is not this cluster's.
-        long after = call.afterVersion() > committed.version() ? Call.Follow.FROM_NOW : call.afterVersion();
-        long storedAfter = Call.Follow.storedAfter(after);
+        long after = call.afterVersion() > committed.version() ? StreamPosition.FROM_NOW : call.afterVersion();
+        long storedAfter = StreamPosition.storedAfter(after);
         Consumer<List<Order>> catchUp = stored -> followers.caughtUp(
                 caller,
                 call.trader(),

@@ -1,0 +1,77 @@
+package io.crossvenue.api.fix;
+
+import io.crossvenue.api.fix.report.ReportedOrder;
+import io.crossvenue.api.fix.report.Reporter;
+import io.crossvenue.api.fix.request.ApplicationRequest;
+import io.crossvenue.core.Refusal;
+import io.crossvenue.core.order.OrderRef;
+import org.jspecify.annotations.Nullable;
+
+/** One cancel, until it is saved or refused. The order's own reports tell the rest. */
+record Cancellation(ChangeRequest request, ApplicationRequest.Cancel message, Subject subject, Runnable done) {
+    void start() {
+        if (message.origin().replayed()) {
+            lookUp();
+        } else {
+            send(subject.named());
+        }
+    }
+
+    private void lookUp() {
+        request.lookUp(
+                subject,
+                order -> {
+                    if (request.meantAnother(order)) {
+                        String why =
+                                "stale: this cancel was refused before, or is older than the order; send a new one";
+                        refuse(reporter().answered(order), new Refusal(Refusal.Kind.NOT_ALLOWED, why));
+                    } else {
+                        send(new OrderRef.ById(order.id()));
+                    }
+                },
+                refusal -> refuse(null, refusal));
+    }
+
+    private void send(OrderRef target) {
+        if (!reporter().expectCancel(target, message)) {
+            done.run();
+            return;
+        }
+        SessionContext context = request.sessionContext();
+        context.calls()
+                .change(
+                        () -> context.front()
+                                .cancel(
+                                        context.trader(),
+                                        target,
+                                        message.origin().id()),
+                        message.origin().resent(),
+                        accepted -> {
+                            reporter().cancelSaved(target, accepted.order());
+                            done.run();
+                        },
+                        (refusal, inDoubt) -> {
+                            if (!reporter().dropCancel(target)) {
+                                done.run();
+                            } else if (refusal.kind() == Refusal.Kind.NOT_FOUND && target instanceof OrderRef.ByKey) {
+                                lookUp();
+                            } else {
+                                context.answers()
+                                        .rejectChange(
+                                                message,
+                                                context.reportedOrders().get(target),
+                                                refusal);
+                                done.run();
+                            }
+                        });
+    }
+
+    /** A cancel that is replayed after all can do no harm to its own order, so its refusal is told even if unsaved. */
+    private void refuse(@Nullable ReportedOrder reported, Refusal refusal) {
+        request.refuse(reported, refusal, done, null);
+    }
+
+    private Reporter reporter() {
+        return request.sessionContext().reporter();
+    }
+}

@@ -1,0 +1,62 @@
+package io.crossvenue.api.fix;
+
+import io.crossvenue.api.fix.report.ReportedOrder;
+import io.crossvenue.api.fix.request.ApplicationRequest;
+import io.crossvenue.api.fix.request.Origin;
+import io.crossvenue.core.ChangeDate;
+import io.crossvenue.core.Refusal;
+import io.crossvenue.core.order.FixOrigin;
+import io.crossvenue.core.order.Order;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A cancel or a replacement, as one session received it.
+ *
+ * @param date when it was first sent, as far as the message tells
+ */
+record ChangeRequest(SessionContext sessionContext, ApplicationRequest.Change message, ChangeDate date) {
+    /** More than two routers' readings of the cluster's clock differ by. */
+    static final long CLOCKS_MICROS = 100_000;
+
+    Origin origin() {
+        return message.origin();
+    }
+
+    /** A ClOrdID that named no order can be given to one later, and a replay must not reach that order. */
+    boolean meantAnother(Order order) {
+        Origin origin = origin();
+        return origin.replayed()
+                && message.target().orderId() == null
+                && !origin.id().equals(order.timeline().cancelId())
+                && (sessionContext.checkpoints().refused(origin.sequence()) || precedes(order));
+    }
+
+    /** Another engine's clock may be off, so the cluster's must agree. */
+    private boolean precedes(Order order) {
+        FixOrigin entry = order.submitted().options().fix();
+        return entry == null
+                ? date.latestMicros() + CLOCKS_MICROS < order.createdAtMicros()
+                : origin().staleAtMicros() < entry.staleAtMicros()
+                        && date.earliestMicros() < order.createdAtMicros() + CLOCKS_MICROS;
+    }
+
+    void lookUp(Subject subject, Consumer<Order> found, Consumer<Refusal> refused) {
+        sessionContext
+                .calls()
+                .change(
+                        () -> sessionContext.finder().findOrKeepOut(subject, origin()),
+                        origin().resent(),
+                        found,
+                        (refusal, inDoubt) -> sessionContext.afterTradersTick(() -> refused.accept(refusal)));
+    }
+
+    /** Refuses it once every router will know not to act on its replay. If that cannot be saved, it runs {@code unsaved}. */
+    void refuse(@Nullable ReportedOrder reported, Refusal refusal, Runnable done, @Nullable Runnable unsaved) {
+        Runnable tell = () -> {
+            sessionContext.answers().rejectChange(message, reported, refusal);
+            done.run();
+        };
+        sessionContext.checkpoints().refuse(origin().sequence(), tell, unsaved == null ? tell : unsaved);
+    }
+}

@@ -1,0 +1,58 @@
+package io.crossvenue.api.fix;
+
+import io.crossvenue.api.fix.request.ApplicationRequest;
+import io.crossvenue.core.Refusal;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderRef;
+import io.crossvenue.platform.Host;
+import io.crossvenue.platform.Loop;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+
+/** Carries out the cancels that one API thread's sessions had received, and not answered, when they ended. */
+final class LeftCancels {
+    /** Twice what one session can leave. They pile up only while a shard has no leader. */
+    static final int PER_TRADER_MAX = 20_000;
+
+    private final Host host;
+    private final Loop loop;
+    private final Map<String, Integer> byTrader = new HashMap<>();
+
+    /** @param meantAnother whether an order with the right name is still not the one that the trader meant */
+    record Cancel(ApplicationRequest.Cancel request, CompletableFuture<Subject> about, Predicate<Order> meantAnother) {}
+
+    LeftCancels(Host host, Loop loop) {
+        this.host = host;
+        this.loop = loop;
+    }
+
+    /** @param callsEnded completes once the session's calls have ended, since one may be the cancel's own order */
+    @SuppressWarnings("FutureReturnValueIgnored")
+    void carryOut(OrderFinder finder, Cancel cancel, CompletableFuture<?> callsEnded) {
+        if (byTrader.getOrDefault(finder.trader().name(), 0) >= PER_TRADER_MAX) {
+            host.count(FixEvent.TOO_MANY_REQUESTS);
+            return;
+        }
+        byTrader.merge(finder.trader().name(), 1, Integer::sum);
+        callsEnded.thenCompose(unused -> cancel.about()).thenAccept(subject -> attempt(finder, cancel, subject));
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored")
+    private void attempt(OrderFinder finder, Cancel cancel, Subject subject) {
+        String cancelId = cancel.request().origin().id();
+        finder.findOrKeepOut(subject, cancel.request().origin())
+                .thenCompose(order -> cancel.meantAnother().test(order)
+                        ? CompletableFuture.completedFuture(null)
+                        : finder.front().cancel(finder.trader(), new OrderRef.ById(order.id()), cancelId))
+                .whenComplete((unused, failure) -> {
+                    Refusal refusal = failure == null ? null : ClusterRequests.refusalIn(failure);
+                    if (refusal != null && ClusterRequests.passing(refusal)) {
+                        loop.schedule(ClusterRequests.RETRY_NS, () -> attempt(finder, cancel, subject));
+                    } else {
+                        byTrader.computeIfPresent(finder.trader().name(), (name, n) -> n == 1 ? null : n - 1);
+                    }
+                });
+    }
+}

@@ -1,0 +1,65 @@
+package io.crossvenue.api.fix;
+
+import io.crossvenue.api.fix.request.Origin;
+import io.crossvenue.core.Refusal;
+import io.crossvenue.core.desk.Trader;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderKey;
+import io.crossvenue.core.order.OrderRef;
+import io.crossvenue.router.front.Front;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** Looks up a trader's orders by the names that FIX has for them. It needs no open session. */
+record OrderFinder(Front front, Trader trader) {
+    /** The order that has this name, or else the one that a cancel with this ClOrdID was for. */
+    CompletableFuture<Order> find(OrderRef ref) {
+        CompletableFuture<Order> named = front.order(trader, ref);
+        return ref instanceof OrderRef.ByKey byKey
+                ? orElse(
+                        named,
+                        () -> front.order(
+                                trader,
+                                new OrderRef.ByKey(
+                                        byKey.key().ofCancel(byKey.key().clientOrderId()))))
+                : named;
+    }
+
+    /**
+     * The order that a request means. A trader takes "unknown order" as final, so this fails with {@code NOT_FOUND} only
+     * once nothing that was sent before the request, and is still held up somewhere, can take that name.
+     */
+    CompletableFuture<Order> findOrKeepOut(Subject subject, Origin origin) {
+        CompletableFuture<Order> found = find(subject.named());
+        if (!subject.root().equals(subject.named())) {
+            found = orElse(orElse(found, () -> find(subject.root())), () -> keepOut(subject.root(), origin));
+        }
+        return orElse(found, () -> keepOut(subject.named(), origin));
+    }
+
+    /** No OrderID is known before its order is saved, so nothing can come to have an unknown one. */
+    private CompletableFuture<Order> keepOut(OrderRef ref, Origin origin) {
+        return ref instanceof OrderRef.ByKey byKey
+                ? keepOut(byKey.key(), origin)
+                : CompletableFuture.failedFuture(unknown());
+    }
+
+    /** The order that has this name. Otherwise {@code NOT_FOUND}, once no message up to this one can give it to an order. */
+    CompletableFuture<Order> keepOut(OrderKey key, Origin origin) {
+        return front.setTombstone(key, null, origin.copiesStaleAtMicros())
+                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
+                        ClusterRequests.refusalIn(failure).kind() == Refusal.Kind.NEVER_ENTERED ? unknown() : failure));
+    }
+
+    private static Refusal unknown() {
+        return new Refusal(Refusal.Kind.NOT_FOUND, "unknown order");
+    }
+
+    private static CompletableFuture<Order> orElse(
+            CompletableFuture<Order> first, Supplier<CompletableFuture<Order>> next) {
+        return first.exceptionallyCompose(
+                failure -> ClusterRequests.refusalIn(failure).kind() == Refusal.Kind.NOT_FOUND
+                        ? next.get()
+                        : CompletableFuture.failedFuture(failure));
+    }
+}

@@ -1,0 +1,185 @@
+package io.crossvenue.api.fix;
+
+import io.crossvenue.api.fix.report.Answers;
+import io.crossvenue.api.fix.request.ApplicationRequest;
+import io.crossvenue.api.fix.request.OrderTarget;
+import io.crossvenue.api.fix.session.TraderClock;
+import io.crossvenue.core.ChangeDate;
+import io.crossvenue.core.Refusal;
+import io.crossvenue.core.order.OrderKey;
+import io.crossvenue.core.order.OrderRef;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/** One session's unanswered requests. It finds each one's order, and starts it in its turn. */
+final class SessionRequests {
+    private final SessionTasks tasks;
+    private final SessionContext sessionContext;
+    private final RequestTurns requests;
+    private final OrderNames names;
+    private final long connection;
+    private final Map<OrderRef, Deque<OrderEntry>> entries = new HashMap<>();
+    /** Oldest first. */
+    private final Set<LeftCancels.Cancel> cancels = new LinkedHashSet<>();
+
+    private long lastToken;
+    private long changes;
+
+    SessionRequests(SessionTasks tasks, SessionContext sessionContext, long connection) {
+        this.tasks = tasks;
+        this.sessionContext = sessionContext;
+        this.connection = connection;
+        lastToken = connection >>> 1;
+        requests = new RequestTurns(tasks);
+        names = new OrderNames(sessionContext.finder(), sessionContext.reportedOrders());
+    }
+
+    int unfinished() {
+        return requests.unfinished();
+    }
+
+    /** The session has ended. The rest of its requests are left to the engine's replay. */
+    void handCancelsTo(LeftCancels leftCancels) {
+        CompletableFuture<?> callsEnded = sessionContext.calls().allEnded();
+        cancels.forEach(cancel -> leftCancels.carryOut(sessionContext.finder(), cancel, callsEnded));
+    }
+
+    /** A replacement is refused unread. A cancel right behind it is still taken, and may name it. */
+    void passOver(ApplicationRequest.Replace replace) {
+        names.give(ownKey(replace), trace(replace.target())).run();
+    }
+
+    /** Throws a {@link Refusal}, having done nothing, for a name that no order could have. */
+    void start(ApplicationRequest request) {
+        String trader = sessionContext.trader().name();
+        if (request instanceof ApplicationRequest.NewOrder order) {
+            startOrder(order, order.target().key(trader));
+        } else if (request instanceof ApplicationRequest.Cancel cancel) {
+            startCancel(cancel);
+        } else if (request instanceof ApplicationRequest.Replace replace) {
+            OrderKey own =
+                    new OrderTarget(replace.target().symbol(), replace.origin().id(), null).key(trader);
+            ChangeRequest change = received(replace);
+            CompletableFuture<Subject> about = trace(replace.target());
+            requests.take(
+                    own.contract(),
+                    about,
+                    refsOf(own),
+                    noted(
+                            request,
+                            names.give(own, about),
+                            (subject, done) -> new Replacement(change, replace, subject, done).start()));
+        } else if (request instanceof ApplicationRequest.Status status) {
+            requests.takeQuestion(
+                    status.target().symbol(),
+                    trace(status.target()),
+                    noted(
+                            request,
+                            () -> {},
+                            (subject, done) -> new StatusRequest(sessionContext, done).status(status, subject)));
+        } else if (request instanceof ApplicationRequest.MassStatus mass) {
+            takeListing(request, done -> new StatusRequest(sessionContext, done).massStatus(mass));
+        } else if (request instanceof ApplicationRequest.Trades trades) {
+            takeListing(request, done -> new StatusRequest(sessionContext, done).trades(trades));
+        } else if (!request.origin().type().equals("j")) {
+            sessionContext
+                    .answers()
+                    .rejectMessage(
+                            request.origin(), Answers.UNSUPPORTED_TYPE, "MsgType(35) must be D, F, G, H, AF or AD");
+        }
+    }
+
+    private void startOrder(ApplicationRequest.NewOrder order, OrderKey key) {
+        CompletableFuture<Subject> about = OrderNames.ofNewOrder(key);
+        OrderEntry entry = new OrderEntry(sessionContext, order, key, ++lastToken);
+        OrderRef ref = new OrderRef.ByKey(key);
+        entries.computeIfAbsent(ref, unused -> new ArrayDeque<>()).add(entry);
+        Runnable named = names.give(key, about);
+        Runnable answered = () -> {
+            named.run();
+            entries.computeIfPresent(ref, (unused, same) -> same.remove(entry) && same.isEmpty() ? null : same);
+        };
+        requests.take(key.contract(), about, List.of(), noted(order, answered, (subject, done) -> entry.start(done)));
+    }
+
+    private void startCancel(ApplicationRequest.Cancel cancel) {
+        ChangeRequest change = received(cancel);
+        CompletableFuture<Subject> about = trace(cancel.target());
+        LeftCancels.Cancel unanswered = new LeftCancels.Cancel(cancel, about, change::meantAnother);
+        cancels.add(unanswered);
+        OrderKey own = ownKey(cancel);
+        Runnable named = names.give(own, about);
+        Runnable answered = () -> {
+            named.run();
+            cancels.remove(unanswered);
+        };
+        long lastEntry = lastToken;
+        requests.takeCancel(
+                own.contract(),
+                about,
+                refsOf(own),
+                subject -> giveUpEntries(subject.root(), lastEntry),
+                noted(cancel, answered, (subject, done) -> new Cancellation(change, cancel, subject, done).start()));
+    }
+
+    /** Completes once each NewOrderSingle with this name, up to this token, has been entered or rejected. */
+    private CompletableFuture<?> giveUpEntries(OrderRef ref, long lastEntry) {
+        return CompletableFuture.allOf(entries.getOrDefault(ref, new ArrayDeque<>()).stream()
+                .filter(entry -> entry.token() <= lastEntry)
+                .map(OrderEntry::giveUp)
+                .toArray(CompletableFuture[]::new));
+    }
+
+    private ChangeRequest received(ApplicationRequest.Change message) {
+        TraderClock clock = tasks.session().traderClock();
+        long sentMicros = message.origin().firstSentMicros();
+        ChangeDate date = new ChangeDate(
+                clock.earliestAt(sentMicros), clock.latestAt(sentMicros), connection >>> 1 | 1, ++changes);
+        return new ChangeRequest(
+                sessionContext, message, date.noLaterThan(sessionContext.front().clockMicros()));
+    }
+
+    private CompletableFuture<Subject> trace(OrderTarget target) {
+        String trader = sessionContext.trader().name();
+        target.key(trader); // Refuses an impossible ClOrdID, even beside an OrderID.
+        return names.trace(target.ref(trader));
+    }
+
+    private OrderKey ownKey(ApplicationRequest.Change request) {
+        return new OrderKey(
+                sessionContext.trader().name(),
+                request.target().symbol(),
+                request.origin().id());
+    }
+
+    private static List<OrderRef> refsOf(OrderKey key) {
+        return List.of(new OrderRef.ByKey(key));
+    }
+
+    /** The checkpoint stays behind the request until the work has finished. */
+    private BiConsumer<Subject, Runnable> noted(
+            ApplicationRequest request, Runnable afterwards, BiConsumer<Subject, Runnable> work) {
+        Runnable answered = sessionContext.checkpoints().began(request.origin().sequence());
+        return (subject, done) -> work.accept(subject, () -> {
+            afterwards.run();
+            answered.run();
+            done.run();
+        });
+    }
+
+    private void takeListing(ApplicationRequest request, Consumer<Runnable> work) {
+        Runnable answered = sessionContext.checkpoints().began(request.origin().sequence());
+        requests.takeListing(done -> work.accept(() -> {
+            answered.run();
+            done.run();
+        }));
+    }
+}

@@ -1,0 +1,16 @@
+package io.crossvenue.api.fix;
+
+import io.crossvenue.core.order.OrderRef;
+
+/**
+ * The order that a request is about.
+ *
+ * @param named as the request names it, which may be by a request that was refused
+ * @param root its first ClOrdID, or else the name to which the session could trace it
+ * @param traced false if no leader could say whether {@code root} is another name of some order
+ */
+record Subject(OrderRef named, OrderRef root, boolean traced) {
+    Subject namedAs(OrderRef other) {
+        return new Subject(other, root, traced);
+    }
+}

@@ -1,0 +1,45 @@
+package io.crossvenue.api.fix.session;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Turns a trader's SendingTimes into the cluster's time. It goes by the quickest of the session's recent messages, so a
+ * message that was held up on its way keeps the date at which it left.
+ */
+public final class TraderClock {
+    /** Either clock may drift or be set, so old readings lapse. */
+    private static final long WINDOW_MICROS = TimeUnit.MINUTES.toMicros(1);
+
+    private static final int WHOLE_SECONDS_LENGTH = "yyyyMMdd-HH:mm:ss".length();
+
+    // How far the cluster's clock was ahead of a SendingTime on arrival, at least, in this window and the one before.
+    private long aheadMicros = Long.MAX_VALUE;
+    private long aheadBeforeMicros = Long.MAX_VALUE;
+    private long windowMicros;
+    private long tickMicros;
+
+    void heard(String sendingTime, long sentMicros, long nowMicros) {
+        if (Math.abs(nowMicros - windowMicros) > WINDOW_MICROS) {
+            windowMicros = nowMicros;
+            aheadBeforeMicros = aheadMicros;
+            aheadMicros = Long.MAX_VALUE;
+        }
+        aheadMicros = Math.min(aheadMicros, nowMicros - sentMicros);
+        tickMicros = sendingTime.length() == WHOLE_SECONDS_LENGTH ? 1_000_000 : 1_000;
+    }
+
+    /** For how long the trader's clock shows one time. */
+    public long tickMicros() {
+        return tickMicros;
+    }
+
+    /** The earliest that the cluster's clock can have shown while the trader's showed this, but for a message's journey. */
+    public long earliestAt(long traderMicros) {
+        return latestAt(traderMicros) - 2 * tickMicros;
+    }
+
+    /** The latest that the cluster's clock can have shown while the trader's showed this. */
+    public long latestAt(long traderMicros) {
+        return traderMicros + tickMicros + Math.min(aheadMicros, aheadBeforeMicros);
+    }
+}
