@@ -52,18 +52,18 @@ public record LastWord(Timing timing, long nowMicros) {
         checkAge();
     }
 
-<<<<<<< HEAD
     /** For what keeps no dates of its own, but is known to have changed at about this time. It gives way only if it was held up. */
     public void checkUnchangedSince(long changedMicros, String what) {
         if (nowMicros - timing.date().earliestMicros() > HELD_MICROS) {
             refuseIfOvertaken(compare(ChangeDate.at(changedMicros)), what);
-=======
+        }
+    }
+
     /** A tombstone keeps out what would lapse by its time, and the log's clock stands in for those that have gone. */
     public void checkNotKeptOut(Ledger ledger, OrderKey amendment) {
         long keptOutMicros = Math.max(ledger.tombstones().staleAtMicros(amendment), ledger.clockMicros() - 1);
         if (timing.fixed() && timing.lapsesMicros() != 0 && timing.lapsesMicros() <= keptOutMicros) {
             throw new Refusal(Kind.OVERTAKEN, "a copy of this request has been refused, so it can never take effect");
->>>>>>> acbd4216 (Make a FIX trader's last word stand)
         }
     }
 

@@ -164,14 +164,10 @@ public final class OrderHandler {
                     }
                     amendment.applyTo(order.terms()).checked(); // Which limits are valid depends on the side.
                     LastWord lastWord = context.lastWord(caller);
-<<<<<<< HEAD
+                    lastWord.checkNotKeptOut(ahead(), order.keyOf(amendment));
                     requireLastWord(lastWord, order, amendment);
                     requireLogKeepsUp();
                     budget.checkAmendment(ahead().orders(), order);
-=======
-                    lastWord.checkAmendment(order);
-                    lastWord.checkNotKeptOut(ahead(), order.keyOf(amendment));
->>>>>>> acbd4216 (Make a FIX trader's last word stand)
                     answer(caller, order, term.leader.amend(order, amendment, checked, caller.by(), lastWord.date()));
                 }));
     }
