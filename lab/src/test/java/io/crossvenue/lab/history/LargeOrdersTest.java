@@ -19,7 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Orders with long histories, which together are more than one message between routers can hold. */
+/** Orders with long histories, which together are far more than one page should hold. */
 class LargeOrdersTest {
     private static final int ORDERS = 70;
     private static final int FILLS = 2_000;

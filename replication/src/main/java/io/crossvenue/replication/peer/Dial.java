@@ -22,7 +22,7 @@ final class Dial implements Link.Handler {
         this.address = directory.addressOf(router);
         this.service = service;
         this.handler = handler;
-        this.link = new FramedLink(host, loop, directory, Link.FRAME_BYTES_MAX, this);
+        this.link = new FramedLink(host, loop, directory, FramedLink.PIECE_BYTES, this);
         link.dials(router);
     }
 

@@ -8,16 +8,21 @@ import io.crossvenue.platform.Loop;
 import io.crossvenue.replication.ReplicationEvent;
 import io.crossvenue.replication.format.FormatException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A link over a connection: frames, keep-alives, and the limits at which it closes. An empty frame is a keep-alive. */
+/**
+ * A link over a connection: frames, keep-alives, and the limits at which it closes. A frame travels in pieces, and the
+ * first that is not of the full size ends it. An empty frame is a keep-alive.
+ */
 final class FramedLink implements Link, Connection.Handler {
 
-    static final long BACKLOG_BYTES_MAX = 64 << 20;
+    static final int PIECE_BYTES = 1 << 20;
     private static final Logger LOG = LoggerFactory.getLogger(FramedLink.class);
     private static final long TICK_NS = TimeUnit.MILLISECONDS.toNanos(500);
     /** Silence is counted in ticks, so that a pause of this process is not held against the other. */
@@ -28,6 +33,8 @@ final class FramedLink implements Link, Connection.Handler {
     private final Directory directory;
     private final Frames frames;
     private final Link.Handler handler;
+    private final Backlog backlog = new Backlog();
+    private final List<byte[]> pieces = new ArrayList<>();
     private @Nullable Connection connection;
     private @Nullable Address address;
     private Loop.Timer timer = () -> {};
@@ -37,17 +44,17 @@ final class FramedLink implements Link, Connection.Handler {
     private boolean lostBytes;
     private String closeReason = "";
 
-    FramedLink(Host host, Loop loop, Directory directory, int frameBytesMax, Link.Handler handler) {
+    FramedLink(Host host, Loop loop, Directory directory, int pieceBytesMax, Link.Handler handler) {
         this.host = host;
         this.loop = loop;
         this.directory = directory;
         this.handler = handler;
-        this.frames = new Frames(frameBytesMax, this::deliver);
+        this.frames = new Frames(pieceBytesMax, this::deliver);
     }
 
     static void checkSize(byte[] frame) {
-        if (frame.length == 0 || frame.length > FRAME_BYTES_MAX) {
-            throw new IllegalArgumentException("a frame is 1 byte to 32 MiB long, not " + frame.length + " bytes");
+        if (frame.length == 0) {
+            throw new IllegalArgumentException("a frame cannot be empty");
         }
     }
 
@@ -126,12 +133,27 @@ final class FramedLink implements Link, Connection.Handler {
         handler.closed();
     }
 
-    private void deliver(ByteBuffer frame) {
-        if (connection == null || !frame.hasRemaining()) {
+    private void deliver(ByteBuffer piece) {
+        if (connection == null || (pieces.isEmpty() && !piece.hasRemaining())) {
             return;
         }
-        byte[] bytes = new byte[frame.remaining()];
-        frame.get(bytes);
+        byte[] bytes = new byte[piece.remaining()];
+        piece.get(bytes);
+        if (bytes.length == PIECE_BYTES) {
+            pieces.add(bytes);
+        } else {
+            hand(pieces.isEmpty() ? bytes : joinedWith(bytes));
+        }
+    }
+
+    private byte[] joinedWith(byte[] last) {
+        ByteBuffer frame = ByteBuffer.allocate(pieces.size() * PIECE_BYTES + last.length);
+        pieces.forEach(frame::put);
+        pieces.clear();
+        return frame.put(last).array();
+    }
+
+    private void hand(byte[] bytes) {
         try {
             handler.received(bytes);
         } catch (FormatException e) {
@@ -144,8 +166,10 @@ final class FramedLink implements Link, Connection.Handler {
     private void write(byte[] frame) {
         if (connection != null && passes()) {
             sentThisTick = true;
-            Frames.send(connection, ByteBuffer.wrap(frame));
-            if (connection.backlogBytes() > BACKLOG_BYTES_MAX) {
+            for (int at = 0; at <= frame.length; at += PIECE_BYTES) {
+                Frames.send(connection, ByteBuffer.wrap(frame, at, Math.min(PIECE_BYTES, frame.length - at)));
+            }
+            if (backlog.overflows(frame.length, connection.backlogBytes())) {
                 close();
             }
         }

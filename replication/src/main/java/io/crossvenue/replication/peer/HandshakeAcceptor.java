@@ -65,7 +65,7 @@ final class HandshakeAcceptor {
             } else {
                 handshakes--;
                 FramedLink moved = new FramedLink(
-                        host, service.loop(), directory, Link.FRAME_BYTES_MAX, new Arrival(service, helloReply));
+                        host, service.loop(), directory, FramedLink.PIECE_BYTES, new Arrival(service, helloReply));
                 moved.establish(hello.from(), directory.addressOf(hello.from()));
                 link.moveTo(service.loop(), moved);
             }

@@ -7,7 +7,8 @@ import java.nio.ByteBuffer;
 /**
  * The first frame of a link, from the router that dialled.
  *
- * <p>Each frame follows its length, as 4 little-endian bytes, and an empty frame is a keep-alive. A hello starts with
+ * <p>A frame travels as pieces of 1 MiB and one shorter piece, each behind its length as 4 little-endian bytes. An
+ * empty frame is a keep-alive. A hello starts with
  * {@code CVPR} and the protocol's version, which was 1 in release 0.1.0 and 2 in 0.2.0. It names a service, and these
  * are replication's:
  *

@@ -2,15 +2,13 @@ package io.crossvenue.replication.peer;
 
 /**
  * Whole frames, in order and with no gaps, between two routers. Used only on its loop. A link closes when it has been
- * silent for two seconds despite keep-alives, or when 64 MiB wait to be written.
+ * silent for two seconds despite keep-alives, or when 64 MiB wait to be written besides its longest frame.
  */
 public interface Link {
-    int FRAME_BYTES_MAX = 32 << 20;
-
     /** The router at the other end. */
     int router();
 
-    /** Never blocks. A frame is 1 byte to 32 MiB long. Does nothing on a closed link. */
+    /** Never blocks. A frame has any length but 0. Does nothing on a closed link. */
     void send(byte[] frame);
 
     /** Makes what was sent leave now, and not at the end of this turn of the loop. */

@@ -9,6 +9,7 @@ final class LocalLink implements Link {
     private final int router;
     private final Loop loop;
     private final AtomicLong unreadBytes = new AtomicLong();
+    private final Backlog backlog = new Backlog();
     private LocalLink other = this;
     private Link.@Nullable Handler handler;
 
@@ -38,9 +39,9 @@ final class LocalLink implements Link {
         FramedLink.checkSize(frame);
         if (handler != null) {
             byte[] copy = frame.clone();
-            long backlog = other.unreadBytes.addAndGet(copy.length);
+            long waiting = other.unreadBytes.addAndGet(copy.length);
             other.loop.execute(() -> other.receive(copy));
-            if (backlog > FramedLink.BACKLOG_BYTES_MAX) {
+            if (backlog.overflows(copy.length, waiting)) {
                 close();
             }
         }

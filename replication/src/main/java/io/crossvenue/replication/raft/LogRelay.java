@@ -5,7 +5,6 @@ import io.crossvenue.replication.ReplicationEvent;
 import io.crossvenue.replication.log.LogBatch;
 import io.crossvenue.replication.log.Position;
 import io.crossvenue.replication.log.RaftEntry;
-import io.crossvenue.replication.peer.Link;
 import io.crossvenue.replication.raft.ReplicaMessage.LogTail;
 import io.crossvenue.replication.raft.ReplicaMessage.WantLog;
 import java.util.List;
@@ -18,8 +17,7 @@ import java.util.List;
  * yet be committed on this replica's word, for the reason that an election's winner has them. Nothing is acknowledged.
  */
 final class LogRelay {
-    /** Leaves room in a frame for one more entry of the largest size. */
-    private static final int TAIL_BYTES = Link.FRAME_BYTES_MAX / 4;
+    private static final int TAIL_BYTES = 8 << 20;
 
     private final ReplicaGroup group;
     private final MicroRaftNode node;

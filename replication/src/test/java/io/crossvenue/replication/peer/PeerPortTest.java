@@ -15,6 +15,7 @@ import io.crossvenue.virtual.World;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
@@ -42,6 +43,38 @@ class PeerPortTest {
 
         assertThat(served.heard).containsExactly("opened 0", "1 bytes", "3000000 bytes", "7 bytes");
         assertThat(dialled.heard).containsExactly("opened " + router);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void aFrameOfAnyLengthArrivesWhole(int router) {
+        End second = new End(1, "CLUSTER1", 1);
+        Recorder served = (router == 0 ? first : second).serve();
+        Recorder dialled = first.link(router);
+        int piece = FramedLink.PIECE_BYTES;
+        List<byte[]> frames = IntStream.of(piece - 1, piece, piece + 1, 2 * piece, 65 << 20, 1)
+                .mapToObj(byte[]::new)
+                .toList();
+        frames.forEach(new SplittableRandom(1)::nextBytes);
+
+        first.run(() -> frames.forEach(dialled.link::send));
+        world.runUntil(() -> served.hashes.size() == frames.size(), Duration.ofSeconds(60));
+
+        assertThat(served.hashes)
+                .isEqualTo(frames.stream().map(Arrays::hashCode).toList());
+        assertThat(dialled.heard).containsExactly("opened " + router);
+    }
+
+    @Test
+    void aLinkClosesOnceItsReaderIsTooFarBehind() {
+        End second = new End(1, "CLUSTER1", 1);
+        second.serve();
+        Recorder dialled = first.link(1);
+        second.host.pause();
+
+        first.run(() -> IntStream.range(0, 80).forEach(frame -> dialled.link.send(new byte[1 << 20])));
+
+        assertThat(dialled.heard).containsExactly("opened 1", "closed");
     }
 
     @Test
@@ -172,6 +205,7 @@ class PeerPortTest {
 
     private static final class Recorder implements Link.Handler {
         final List<String> heard = new ArrayList<>();
+        final List<Integer> hashes = new ArrayList<>();
         Link link;
 
         @Override
@@ -183,6 +217,7 @@ class PeerPortTest {
         @Override
         public void received(byte[] frame) {
             heard.add(frame.length + " bytes");
+            hashes.add(Arrays.hashCode(frame));
         }
 
         @Override

@@ -54,14 +54,8 @@ public final class Caller {
         front.link().sendLazily(notice);
     }
 
-    /** Returns false if the call had to be refused instead. */
-    public boolean tellAndGoOn(Notice notice) {
-        if (front.link().send(notice)) {
-            return true;
-        }
-        Refusal.Kind kind = envelope.call().writes() ? Refusal.Kind.OUTCOME_UNKNOWN : Refusal.Kind.UNAVAILABLE;
-        refuse(new Refusal(kind, "an order has too many fills to be sent to another router"));
-        return false;
+    public void tellAndGoOn(Notice notice) {
+        front.link().send(notice);
     }
 
     public void refuse(Refusal refusal) {

@@ -63,9 +63,8 @@ public final class DirectLink<T> implements MessageLink<T> {
     }
 
     @Override
-    public boolean send(T message) {
+    public void send(T message) {
         sendLazily(() -> message);
-        return true;
     }
 
     @Override

@@ -30,13 +30,8 @@ public record EncodedLink<T>(Link link) implements MessageLink<T> {
     }
 
     @Override
-    public boolean send(T message) {
-        byte[] frame = WireCodec.encode(message);
-        boolean fits = frame.length <= Link.FRAME_BYTES_MAX;
-        if (fits) {
-            link.send(frame);
-        }
-        return fits;
+    public void send(T message) {
+        link.send(WireCodec.encode(message));
     }
 
     @Override

@@ -7,8 +7,7 @@ public interface MessageLink<T> {
     /** The router at the other end. */
     int router();
 
-    /** Returns false, and sends nothing, if the message is too large for this link. */
-    boolean send(T message);
+    void send(T message);
 
     /** For a message that has been encoded already. */
     void send(T message, byte[] encoded);

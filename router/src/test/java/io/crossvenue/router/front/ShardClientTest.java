@@ -325,8 +325,8 @@ class ShardClientTest {
         }
 
         @Override
-        public boolean send(CallEnvelope message) {
-            return received.add(message);
+        public void send(CallEnvelope message) {
+            received.add(message);
         }
 
         @Override

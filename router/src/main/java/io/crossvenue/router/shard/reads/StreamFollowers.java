@@ -63,6 +63,7 @@ final class StreamFollowers {
                     caller.id(), orders, orders.get(orders.size() - 1).version(), true));
             return false;
         }
-        return caller.tellAndGoOn(new Notice.Changes(caller.id(), orders, version, false));
+        caller.tellAndGoOn(new Notice.Changes(caller.id(), orders, version, false));
+        return true;
     }
 }

@@ -97,8 +97,8 @@ class OrderListsTest implements OrderLists.Stored, MessageLink<Notice> {
     }
 
     @Override
-    public boolean send(Notice notice) {
-        return told.add(notice);
+    public void send(Notice notice) {
+        told.add(notice);
     }
 
     @Override
