@@ -60,7 +60,7 @@ groups:
         for: 30s
         labels: {severity: warn}
         annotations:
-          summary: "After a restart, open orders on shard {{ $labels.shard }} wait for a venue's list. 'crossvenue admin health' names it, and 'admin waive' goes on without it."
+          summary: "After a restart, the desk trades nothing while shard {{ $labels.shard }} waits for a venue's list. 'crossvenue admin health' names it, and 'admin waive' goes on without it."
 
       - alert: VenueHalted
         expr: max by (venue) (crossvenue_venue_halted) == 1

@@ -1,5 +1,7 @@
 # A venue that is away when the cluster starts
 
+The seal and the timeouts described here have been [replaced](waiting-for-every-venue.md).
+
 ## The problems
 
 1. **A false loss.** A child settled by hand can outlive its order's retention. Its venue then listed a child that was in neither the

@@ -8,6 +8,7 @@ import io.crossvenue.router.AnswerOptions;
 import io.crossvenue.router.ArchiveOptions;
 import io.crossvenue.router.Batching;
 import io.crossvenue.router.RouterSettings;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -23,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * in it is an {@link IllegalArgumentException} that says where.
  */
 public final class RouterConfig {
+    private static final List<String> IN_MEMORY = List.of("tmpfs", "ramfs");
+
     private final Path path;
     private final ClusterFile file;
     private final Adapters adapters = new Adapters();
@@ -84,6 +87,25 @@ public final class RouterConfig {
         return resolve(file.witnessDir());
     }
 
+    /** A witness that came back with a machine's snapshot would vouch for the old disk beside it. */
+    public void requireWitnessInMemory() {
+        Path existing = witnessDir().toAbsolutePath();
+        while (!Files.exists(existing)) {
+            existing = Objects.requireNonNull(existing.getParent());
+        }
+        String type;
+        try {
+            type = Files.getFileStore(existing).type();
+        } catch (IOException e) {
+            throw new IllegalArgumentException("cannot tell what holds witnessDir " + witnessDir() + ": " + e, e);
+        }
+        if (!IN_MEMORY.contains(type)) {
+            throw new IllegalArgumentException("witnessDir " + witnessDir() + " is on " + type
+                    + ", which outlives a reboot, so a restored disk could pass for a current one."
+                    + " Next: set witnessDir to a folder on a tmpfs, such as /dev/shm");
+        }
+    }
+
     public Credentials credentials() {
         return new Credentials(resolve(file.credentialsDir()));
     }
@@ -93,7 +115,6 @@ public final class RouterConfig {
         return file.faultHooks();
     }
 
-    /** Where traders reach a router's HTTP API. */
     /** The peer address of a router that the file marks as added. */
     public String peerOfAdded(int id) {
         Refusal.require(id >= 0 && id < routers().size(), "the file has no router " + id);
@@ -101,6 +122,7 @@ public final class RouterConfig {
         return routers().get(id).peer().toString();
     }
 
+    /** Where traders reach a router's HTTP API. */
     public String httpUrl(int id) {
         RouterEntry router = routers().get(id);
         boolean https = router.certificate() != null || secured(router.http());

@@ -3,6 +3,7 @@ package io.crossvenue.platform;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Blocking file operations. Each failure is an {@link java.io.UncheckedIOException}. A power cut may undo any write
@@ -14,8 +15,8 @@ public interface Disk {
 
     boolean exists(Path path);
 
-    /** When the file or its attributes last changed. No program can set this, so a copy of the file has another. */
-    long changedAtNanos(Path file);
+    /** Claims a file, which it creates if need be, and which must not be opened otherwise. Empty if it is claimed. */
+    Optional<Lock> tryLock(Path path);
 
     /** The names in a folder, sorted. None if it is missing. */
     List<String> list(Path folder);
@@ -31,6 +32,12 @@ public interface Disk {
     /** Makes durable what another program left here: a file or a whole folder, and its name. It may be missing. */
     void syncTree(Path path);
 
+    /** A claim on a file, which lasts until it is closed or the process ends. */
+    interface Lock extends AutoCloseable {
+        @Override
+        void close();
+    }
+
     /** An open file. One thread may sync it while another writes. */
     interface File extends AutoCloseable {
         long size();
@@ -45,9 +52,6 @@ public interface Disk {
 
         /** Returns once everything written before the call would survive a power cut. */
         void sync();
-
-        /** Claims the file until it is closed or the process ends. False if it is already claimed. */
-        boolean tryLock();
 
         @Override
         void close();

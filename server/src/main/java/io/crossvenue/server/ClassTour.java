@@ -6,6 +6,7 @@ import io.crossvenue.config.ClusterInit;
 import io.crossvenue.config.RouterConfig;
 import io.crossvenue.platform.Address;
 import io.crossvenue.platform.real.RealHost;
+import io.crossvenue.replication.node.Replication;
 import io.crossvenue.router.rehearsal.Rehearsal;
 import io.crossvenue.router.rehearsal.StandIns;
 import io.crossvenue.server.process.RouterProcess;
@@ -20,14 +21,13 @@ import java.util.List;
 
 /**
  * Loads the classes that a router uses, so that the launcher can archive them. It is a process of its own, which reads
- * no real configuration, dials only its own ports on loopback, and keeps its files in the folder that it is given.
+ * no real configuration, dials only its own ports on loopback, and leaves files only in the folder that it is given.
  */
 public final class ClassTour {
     private static final String CLUSTER = """
             routers: [{peer: "%s", http: "%s", fix: "%s", dataDir: data}]
             venues: {stand-in: {orders: "%s", feed: "%s", tls: false, finality: ordered, fee: {}}}
             tls: true
-            witnessDir: witnesses
             contracts: [C0]
             """;
 
@@ -46,16 +46,19 @@ public final class ClassTour {
     static JsonNode run(Path folder) throws IOException, InterruptedException {
         List<Address> ports = freePorts(5);
         Path file = Files.writeString(folder.resolve("cluster.yaml"), CLUSTER.formatted(ports.toArray()));
-        Files.createDirectory(folder.resolve("witnesses"));
         Crossvenue.commandLine().parseArgs("router", "--config", file.toString());
         RouterConfig config = RouterConfig.read(file);
-        String key = ClusterInit.inPlace(config).operatorKey();
+        var created = ClusterInit.inPlace(config);
         try (RealHost host = new RealHost()) {
             StandIns.serve(host, ports.get(3), ports.get(4));
             try (RouterProcess unused = RouterProcess.start(file, 0)) {
                 new Rehearsal().run(() -> {});
                 return trade(new ApiClient(
-                        List.of(config.httpUrl(0)), key, config.credentials().authority()));
+                        List.of(config.httpUrl(0)),
+                        created.operatorKey(),
+                        config.credentials().authority()));
+            } finally {
+                Replication.deleteWitnesses(host.memory(), config.witnessDir(), created.identity());
             }
         }
     }

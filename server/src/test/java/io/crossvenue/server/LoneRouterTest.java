@@ -64,7 +64,7 @@ class LoneRouterTest {
                 100);
         config = RouterConfig.write(
                 folder.resolve("cluster.yaml"),
-                Map.of("routers", routers, "venues", Map.of("alder", venue), "tls", true, "witnessDir", "."));
+                Map.of("routers", routers, "venues", Map.of("alder", venue), "tls", true));
         operatorKey = ClusterInit.inPlace(config).operatorKey();
         for (ServerSocket itsOwn : silent.subList(0, 3)) {
             itsOwn.close();
@@ -75,6 +75,7 @@ class LoneRouterTest {
     @AfterEach
     void stop() throws IOException {
         router.close();
+        Witnesses.deleteOf(config.dataDir(0));
         for (ServerSocket socket : silent) {
             socket.close();
         }

@@ -10,6 +10,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -43,13 +44,13 @@ class RouterLifeTest {
                 routers: [{peer: "%s", http: "%s", fix: "%s", dataDir: data}]
                 venues: {alder: {orders: "%s", feed: "%s", tls: false, finality: ordered, fee: {}}}
                 tls: true
-                witnessDir: .
                 contracts: [C0]
                 """.formatted(addresses));
     }
 
     @AfterEach
     void closePorts() throws IOException {
+        Witnesses.deleteOf(folder.resolve("data"));
         for (ServerSocket port : ports) {
             port.close();
         }
@@ -71,6 +72,7 @@ class RouterLifeTest {
         free(PEER, HTTP, FIX);
         try (RouterProcess unused = RouterProcess.start(file, null)) {
             assertThat(as(key, "admin kill desk").exit()).isZero();
+            assertThat(as(key, "admin waive alder").exit()).isZero();
         }
 
         CommandRun again = CommandRun.of("init --config", file.toString());
@@ -112,6 +114,19 @@ class RouterLifeTest {
                     .contains(folder.resolve("data").toString());
             assertThat(as(key, "admin kill desk").exit()).isZero();
         }
+    }
+
+    @Test
+    void aWitnessThatWouldOutliveARebootIsRefusedWithTheNextStep() throws IOException {
+        init();
+        free(PEER, HTTP, FIX);
+        Path lasting = Path.of(System.getProperty("java.home"), "no such folder");
+        Files.writeString(file, "witnessDir: " + lasting + "\n", StandardOpenOption.APPEND);
+
+        CommandRun run = CommandRun.of("router --config", file.toString());
+
+        assertThat(run.exit()).isNotZero();
+        assertThat(run.err()).hasLineCount(1).contains(lasting.toString(), "outlives a reboot", "/dev/shm");
     }
 
     /** Returns the operator's key, which is the last line. */

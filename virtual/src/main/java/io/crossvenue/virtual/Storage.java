@@ -22,11 +22,8 @@ public final class Storage {
     /** A copy of everything on a disk. */
     public static final class Image {
         private final Map<Path, Content> files = new TreeMap<>();
-        private final long restoredAtNs;
 
-        private Image(long restoredAtNs) {
-            this.restoredAtNs = restoredAtNs;
-        }
+        private Image() {}
     }
 
     /** Names that change together, when their folder is synced at the latest. A null content removes a name. */
@@ -36,7 +33,6 @@ public final class Storage {
     final NavigableMap<Path, Content> files = new TreeMap<>();
     final Set<Path> folders = new TreeSet<>();
     boolean full;
-    long restoredAtNs;
 
     private final World world;
     private final Map<Path, Content> syncedFiles = new TreeMap<>();
@@ -53,21 +49,14 @@ public final class Storage {
     }
 
     public Image copy() {
-        Image image = new Image(restoredAtNs);
+        Image image = new Image();
         files.forEach((path, content) -> image.files.put(path, content.copy()));
         return image;
     }
 
-    /** Copies the image's files back, which gives them new times of change. */
+    /** Goes back to the image, which leaves no trace. */
     public void restore(Image image) {
-        rollBack(image);
-        restoredAtNs = world.nowNs();
-    }
-
-    /** Goes back to the image as to a snapshot of the volume, which leaves no trace. */
-    public void rollBack(Image image) {
         erase();
-        restoredAtNs = image.restoredAtNs;
         image.files.forEach((path, content) -> syncedFiles.put(path, content.copy()));
         showSynced();
     }

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +27,7 @@ final class VirtualDisk implements Disk {
     }
 
     @Override
-    public File open(Path path) {
+    public OpenFile open(Path path) {
         process.checkAlive();
         Path file = absolute(path);
         Content content = storage.files.get(file);
@@ -46,11 +47,14 @@ final class VirtualDisk implements Disk {
         return storage.files.containsKey(absolute(path)) || storage.folders.contains(absolute(path));
     }
 
-    /** Only a restore moves it here. */
     @Override
-    public long changedAtNanos(Path file) {
-        checkExists(file);
-        return storage.restoredAtNs;
+    public Optional<Lock> tryLock(Path path) {
+        OpenFile file = open(path);
+        if (file.content.locked.getAsBoolean()) {
+            return Optional.empty();
+        }
+        file.content.locked = () -> !file.closed && process.alive();
+        return Optional.of(file::close);
     }
 
     @Override
@@ -134,7 +138,7 @@ final class VirtualDisk implements Disk {
         return Objects.requireNonNullElse(file.getParent(), ROOT);
     }
 
-    private final class OpenFile implements File {
+    final class OpenFile implements File {
         private final Path path;
         private final Content content;
         private boolean closed;
@@ -181,16 +185,6 @@ final class VirtualDisk implements Disk {
             step(Step.SYNC);
             content.sync();
             storage.blockForSync();
-        }
-
-        @Override
-        public boolean tryLock() {
-            checkOpen();
-            if (content.locked.getAsBoolean()) {
-                return false;
-            }
-            content.locked = () -> !closed && process.alive();
-            return true;
         }
 
         @Override

@@ -125,7 +125,8 @@ final class StatusCalls {
             }
         }
         if (apiThread.front().reopening()) {
-            return "the cluster has just started, and is checking with the venues that it has lost no orders";
+            return "the cluster has just started, and is checking with the venues that it has lost no orders. If this"
+                    + " lasts, 'admin health' names the venues that have not answered, and 'admin waive' goes on without one";
         }
         return apiThread.front().desk().revision() == 0 ? "no leader has answered yet" : "";
     }

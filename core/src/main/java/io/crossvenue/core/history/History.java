@@ -1,5 +1,6 @@
 package io.crossvenue.core.history;
 
+import io.crossvenue.core.Refusal;
 import io.crossvenue.core.history.HistoryState.Checkpoint;
 import io.crossvenue.core.history.HistoryState.Restart;
 import io.crossvenue.core.order.Order;
@@ -16,6 +17,15 @@ public interface History {
     Checkpoint checkpoint(String venue);
 
     Restart restart();
+
+    /** Of a search that found no order: until the shard has reopened, the order may be one that the log has forgotten. */
+    default Refusal doubting(Refusal refusal) {
+        return refusal.kind() == Refusal.Kind.NOT_FOUND && restart().closed()
+                ? new Refusal(
+                        Refusal.Kind.UNAVAILABLE,
+                        "after a restart, the cluster calls no order unknown until every venue has listed its children")
+                : refusal;
+    }
 
     long lostThrough();
 

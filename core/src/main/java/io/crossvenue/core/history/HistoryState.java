@@ -47,7 +47,7 @@ public record HistoryState(
      * @param unchecked the venues that have not listed their children since
      * @param waived those for which an operator has said not to wait
      * @param closed the shard has yet to reopen, so it routes nothing
-     * @param copied a leader's data folder was a copy, so a loss is likely
+     * @param copied set only by release 0.3.0, and kept so that its logs replay to the same state
      */
     public record Restart(
             long serial,

@@ -97,7 +97,6 @@ record ScenarioConfigs(
         keys.put("replicas", scenario.cluster().replicasOfEachShard());
         keys.put("tls", scenario.cluster().tls());
         keys.put("faultHooks", true);
-        keys.put("witnessDir", Files.isWritable(Path.of("/dev/shm")) ? Path.of("/dev/shm") : folder.scratch());
         keys.put("tradersFile", folder.traderKeys());
         keys.put(
                 "contractsFile",

@@ -16,7 +16,6 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -31,9 +30,6 @@ final class Restore {
     private static final Duration WATCH = Duration.ofSeconds(15);
 
     private static final Duration CALLS = Duration.ofSeconds(6);
-
-    /** Whether files are copied back, which the routers can see. Otherwise whole volumes are rolled back. */
-    private boolean copied;
 
     private final World world;
     private final Loop desk;
@@ -57,7 +53,6 @@ final class Restore {
                             router.machine(), router.machine().disk().copy()));
                 }
             });
-            copied = random.nextBoolean();
         }
     }
 
@@ -73,8 +68,7 @@ final class Restore {
         world.count(RareFaults.Upheaval.CLUSTER_RESTORED);
         cluster.growth.leave();
         Runnable restart = SimCluster.each(cluster.routers, SimRouter::powerOff);
-        BiConsumer<Storage, Storage.Image> putBack = copied ? Storage::restore : Storage::rollBack;
-        backups.forEach((machine, image) -> putBack.accept(machine.disk(), image));
+        backups.forEach((machine, image) -> machine.disk().restore(image));
         restart.run();
         world.runFor(WATCH);
 

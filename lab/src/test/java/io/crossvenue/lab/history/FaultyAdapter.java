@@ -23,6 +23,9 @@ final class FaultyAdapter implements VenueAdapter {
     /** While this is set, its order sessions close, and new ones close before their logon. */
     boolean orderPortCut;
 
+    /** Its order sessions say that alder gives no lists. */
+    boolean cannotList;
+
     private final VenueAdapter real = new FixAdapter();
 
     @Override
@@ -87,6 +90,9 @@ final class FaultyAdapter implements VenueAdapter {
         return type.cast(Proxy.newProxyInstance(
                 type.getClassLoader(), new Class<?>[] {type}, (proxy, method, given) -> {
                     step(session + "." + method.getName());
+                    if (cannotList && method.getName().equals("guarantees")) {
+                        return new Guarantees(Guarantees.ALL.finalities(), Guarantees.ALL.selfTrades(), false, true);
+                    }
                     try {
                         return method.invoke(target, given);
                     } catch (InvocationTargetException e) {

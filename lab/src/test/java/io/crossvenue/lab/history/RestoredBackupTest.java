@@ -305,7 +305,7 @@ class RestoredBackupTest {
     private void powerCut(boolean restore) {
         routers.nodes.forEach(node -> node.machine.powerOff());
         if (restore) {
-            routers.nodes.forEach(node -> node.machine.disk().rollBack(backups.get(node.id)));
+            routers.nodes.forEach(node -> node.machine.disk().restore(backups.get(node.id)));
         }
         routers.nodes.forEach(Routers.Node::start);
     }

@@ -122,6 +122,11 @@ final class Routers {
         return trading(seed, Finality.ORDERED, ArchiveOptions.DEFAULT, shards, count);
     }
 
+    /** One shard, with a replica on each. */
+    static Routers ofFive(long seed) {
+        return trading(seed, Finality.ORDERED, ArchiveOptions.DEFAULT, 1, 5);
+    }
+
     /** A second venue, birch, sells both contracts at 0.55. */
     static Routers withBirch(long seed, int shards) {
         return withBirch(seed, shards, router -> new FixAdapter());
@@ -166,11 +171,7 @@ final class Routers {
                 id -> forgetful(id, finality, archive, shards, count, adapters.apply(id), venues),
                 host -> folder -> new OrderStore(new DiskTables(host.disk(), folder)));
         routers.startVenue();
-        for (Node node : routers.nodes) {
-            RouterSettings own = routers.settings.apply(node.id);
-            Replication.create(node.machine.start().disk(), own.dataDir(), "K7Q2M9XA", own.membership());
-            node.start();
-        }
+        routers.nodes.forEach(Node::startAsCreated);
         routers.awaitReady();
         return routers;
     }
@@ -381,7 +382,7 @@ final class Routers {
                                 .mapToObj(router -> new Address("r" + router, 1))
                                 .toList(),
                         shards,
-                        3),
+                        shards == 1 && count == 5 ? 5 : 3),
                 Path.of("/data"),
                 Path.of("/shm"),
                 null,
@@ -419,6 +420,14 @@ final class Routers {
         private Node(int id, String name) {
             this.id = id;
             machine = world.machine(name);
+        }
+
+        /** On the folder that {@code init} makes. */
+        void startAsCreated() {
+            RouterSettings own = settings.apply(id);
+            machine.disk().erase();
+            Replication.create(machine.start().disk(), own.dataDir(), "K7Q2M9XA", own.membership());
+            start();
         }
 
         void start() {

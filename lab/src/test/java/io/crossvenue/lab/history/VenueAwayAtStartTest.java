@@ -1,10 +1,12 @@
 package io.crossvenue.lab.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.lead.ShardHealth;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Listing;
@@ -32,33 +34,123 @@ class VenueAwayAtStartTest {
     private static final String OTHER = Routers.onAnotherShard(SHARDS);
     private static final OrderOptions AT_BIRCH = OrderOptions.NONE.withVenues(List.of("birch"));
 
-    private final Routers routers = Routers.withBirch(1, SHARDS);
+    private final FaultyAdapter adapter = new FaultyAdapter();
+    private final Routers routers = Routers.withBirch(1, SHARDS, router -> adapter);
     private List<Storage.Image> backups;
 
     @Test
-    void afterAPowerCutOnlyOlderOrdersThatCouldHaveUsedTheVenueWaitUntilItIsWaived() {
+    void afterAPowerCutNothingTradesUntilTheVenueIsWaivedButCancelsWork() {
         OrderKey birchOnly = rest(Routers.key("birch only"), Routers.RESTING.with(AT_BIRCH));
+        rest(Routers.key("cancelled"), Routers.RESTING.with(AT_BIRCH));
         routers.play(new VenueEvent.Cut(600.0));
         routers.runFor(5_000);
         OrderKey anywhere = rest(Routers.key("anywhere"), Routers.RESTING);
-
         start((disk, image) -> {});
         routers.runFor(3_000);
+
         takeTheOffer(birchOnly);
         takeTheOffer(anywhere);
-        routers.runFor(3_000);
+        routers.cancel("cancelled");
+        routers.runFor(60_000);
 
-        assertThat(routers.trade("new", 7).filled()).isEqualTo(7);
-        assertThat(order(birchOnly).status()).isEqualTo(Status.FILLED);
+        assertThatThrownBy(() -> routers.trade("new", 7)).hasMessageContainingAll("alder", "admin waive");
+        assertThat(order(birchOnly).filled()).isZero();
         assertThat(order(anywhere).filled()).isZero();
         assertThat(health().uncheckedVenues()).containsExactly("alder");
 
         routers.ask(front -> front.waive("ops", "alder", front.now()));
         routers.ask(front -> front.waive("ops", "alder", front.now()));
-        routers.await(() -> order(anywhere).status() == Status.FILLED);
 
+        routers.await(() -> order(anywhere).status() == Status.FILLED);
+        routers.await(() -> order(birchOnly).status() == Status.FILLED);
+        assertThat(routers.trade("new", 7).filled()).isEqualTo(7);
         assertThat(health().uncheckedVenues()).isEmpty();
         assertThat(health().alerts()).extracting(Note::by).containsExactly("ops");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void noKillSwitchEndsTheWait(boolean inTheBackup) {
+        setKill(inTheBackup);
+        backUp();
+        setKill(false);
+        routers.trade("forgotten", 7);
+        routers.play(new VenueEvent.Cut(600.0));
+        start(Storage::restore);
+
+        setKill(true);
+        routers.runFor(10_000);
+        assertThat(repeat()).isEqualTo(Refusal.Kind.UNAVAILABLE);
+        setKill(false);
+
+        assertThat(repeat()).isEqualTo(Refusal.Kind.UNAVAILABLE);
+        assertThat(routers.birch.stats().orders()).isZero();
+    }
+
+    @Test
+    void aLossThatOneVenueShowsDoesNotEndTheWaitForAnother() {
+        forgetATradeAtAlder();
+        rest(Routers.key("at birch"), Routers.RESTING.with(AT_BIRCH));
+        routers.play(new VenueEvent.Cut(600.0));
+        start(Storage::restore);
+        routers.await(() -> !health().lostHistory().isEmpty());
+        routers.runFor(1_000);
+
+        setKill(false);
+
+        assertThat(repeat()).isEqualTo(Refusal.Kind.UNAVAILABLE);
+    }
+
+    @Test
+    void noOrderIsDeniedWhileTheVenueIsAwaited() {
+        backUp();
+        Terms timed = Routers.buy(7).with(OrderOptions.NONE.withEnterByMicros(routers.world.wallMicros() + 1_000_000));
+        OrderRef forgotten = new OrderRef.ById(routers.ask(front -> front.submit(Routers.key("forgotten"), timed))
+                .order()
+                .id());
+        routers.play(new VenueEvent.Cut(600.0));
+        start(Storage::restore);
+        setKill(true);
+        routers.runFor(10_000);
+
+        for (Routers.Node node : routers.nodes) {
+            assertThat(List.of(
+                            routers.refusal(node.send(front -> front.submit(Routers.key("forgotten"), timed))),
+                            routers.refusal(node.send(front -> front.order(Routers.ANN, forgotten))),
+                            routers.refusal(node.send(front -> front.cancel(Routers.ANN, forgotten)))))
+                    .containsOnly(Refusal.Kind.UNAVAILABLE);
+        }
+    }
+
+    @Test
+    void aVenueThatCannotListIsWaitedForUntilItIsWaived() {
+        adapter.cannotList = true;
+        forgetATradeAtAlder();
+        start(Storage::restore);
+        routers.runFor(10_000);
+        assertThat(repeat()).isEqualTo(Refusal.Kind.UNAVAILABLE);
+        assertThat(health().alerts()).extracting(Note::text).anyMatch(text -> text.endsWith("admin waive alder"));
+
+        routers.ask(front -> front.waive("ops", "alder", front.now()));
+        routers.runFor(500);
+
+        assertThat(routers.trade("new", 7).children().get(0).venue()).isEqualTo("alder");
+    }
+
+    @Test
+    void theFoldersThatInitMadeWaitTooAndUseNoIdAgain() {
+        Order first = routers.trade("forgotten", 7);
+        routers.play(new VenueEvent.Cut(600.0));
+        routers.nodes.forEach(node -> node.machine.powerOff());
+        routers.nodes.forEach(Routers.Node::startAsCreated);
+        routers.awaitReady();
+        routers.runFor(10_000);
+        assertThat(repeat()).isEqualTo(Refusal.Kind.UNAVAILABLE);
+
+        routers.ask(front -> front.waive("ops", "alder", front.now()));
+        routers.runFor(500);
+
+        assertThat(routers.trade("new", 7).number()).isGreaterThan(first.number());
     }
 
     @Test
@@ -92,38 +184,29 @@ class VenueAwayAtStartTest {
         routers.await(() -> !health().lostHistory().isEmpty());
     }
 
-    @Test
-    void aCopiedFolderThatHasTradedIsNoLongerTakenForARestore() {
-        backUp();
-        start(Storage::restore);
-        routers.runFor(2_000);
-        routers.play(new VenueEvent.Cut(600.0));
-
-        start((disk, image) -> {});
-        routers.runFor(3_000);
-
-        assertThat(routers.trade("new", 7).filled()).isEqualTo(7);
-    }
-
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void aShardWhoseOwnListsAreCleanRoutesNothingBeforeTheSwitchReachesIt(boolean copied) {
+    void aShardWhoseOwnListsAreCleanRoutesNothingBeforeTheSwitchReachesIt(boolean away) {
         Contract onlyAtBirch = new Contract(OTHER, "", List.of(new Listing("birch", OTHER, Outcome.YES)));
         routers.ask(front -> front.change("ops", new DeskChange.PutContracts(List.of(onlyAtBirch))));
         routers.runFor(1_000);
         OrderKey older = rest(new OrderKey(Routers.ANN.name(), OTHER, "older"), Routers.RESTING);
         forgetATradeAtAlder();
         routers.play(
-                copied
+                away
                         ? new VenueEvent.Cut(20.0)
                         : new VenueEvent.SetFaults(Faults.NONE.with(Fault.LOST_ANSWER, 1), 5.0));
 
-        start(copied ? Storage::restore : Storage::rollBack);
+        start(Storage::restore);
         takeTheOffer(older);
         routers.await(() -> order(older).isFinal());
 
         assertThat(order(older).status()).isEqualTo(Status.CANCELLED);
         assertThat(routers.birch.stats().orders()).isEqualTo(1);
+    }
+
+    private void setKill(boolean on) {
+        routers.ask(front -> front.change("ops", new DeskChange.SetKill(Kill.DESK, on)));
     }
 
     private void forgetATradeAtAlder() {

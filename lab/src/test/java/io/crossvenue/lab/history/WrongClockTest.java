@@ -112,15 +112,16 @@ class WrongClockTest {
         assertThat(Long.parseLong(sent.group(1))).isCloseTo(now(), within(2 * SECOND_MICROS));
     }
 
-    /** Numbers start each term from the cluster's age, at 100,000 a second. */
+    /** Numbers start each term from the time, at a million a second. */
     @Test
     void aNewLeadersFastClockDoesNotUseUpOrderNumbers() {
+        long before = routers.trade("before", 100).number();
         routers.others(leader).subList(0, 1).forEach(next -> skew(next, YEAR_MILLIS));
         leader.router.handOver();
         routers.awaitReady();
 
         assertThat(routers.leader()).isSameAs(routers.others(leader).get(0));
-        assertThat(routers.trade("a", 100).number()).isLessThan(60 * 100_000);
+        assertThat(routers.trade("a", 100).number() - before).isBetween(1L, 60 * 100_000L);
     }
 
     @ParameterizedTest

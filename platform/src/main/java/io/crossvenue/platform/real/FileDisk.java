@@ -5,22 +5,29 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.FileTime;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 
 /** The file system. */
 final class FileDisk implements Disk {
+    /**
+     * The files that this process has locked. A POSIX lock ends when the process closes any descriptor of its file, so
+     * none of these may be opened a second time.
+     */
+    private static final Set<Object> LOCKED = ConcurrentHashMap.newKeySet();
+
     @Override
-    public File open(Path path) {
+    public OpenFile open(Path path) {
         createFolder(Objects.requireNonNull(path.toAbsolutePath().getParent()));
         try {
             return new OpenFile(
@@ -53,11 +60,46 @@ final class FileDisk implements Disk {
     }
 
     @Override
-    public long changedAtNanos(Path file) {
+    public Optional<Lock> tryLock(Path path) {
+        synchronized (LOCKED) {
+            if (isLocked(path)) {
+                return Optional.empty();
+            }
+            OpenFile file = open(path);
+            try {
+                if (file.channel.tryLock() != null) {
+                    Object key = keyOf(path);
+                    LOCKED.add(key);
+                    return Optional.of(() -> unlock(file, key));
+                }
+            } catch (IOException e) {
+                file.close();
+                throw failure("lock", path, e);
+            }
+            file.close();
+            return Optional.empty();
+        }
+    }
+
+    private static void unlock(OpenFile file, Object key) {
+        synchronized (LOCKED) {
+            if (file.channel.isOpen()) {
+                LOCKED.remove(key);
+                file.close();
+            }
+        }
+    }
+
+    private static boolean isLocked(Path path) {
+        return Files.exists(path) && LOCKED.contains(keyOf(path));
+    }
+
+    private static Object keyOf(Path path) {
         try {
-            return ((FileTime) Files.getAttribute(file, "unix:ctime")).to(TimeUnit.NANOSECONDS);
+            return Objects.requireNonNullElse(
+                    Files.readAttributes(path, BasicFileAttributes.class).fileKey(), path.toRealPath());
         } catch (IOException e) {
-            throw failure("examine", file, e);
+            throw failure("examine", path, e);
         }
     }
 
@@ -113,7 +155,7 @@ final class FileDisk implements Disk {
         if (Files.isReadable(path) && Files.isDirectory(path)) {
             list(path).forEach(name -> syncReadable(path.resolve(name)));
             force(path);
-        } else if (Files.isReadable(path) && Files.isRegularFile(path)) {
+        } else if (Files.isReadable(path) && Files.isRegularFile(path) && !isLocked(path)) {
             force(path);
         }
     }
@@ -130,7 +172,7 @@ final class FileDisk implements Disk {
         return new UncheckedIOException("cannot " + action + " " + path + ": " + cause, cause);
     }
 
-    private record OpenFile(Path path, FileChannel channel) implements File {
+    record OpenFile(Path path, FileChannel channel) implements File {
         @Override
         public long size() {
             try {
@@ -183,17 +225,6 @@ final class FileDisk implements Disk {
                 channel.force(false); // fdatasync, which covers a change of size too.
             } catch (IOException e) {
                 throw failure("sync", path, e);
-            }
-        }
-
-        @Override
-        public boolean tryLock() {
-            try {
-                return channel.tryLock() != null;
-            } catch (OverlappingFileLockException e) {
-                return false;
-            } catch (IOException e) {
-                throw failure("lock", path, e);
             }
         }
 

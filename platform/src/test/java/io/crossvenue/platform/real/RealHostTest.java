@@ -5,13 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossvenue.platform.Disk;
 import io.crossvenue.platform.Loop;
-import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -70,16 +66,6 @@ class RealHostTest {
 
             assertThat(loop.wallMicros() - before).isGreaterThan(TimeUnit.HOURS.toMicros(23));
         }
-    }
-
-    @Test
-    void aCopyThatKeepsAFilesTimesStillHasItsOwnTimeOfChange(@TempDir Path root) throws IOException {
-        Disk disk = new FileDisk();
-        Path old = Files.setLastModifiedTime(Files.createFile(root.resolve("old")), FileTime.fromMillis(0));
-        Path copy = Files.copy(old, root.resolve("copy"), StandardCopyOption.COPY_ATTRIBUTES);
-
-        assertThat(Files.getLastModifiedTime(copy).toMillis()).isZero();
-        assertThat(disk.changedAtNanos(copy)).isPositive().isGreaterThanOrEqualTo(disk.changedAtNanos(old));
     }
 
     @Test

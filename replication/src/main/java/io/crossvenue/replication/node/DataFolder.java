@@ -33,18 +33,17 @@ final class DataFolder implements AutoCloseable {
     private final Path path;
     private final Membership membership;
     private final String place;
-    private final Disk.File lock;
+    private final Disk.Lock lock;
 
     DataFolder(Disk disk, Path path, Membership membership) {
         this.disk = disk;
         this.path = path;
         this.membership = membership;
         this.place = "router " + membership.self() + " of " + membership.shape();
-        this.lock = disk.open(path.resolve("lock"));
-        if (!lock.tryLock()) {
-            lock.close();
-            throw new IllegalStateException(path + " is in use by another router process");
-        }
+        this.lock = disk.tryLock(path.resolve("lock"))
+                .orElseThrow(
+                        () -> new IllegalStateException(path + " is in use by another router process. Stop that one,"
+                                + " or give this one its own dataDir."));
     }
 
     boolean holdsData() {

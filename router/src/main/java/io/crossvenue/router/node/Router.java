@@ -79,7 +79,6 @@ public final class Router {
                 .toList();
         control = host.newLoop("desk");
         desk = new DeskFollower(control, this::revise);
-        FolderSeal seal = new FolderSeal(host, settings.dataDir());
         context = new RouterContext(
                 host,
                 settings,
@@ -87,9 +86,7 @@ public final class Router {
                 new ClusterClock(control, membership),
                 new RouterLoad(control, settings.batching()),
                 this::revise,
-                this::health,
-                seal.copied);
-        control.execute(() -> seal.renewOnce(control, this::trading));
+                this::health);
         pull = new Pull(context, control, this::deskFront);
         whenIdentified(control, cluster -> context.clock().link(replication.peers()));
         CurrentPlacement placement = replication.peers().placement();
@@ -284,13 +281,6 @@ public final class Router {
     @SuppressWarnings("FutureReturnValueIgnored")
     private void health(int shard, Consumer<@Nullable ShardHealth> answer) {
         control.execute(() -> deskFront().health(shard).whenComplete((health, failure) -> answer.accept(health)));
-    }
-
-    private CompletableFuture<Boolean> trading() {
-        boolean open = deskFront().ready() && !deskFront().reopening();
-        return localReplicas()
-                .thenApply(all -> open
-                        && all.stream().allMatch(replica -> replica.status().ready()));
     }
 
     private ClusterFront ownFront() {

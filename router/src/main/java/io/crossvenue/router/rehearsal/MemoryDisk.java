@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** A rehearsal's files. A folder exists while it holds one. */
@@ -24,8 +25,8 @@ final class MemoryDisk implements Disk {
     }
 
     @Override
-    public long changedAtNanos(Path file) {
-        return 0;
+    public Optional<Lock> tryLock(Path path) {
+        return Optional.of(() -> {});
     }
 
     @Override
@@ -94,11 +95,6 @@ final class MemoryDisk implements Disk {
 
         @Override
         public void sync() {}
-
-        @Override
-        public boolean tryLock() {
-            return true;
-        }
 
         @Override
         public void close() {}

@@ -4,6 +4,7 @@ import io.crossvenue.core.Time;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Kill;
+import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.replication.LossWarning;
@@ -15,6 +16,7 @@ import io.crossvenue.router.shard.leader.RouterContext;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * A leader's search for history that its log has lost. It logs replication's loss warnings, has each venue's children audited,
@@ -46,20 +48,22 @@ public final class HistoryCheck {
             if (warning.kind() == LossWarning.Kind.LOSS) {
                 term.leader.propose(new Command.HistoryLost(warning.serial(), 0, warning.text()));
             } else {
-                List<String> venues = context.settings().venues().stream()
-                        .map(venue -> venue.terms().name())
-                        .toList();
-                term.leader.propose(new Command.Restarted(
-                        warning.serial(),
-                        lastEntryMicros,
-                        venues,
-                        true,
-                        context.folderCopied().get()));
+                term.leader.propose(new Command.Restarted(warning.serial(), lastEntryMicros, venues(), true, false));
             }
         }
         audits.values().forEach(VenueAudit::start);
         rulesChanged();
         reopening.start();
+    }
+
+    /** One that this router's file lacks may hold a forgotten child all the same. */
+    private List<String> venues() {
+        return Stream.concat(
+                        context.settings().venues().stream().map(RouterSettings.VenueEndpoint::terms),
+                        committed.desk().venues().stream())
+                .map(VenueTerms::name)
+                .distinct()
+                .toList();
     }
 
     /** The committed ledger may have a new venue, or a loss. */

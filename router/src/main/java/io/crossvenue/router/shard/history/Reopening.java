@@ -13,23 +13,19 @@ import io.crossvenue.router.shard.leader.RouterContext;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps all orders back, after a start with no witness, until every shard has heard from its venues that nothing was
- * lost. After a power cut only a short time is given to a venue or shard that is away, so that it does not stop the desk.
- * On a copied data folder there is no such limit.
+ * Keeps all orders back, after a start with no witness, until every venue has listed its children to every shard or an
+ * operator has waived it. Nothing else ends the wait: a restored volume looks just like one that lost power, and only the
+ * venue that is away may know of the order that a trader is about to repeat.
  */
 public final class Reopening {
     /** Within a front's patience, and longer than a venue that lets the old connection win keeps us out. */
-    private static final long WAIT_MICROS = 2_500_000;
-
-    /** For a venue that is logged on. A large desk's list is long, and the forgotten children are at its end. */
-    private static final long LISTING_MICROS = 8_000_000;
+    private static final long HELD_NS = 2_500 * Time.MILLIS;
 
     private static final long LOOK_NS = 20 * Time.MILLIS;
     private static final int WAITING_MAX = 5_000;
@@ -38,24 +34,13 @@ public final class Reopening {
     private final LeaderTerm term;
     private final Ledger committed;
     private final List<Waiting> waiting = new ArrayList<>();
-
-    /** The other shards that are not yet known to be clear, as last heard. */
-    private final Map<Integer, Heard> others = new TreeMap<>();
+    /** The other shards that are not yet known to be clear. */
+    private final Set<Integer> others = new TreeSet<>();
 
     private final Set<Integer> asked = new HashSet<>();
     private Runnable changed = () -> {};
     private boolean closed;
-    private boolean newCluster;
-    private long restartedNs;
-
-    /** Why another shard is not clear. */
-    private enum Heard {
-        /** It has no leader in reach, or waits only for venues that are away. */
-        AWAY,
-        LISTING,
-        /** Its kill switch ends the wait. */
-        LOSS
-    }
+    private long closedAtNs;
 
     private record Waiting(Caller caller, Runnable task) {}
 
@@ -66,15 +51,13 @@ public final class Reopening {
     }
 
     void start() {
-        long sinceMicros = Math.abs(term.wallMicros() - history().restart().atMicros());
         if (!history().restart().closed()) {
             return;
         }
-        restartedNs = term.nowNs() - Math.min(sinceMicros, LISTING_MICROS) * 1_000;
-        newCluster = history().restart().ordersThrough() == 0;
+        closedAtNs = term.nowNs();
         IntStream.range(0, context.settings().membership().shards())
                 .filter(shard -> shard != committed.ids().shard())
-                .forEach(shard -> others.put(shard, Heard.AWAY));
+                .forEach(others::add);
         if (!closed) {
             closed = true;
             look();
@@ -93,7 +76,7 @@ public final class Reopening {
 
     /** Runs the task on opening, or refuses the caller if that takes too long. */
     public void await(Caller caller, Runnable task) {
-        if (waiting.size() < WAITING_MAX && !past(WAIT_MICROS)) {
+        if (waiting.size() < WAITING_MAX && !isOverdue()) {
             waiting.add(new Waiting(caller, task));
         } else {
             refuse(caller);
@@ -101,7 +84,7 @@ public final class Reopening {
     }
 
     private void look() {
-        if (mayOpen()) {
+        if (history().restart().awaited().isEmpty() && others.isEmpty()) {
             term.leader.propose(new Command.Reopened());
             closed = false;
             changed.run();
@@ -109,65 +92,41 @@ public final class Reopening {
             waiting.clear();
             return;
         }
-        if (past(WAIT_MICROS)) {
+        if (isOverdue()) {
             waiting.forEach(each -> refuse(each.caller));
             waiting.clear();
         }
-        others.keySet().stream().filter(asked::add).forEach(this::ask);
+        others.stream().filter(asked::add).forEach(this::ask);
         term.after(LOOK_NS, this::look);
-    }
-
-    private boolean mayOpen() {
-        List<String> awaited = history().restart().awaited();
-        boolean stopped =
-                !history().loss().isEmpty() || committed.desk().kills().contains(Kill.DESK);
-        if (stopped || (awaited.isEmpty() && others.isEmpty())) {
-            return true;
-        } else if (history().restart().copied() || others.containsValue(Heard.LOSS)) {
-            return false;
-        }
-        boolean listing =
-                others.containsValue(Heard.LISTING) || awaited.stream().anyMatch(this::loggedOn);
-        return past(listing && !newCluster ? LISTING_MICROS : WAIT_MICROS);
     }
 
     private void ask(int shard) {
         context.health().ask(shard, health -> term.execute(() -> heard(shard, health)));
     }
 
+    /** A shard that has found a loss keeps this one closed until its kill switch has arrived here. */
     private void heard(int shard, @Nullable ShardHealth health) {
         asked.remove(shard);
-        if (health == null) {
-            others.computeIfPresent(shard, (unused, before) -> before == Heard.LOSS ? before : Heard.AWAY);
-        } else if (!health.lostHistory().isEmpty()) {
-            others.put(shard, Heard.LOSS);
-        } else if (health.uncheckedVenues().isEmpty()) {
+        if (health != null
+                && health.uncheckedVenues().isEmpty()
+                && (health.lostHistory().isEmpty() || committed.desk().kills().contains(Kill.DESK))) {
             others.remove(shard);
-        } else {
-            boolean listing = health.venues().stream()
-                    .anyMatch(venue ->
-                            venue.loggedOn() && health.uncheckedVenues().contains(venue.name()));
-            others.put(shard, listing ? Heard.LISTING : Heard.AWAY);
         }
     }
 
     private void refuse(Caller caller) {
-        caller.refuse(
-                new Refusal(
-                        Refusal.Kind.UNAVAILABLE,
-                        history().restart().copied()
-                                ? "the cluster started on a copied data folder, and takes no order until every venue has listed"
-                                        + " its children; 'admin health' names those that have not, and 'admin waive' goes on without one"
-                                : "after a restart, the cluster is checking with the venues that it has lost no orders; try again shortly"));
+        List<String> awaited = history().restart().awaited();
+        String rest = awaited.isEmpty()
+                ? "it has yet to hear that of shards " + others + "; see 'crossvenue admin health'"
+                : "it waits for " + String.join(" and ", awaited)
+                        + ". If a venue stays away, an operator can go on without it: crossvenue admin waive NAME";
+        caller.refuse(new Refusal(
+                Refusal.Kind.UNAVAILABLE,
+                "after a restart, the cluster takes no order until every venue has listed its children, and " + rest));
     }
 
-    private boolean loggedOn(String venue) {
-        return committed.desk().venue(venue) != null
-                && term.leader.gateway(venue).loggedOn();
-    }
-
-    private boolean past(long micros) {
-        return term.nowNs() - restartedNs >= micros * 1_000;
+    private boolean isOverdue() {
+        return term.nowNs() - closedAtNs >= HELD_NS;
     }
 
     private History history() {

@@ -169,13 +169,21 @@ final class VenueAudit implements MassStatus.Reader {
         }
     }
 
-    /** Waiting would hold open orders for good, so they go on, and the operator is told what was not checked. */
+    /** Such a venue can never show that nothing was lost, so each start with no witness waits for its waiver. */
     @Override
     public void unavailable(long venueMicros) {
         String text = venue + " takes no mass status request, so history lost in a restore cannot be noticed there";
         LOG.warn("Shard {}: {}", ahead().ids().shard(), text);
         if (history().restart().unchecked().contains(venue)) {
-            term.leader.propose(new Command.Alert(venue, text));
+            term.leader.propose(new Command.Alert(venue, text + ". Go on with: crossvenue admin waive " + venue));
+            passOnceWaived(venueMicros);
+        }
+    }
+
+    private void passOnceWaived(long venueMicros) {
+        if (history().restart().awaited().contains(venue)) {
+            term.after(RETRY_NS, () -> passOnceWaived(venueMicros));
+        } else {
             term.leader.propose(new Command.Listed(venue, venueMicros));
         }
     }

@@ -46,7 +46,13 @@ public final class ArchiveLookup {
         forCallers.read(
                 read,
                 () -> term.leading() && !caller.gone(),
-                (found, through) -> orRefuse(caller, () -> then.accept(found, through)),
+                (found, through) -> orRefuse(caller, () -> {
+                    try {
+                        then.accept(found, through);
+                    } catch (Refusal refusal) {
+                        throw term.leader.ahead().history().doubting(refusal);
+                    }
+                }),
                 caller::refuse);
     }
 

@@ -6,6 +6,7 @@ import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.ledger.OrderTable;
 import io.crossvenue.router.RouterSettings;
 import io.crossvenue.router.archive.Archive;
+import java.time.Instant;
 
 /** What a leader proposes of its own accord: fresh numbers, and evicting archived orders. */
 public final class Housekeeping {
@@ -17,8 +18,11 @@ public final class Housekeeping {
     /** More finished orders than this stay for a quarter of the time, because each lengthens the collector's pauses. */
     private static final int CROWD = 2_000;
 
-    /** No thread can plan, log and apply a change in this time, so versions never catch up with the cluster's age. */
+    /** No thread can plan, log and apply a change in this time, so versions never catch up with the clock. */
     private static final long MICROS_PER_NUMBER = 1;
+    /** Earlier releases counted from the desk's first revision, which is used where it is earlier still. */
+    private static final long ORIGIN_MICROS =
+            Instant.parse("2026-01-01T00:00:00Z").toEpochMilli() * 1_000;
 
     private final RouterSettings settings;
     private final LeaderTerm term;
@@ -39,14 +43,14 @@ public final class Housekeeping {
 
     /**
      * A log that was restored from a backup, or vouched for, cannot tell what it has lost, and venues and archives still
-     * know those orders. So each term starts its numbers and versions from the cluster's age, which is above them all.
+     * know those orders. So each term starts its numbers and versions from the time, which is above them all. It counts
+     * from a fixed day, since the folders that {@code init} made do not know when the cluster first started.
      */
     private void skipForgotten() {
-        if (committed.desk().revision() > 0) {
-            long ageMicros =
-                    term.wallMicros() - committed.desk().history().get(0).atMicros();
-            term.leader.propose(new Command.SkipTo(ageMicros / MICROS_PER_NUMBER));
-        }
+        long originMicros = committed.desk().revision() == 0
+                ? ORIGIN_MICROS
+                : Math.min(ORIGIN_MICROS, committed.desk().history().get(0).atMicros());
+        term.leader.propose(new Command.SkipTo((term.wallMicros() - originMicros) / MICROS_PER_NUMBER));
     }
 
     private void evictIn(long millis) {

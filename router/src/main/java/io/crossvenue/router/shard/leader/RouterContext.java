@@ -34,7 +34,6 @@ import org.jspecify.annotations.Nullable;
 /**
  * What all shards on one router share.
  *
- * @param folderCopied the data folder was copied or empty, and has not traded since
  * @param venuesCut for fault drills: while set, nothing passes between this router and the venues
  * @param reviser asks shard 0 for a change to the desk in someone's name, from any thread, and does not say how it went
  */
@@ -46,7 +45,6 @@ public record RouterContext(
         RouterLoad load,
         BiConsumer<String, DeskChange> reviser,
         Health health,
-        AtomicBoolean folderCopied,
         AtomicBoolean venuesCut,
         AdapterFaults adapterFaults,
         Map<String, EarlyDialNetwork> venueNetworks) {
@@ -57,8 +55,7 @@ public record RouterContext(
             ClusterClock clock,
             RouterLoad load,
             BiConsumer<String, DeskChange> reviser,
-            Health health,
-            AtomicBoolean folderCopied) {
+            Health health) {
         this(
                 host,
                 settings,
@@ -67,7 +64,6 @@ public record RouterContext(
                 load,
                 reviser,
                 health,
-                folderCopied,
                 new AtomicBoolean(),
                 new AdapterFaults(host),
                 settings.venues().stream()

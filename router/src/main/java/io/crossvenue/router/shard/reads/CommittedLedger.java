@@ -1,6 +1,7 @@
 package io.crossvenue.router.shard.reads;
 
 import io.crossvenue.core.desk.Desk;
+import io.crossvenue.core.history.History;
 import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.ledger.OrderTable;
 import io.crossvenue.core.order.Order;
@@ -31,6 +32,10 @@ public final class CommittedLedger {
 
     public @Nullable Order byNumber(long number) {
         return ledger.get().orders().byNumber(number);
+    }
+
+    History history() {
+        return ledger.get().history();
     }
 
     long evictedThrough() {

@@ -1,6 +1,5 @@
 package io.crossvenue.router.shard.reads;
 
-import io.crossvenue.core.Invariant;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.Refusal.Kind;
 import io.crossvenue.core.desk.Desk;
@@ -110,9 +109,8 @@ public final class ReplicaReads {
             work.run();
         } catch (Refusal refusal) {
             caller.refuse(refusal);
-        } catch (Invariant.Broken broken) {
-            throw broken;
         } catch (RuntimeException failure) {
+            // A read changes nothing, so even a broken invariant leaves the state whole.
             LOG.error("A read failed", failure);
             host.count(RouterEvent.CALL_FAILED);
             caller.refuse(new Refusal(Kind.UNAVAILABLE, "a replica failed on this request, and has logged why"));
@@ -138,7 +136,13 @@ public final class ReplicaReads {
         archive.read(
                 read,
                 () -> !caller.gone(),
-                (found, through) -> attempt(caller, () -> then.accept(found)),
+                (found, through) -> attempt(caller, () -> {
+                    try {
+                        then.accept(found);
+                    } catch (Refusal refusal) {
+                        throw committed.history().doubting(refusal);
+                    }
+                }),
                 caller::refuse);
     }
 

@@ -30,6 +30,7 @@ import io.crossvenue.router.call.EncodedLink;
 import io.crossvenue.router.call.MessageLink;
 import io.crossvenue.router.call.Notice;
 import io.crossvenue.router.call.VenueContact;
+import io.crossvenue.router.clock.MajorityClock;
 import io.crossvenue.router.feeds.Feeds;
 import io.crossvenue.router.feeds.ShardFeeds;
 import io.crossvenue.router.shard.desk.DeskSource;
@@ -304,7 +305,11 @@ public final class Shard implements StateMachine {
     }
 
     private BookCopy copyBooks(String contract) {
-        long now = context.clock().ofShard(ids.shard()).micros();
+        MajorityClock clock = context.clock().ofShard(ids.shard());
+        if (!clock.known()) {
+            throw new Refusal(Refusal.Kind.UNAVAILABLE, "this router has yet to hear most of the shard's clocks");
+        }
+        long now = clock.micros();
         return new BookCopy(market.books(contract), latest.leader.ownSizes(contract, now), ledger.desk(), now);
     }
 
