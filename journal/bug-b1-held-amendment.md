@@ -10,4 +10,4 @@
 
 **Cost.** An amendment over 3 s old, or one whose order cannot be told, gets 503.
 
-**Test.** `HeldUpRequestsTest`, on real processes, and `LastWordTest`.
+**Test.** `HeldUpRequestsTest`, on real processes, and `LastWordTest`. The simulator holds amendments up too, and checks `last-word-undone`.

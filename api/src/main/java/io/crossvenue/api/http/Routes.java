@@ -16,11 +16,16 @@ import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.ext.web.Router;
 import java.util.List;
+import java.util.Objects;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** The API's table of contents, built once for each API thread. */
 final class Routes {
     private static final String ORDERS = "/v1/orders";
+    /** Vert.x would drop such a part, so a revocation of one key with an empty id would revoke all. */
+    private static final Pattern HOLLOW_PATH = Pattern.compile("(?i)/+v1(/.*)?/(\\.|%2e){0,2}(/.*)?");
+
     private static final int BODY_BYTES_MAX = 64 << 10;
     private static final int UPLOAD_BYTES_MAX = 16 << 20;
 
@@ -63,6 +68,12 @@ final class Routes {
             // Most requests are submits, and matching routes would cost more than reading one.
             if (request.method().equals(POST) && request.uri().equals(ORDERS) && request.authority() != null) {
                 submits.pass(request, null);
+            } else if (HOLLOW_PATH
+                    .matcher(Objects.requireNonNullElse(request.path(), ""))
+                    .matches()) {
+                new Problem(404, "a part of the path is empty or only dots")
+                        .answer()
+                        .send(request.response());
             } else {
                 router.handle(request);
             }

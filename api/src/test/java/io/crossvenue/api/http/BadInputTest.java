@@ -27,6 +27,15 @@ class BadInputTest {
         SERVER.front.submitted.clear();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"bob/keys/", "bob/keys//", "bob/keys/.", "bob/keys/%2E", "bob/keys/x/..", "/bob/keys"})
+    void aPathWithAnEmptyPartIsNoOtherPath(String rest) {
+        assertThat(SERVER.call("DELETE", "/v1/admin/traders/" + rest, ScriptedFront.OPERATOR, "")
+                        .statusCode())
+                .isEqualTo(404);
+        assertThat(SERVER.front.desk.trader("bob").keyHashes()).isNotEmpty();
+    }
+
     @Test
     void noChangeIgnoresAQueryOrABody() throws IOException {
         json(SERVER.get("/v1/openapi.json", null))

@@ -65,7 +65,7 @@ final class DeskRevisions {
             if (revision.change() instanceof DeskChange.SetKill set
                     && !set.on()
                     && set.kill().scope() == Kill.Scope.VENUE) {
-                ledger.liftQuarantine(set.kill().name());
+                ledger.liftQuarantine(set.kill().name(), revision.date(), atMicros);
             }
             if (ledger.ids().shard() == 0) {
                 DeskChanges.each(revision.change(), DeskChange.Repaired.class)

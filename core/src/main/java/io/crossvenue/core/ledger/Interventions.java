@@ -15,6 +15,7 @@ import io.crossvenue.core.order.Note;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.order.Timeline;
 import org.jspecify.annotations.Nullable;
 
 /** What traders and operators may do to an order that exists. Each changes a draft, or throws a {@link Refusal}. */
@@ -77,8 +78,14 @@ final class Interventions {
                 "the order has ended or is being cancelled");
         conflictIf(wanted.size() < order.filled(), "size is below the " + order.filled() + " already filled");
         boolean retreats = wanted.size() <= latest.size() && !bolder(wanted, latest);
+        if (!order.timeline().kept()
+                && order.amendmentCount() >= WAITING_MAX
+                && ledger.rules().atLeast(LedgerRules.FROM_0_4)) {
+            // Without one, all of its amendments would count as waiting, and none would be trimmed.
+            draft.timeline = Timeline.begunFor(order);
+        }
         conflictIf(
-                order.amendmentCount() - order.timeline().replaced() >= WAITING_MAX + (retreats ? RETREATS_MAX : 0),
+                order.amendmentCount() - draft.timeline.replaced() >= WAITING_MAX + (retreats ? RETREATS_MAX : 0),
                 WAITING_MAX + " amendments have yet to take effect, and only " + RETREATS_MAX
                         + " more may follow, to a smaller size or a more timid limit; wait, or cancel it and send a new one");
         conflictIf(

@@ -378,8 +378,15 @@ public final class Ledger {
         return Interventions.stop(draft, why, by) && save(draft);
     }
 
-    void liftQuarantine(String venue) {
-        quarantines.remove(venue);
+    /** One that began after the operator asked is not the one that they meant. One from the future is from wrong clocks. */
+    void liftQuarantine(String venue, ChangeDate asked, long atMicros) {
+        Note since = quarantines.get(venue);
+        if (since != null
+                && (asked.equals(ChangeDate.NONE)
+                        || since.atMicros() <= asked.latestMicros()
+                        || since.atMicros() > atMicros)) {
+            quarantines.remove(venue);
+        }
     }
 
     void rulesChanged() {

@@ -17,6 +17,12 @@ public record Timeline(long firstVersion, List<OrderStep> steps, String cancelId
         return new Timeline(firstVersion, List.of(), "");
     }
 
+    /** For an order that has kept none: one that begins with a single step to where it stands. */
+    public static Timeline begunFor(Order order) {
+        OrderStep now = OrderStep.first(order).towards(order, order.version());
+        return new Timeline(1, now == null ? List.of() : List.of(now), order.timeline().cancelId);
+    }
+
     public boolean kept() {
         return firstVersion != 0;
     }

@@ -3,6 +3,7 @@ package io.crossvenue.core.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.crossvenue.core.ChangeDate;
 import io.crossvenue.core.Fees;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.DeskChange;
@@ -123,6 +124,20 @@ class LedgerTest {
                 0);
 
         assertThat(ledger.apply(route(5_000, 40), 0)).isTrue();
+    }
+
+    @Test
+    void aResumeThatWasAskedForBeforeAQuarantineDoesNotLiftIt() {
+        Ledger ledger = withOneOrder();
+        DeskChange resume = new DeskChange.SetKill(new Kill(Kill.Scope.VENUE, "A"), false);
+        ledger.apply(route(5_000, 60), 0);
+        ledger.apply(report(ChildState.WORKING, 1, List.of(new Execution("x", 5_000, 1, 30_000))), 200);
+
+        ledger.apply(new Command.Revise(new Revision(2, 0, "ops", 300, resume).with(ChangeDate.at(100))), 300);
+        assertThat(ledger.mayRouteTo("A")).isFalse();
+
+        ledger.apply(new Command.Revise(new Revision(3, 0, "ops", 400, resume).with(ChangeDate.at(350))), 400);
+        assertThat(ledger.mayRouteTo("A")).isTrue();
     }
 
     @Test

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Holding;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.Trimmed;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
@@ -12,6 +14,7 @@ import org.junit.jupiter.api.Test;
 /** What it costs an order to remember the ids of the amendments that it has dropped. */
 class SpentIdsTest {
     private final Ledger ledger = LedgerTest.withOneOrder();
+    private long number = 1;
 
     @Test
     void idsThatCountUpwardsLastPastTheBoundOnOthers() {
@@ -35,15 +38,32 @@ class SpentIdsTest {
                         trimmed.amendments() > 0 && trimmed.idHashes().isEmpty());
     }
 
+    @Test
+    void anOrderFromBeforeTimelinesCanBeAmendedAllDayToo() {
+        Order first = ledger.orders().byNumber(1);
+        ledger.apply(
+                new Command.Submit(
+                        new OrderKey("T", "C", "old"),
+                        first.terms(),
+                        new Command.Checked(0, Holding.NONE),
+                        first.arrival(),
+                        false),
+                0);
+        ledger.apply(new Command.AdoptRules(LedgerRules.FROM_0_4), 0);
+        number = 2;
+
+        assertThat(amend(3_000, n -> "q-" + n).amendments()).isGreaterThan(2_900);
+    }
+
     private Trimmed amend(int count, IntFunction<String> ids) {
         Command.Checked checked = new Command.Checked(0, Holding.NONE);
         for (int n = 1; n <= count; n++) {
-            ledger.apply(new Command.Amend(1, new Amendment(ids.apply(n), 50 + n % 2, 0), checked, "T"), 0);
-            ledger.apply(new Command.EnactAmendment(1), 0);
+            ledger.apply(new Command.Amend(number, new Amendment(ids.apply(n), 50 + n % 2, 0), checked, "T"), 0);
+            ledger.apply(new Command.EnactAmendment(number), 0);
             if (n % 200 == 0) {
-                ledger.apply(new Command.Trim(1, 1, 10), 0);
+                ledger.apply(new Command.Trim(number, 1, 10), 0);
             }
         }
-        return ledger.orders().byNumber(1).trimmed();
+        return ledger.orders().byNumber(number).trimmed();
     }
 }

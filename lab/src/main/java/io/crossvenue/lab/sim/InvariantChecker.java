@@ -51,7 +51,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>{@code paused-without-cause}: An order is left paused with no unsettled child on a {@code finality: none}
  *       venue.
  *   <li>{@code formats-differ}: A finished order did not come back from its binary form as it does from CBOR.
- *   <li>{@code amendment-broken}, {@code repeat-not-recognised}, {@code read-went-back}, {@code kill-switch-ignored}:
+ *   <li>{@code amendment-broken}, {@code last-word-undone}, {@code repeat-not-recognised}, {@code read-went-back}, {@code kill-switch-ignored}:
  *       That request did not do what it promises.
  *   <li>{@code bug-branch}: The ledger refused the planner's child or a logged command, a call failed on a leader, a
  *       replica's state differed, a venue seemed to contradict itself, a peer's message was malformed, or the desk
@@ -154,6 +154,10 @@ final class InvariantChecker {
                 && refusal.kind() != Refusal.Kind.OUTCOME_UNKNOWN) {
             violations.add(kind, order.id() + ": " + refusal.detail());
         }
+    }
+
+    void lastWordUndone(Order order) {
+        violations.add("last-word-undone", order.id() + " took a held-up amendment after a later one");
     }
 
     void heard(Order order) {

@@ -12,18 +12,22 @@ import io.crossvenue.core.order.Terms;
 import io.crossvenue.lab.client.OrderUpdate;
 import io.crossvenue.lab.traffic.PlannedOrder;
 import io.crossvenue.platform.Loop;
+import io.crossvenue.router.call.Timing;
 import io.crossvenue.virtual.World;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
 /**
  * What a campaign's traders do beyond the scenario, in ways that leave the audit's view of an order true. Some send an
  * order as its mirror image in NO, which venues cannot tell apart. Some choose venues or a time, or only post. Some amend, a few of them ten times a second, always within the submitted terms.
- * Some submit an order again just after it has finished, when it may be leaving memory. Some look up
+ * Some amendments are held up until another has been saved. Some submit an order again just after it has finished, when it may be leaving memory. Some look up
  * what they have just heard on any router, paused and cut-off ones included.
  */
 final class TraderHabits implements FrontDialer.Habits {
@@ -38,6 +42,7 @@ final class TraderHabits implements FrontDialer.Habits {
         AMENDED,
         QUOTED,
         AMENDMENT_REFUSED,
+        HELD_UP_AMENDMENT,
         SETTLED_BY_HAND,
         SETTLED_WITH_FILLS
     }
@@ -45,6 +50,7 @@ final class TraderHabits implements FrontDialer.Habits {
     private static final int CENT = 100;
     private static final int QUOTE_EVERY = 16;
     private static final int REQUOTES = 40;
+    private static final long CLEARLY_LATER_MICROS = 20_000;
     private static final long SOON_NS = 1_000_000_000;
 
     private final World world;
@@ -104,6 +110,8 @@ final class TraderHabits implements FrontDialer.Habits {
             }
             if (order.number() % QUOTE_EVERY == 0) {
                 requote(order);
+            } else if (order.number() % QUOTE_EVERY == 1) {
+                holdUp(order);
             }
         }
         while (order.isFinal() && random.nextDouble() < lateRepeatShare) {
@@ -181,6 +189,36 @@ final class TraderHabits implements FrontDialer.Habits {
                     checker.heard(accepted.order());
                 },
                 refusal -> world.count(Whim.AMENDMENT_REFUSED)));
+    }
+
+    /** One amendment gets its date at a router, and goes on only once another has been saved. */
+    private void holdUp(Order order) {
+        var trader = SimCluster.trader(order.key().trader());
+        OrderRef ref = new OrderRef.ById(order.id());
+        Function<String, Amendment> named = name -> new Amendment(
+                order.key().clientOrderId() + name, order.submitted().size(), 0);
+        BiConsumer<Timing, Timing> release = (held, later) -> soon(channel -> channel.call(
+                front -> front.amend(trader, ref, named.apply(".held"), held)
+                        .thenApply(saved -> front.clockMicros() > later.date().latestMicros()),
+                clocksRanOn -> {
+                    if (clocksRanOn) {
+                        checker.lastWordUndone(order);
+                    }
+                },
+                refusal -> world.count(Whim.HELD_UP_AMENDMENT)));
+        Consumer<Timing> overtake = held -> soon(channel -> channel.call(
+                front -> {
+                    Timing later = front.now();
+                    return front.amend(trader, ref, named.apply(".later"), later)
+                            .thenApply(saved -> later);
+                },
+                later -> {
+                    if (later.date().earliestMicros() - held.date().latestMicros() > CLEARLY_LATER_MICROS) {
+                        release.accept(held, later);
+                    }
+                },
+                refusal -> world.count(Whim.AMENDMENT_REFUSED)));
+        soon(channel -> channel.call(front -> CompletableFuture.completedFuture(front.now()), overtake, refusal -> {}));
     }
 
     private void repeatLater(Order finished) {
