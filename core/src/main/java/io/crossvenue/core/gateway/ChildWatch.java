@@ -53,7 +53,6 @@ final class ChildWatch extends Inquiry {
 
     long proposedNs;
     long writtenNs = NEVER;
-    long firstHeardNs = NEVER;
     long cancelSentNs = NEVER;
     long waitingSinceNs = NEVER;
     long heardNs;

@@ -32,8 +32,8 @@ public final class Gateway {
     /** An order shows as paused once a child has waited this long for an answer. */
     public static final long STUCK_NS = 1_000 * Time.MILLIS;
 
-    /** A sick venue's answers are still to come, so its measured round trips understate the wait. */
-    private static final long SICK_DELAY_NS = 250 * Time.MILLIS;
+    /** Allows for jitter on a venue whose round trip is very short. */
+    private static final long ARRIVAL_MARGIN_NS = 10 * Time.MILLIS;
 
     private final Time time;
     private final Listener listener;
@@ -140,14 +140,19 @@ public final class Gateway {
         return availability() == Availability.READY && poller.scheduler.roomToSpare();
     }
 
-    /** Whether the venue is much slower than it normally is, or allows too few messages to be relied on. */
-    public boolean sick() {
-        return poller.outcomes.slow() || poller.scheduler.throttled();
+    /** Whether the venue is logging on, out of messages or slow to answer, and so should soon take children again. */
+    public boolean expected() {
+        return availability() == Availability.SOON || poller.health.slow();
     }
 
-    /** What the venue's present trouble is taken to add to a child's time. For a venue that is well it is 0. */
-    public long troubleNs() {
-        return (sick() ? Math.max(SICK_DELAY_NS, timing.usualRoundTripNs()) : 0) + poller.outcomes.rejectDelayNs();
+    /** A child that leaves now meets the book no earlier than this, on the venue's clock. */
+    public long firstArrivalMicros() {
+        return timing.venueMicros(time.nowNs());
+    }
+
+    /** And no later than this, unless it is held up or lost. */
+    public long usualLastArrivalMicros() {
+        return firstArrivalMicros() + (2 * timing.usualRoundTripNs() + ARRIVAL_MARGIN_NS) / 1_000;
     }
 
     public boolean loggedOn() {

@@ -60,7 +60,7 @@ final class LearnedLimit {
         return perSec;
     }
 
-    boolean lowered() {
+    private boolean lowered() {
         return perSec < configuredPerSec;
     }
 

@@ -111,11 +111,6 @@ final class MessageScheduler {
         return messages.has(0.6, time.nowNs()) && queries.has(0.6, time.nowNs());
     }
 
-    /** Whether the venue takes fewer messages than it was configured to, and we are short of them. */
-    boolean throttled() {
-        return (messages.lowered() || queries.lowered()) && !roomToSpare();
-    }
-
     void childProposed(ChildWatch watch) {
         messages.take();
         watch.unwritten = true;

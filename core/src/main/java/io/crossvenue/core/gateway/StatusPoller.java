@@ -6,7 +6,6 @@ import io.crossvenue.core.Time;
 import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.order.Child;
-import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.venue.Guarantees;
 import io.crossvenue.core.venue.ListedChild;
 import io.crossvenue.core.venue.StatusPage;
@@ -36,7 +35,6 @@ final class StatusPoller {
     final VenueTiming timing = new VenueTiming();
     final VenueFinality finality;
     final VenueHealth health;
-    final ChildOutcomes outcomes;
     final MessageScheduler scheduler;
     final RestingChildren resting;
 
@@ -81,7 +79,6 @@ final class StatusPoller {
         this.listener = listener;
         finality = new VenueFinality(venue.finality(), this::guarantees, () -> listener.alwaysOrdered(venue.name()));
         health = new VenueHealth(time, timing);
-        outcomes = new ChildOutcomes(time, timing);
         scheduler = new MessageScheduler(time, venue, shards, health, this::sendCancel, this::sendQuery);
         resting = new RestingChildren(time, this::askInTurn, this::stuckSince);
         contactNs = time.nowNs(); // An earlier leader may have heard from the venue a moment ago.
@@ -129,7 +126,6 @@ final class StatusPoller {
         childrenWritten++;
         scheduler.childWritten(watch);
         health.sent();
-        outcomes.written(watch);
         pace.childSent(watch.parentAgeNs >= 0);
         boolean hurried = watch.parentAgeNs >= 0 && scheduler.roomToSpare();
         await(watch, queryTiming.firstAskNs(timing, hurried ? pace.spareNs(watch.parentAgeNs) : QueryTiming.NO_HURRY));
@@ -165,9 +161,6 @@ final class StatusPoller {
     /** The venue has told of the child, which the ledger now holds like this. */
     void heard(ChildWatch watch, Child child, boolean answer) {
         boolean justArrived = !watch.acknowledged;
-        if (justArrived) {
-            outcomes.answered(watch, child.state() == ChildState.REJECTED);
-        }
         watch.follow(child);
         watch.heardNs = time.nowNs();
         watch.suspect = child.itemised() < child.filled();

@@ -15,6 +15,7 @@ final class VenueHealth {
 
     private static final long SILENCE_NS = 100 * Time.MILLIS;
     private static final int SILENCE_MESSAGES = 20;
+    private static final long OUT_OF_REACH_NS = 5_000 * Time.MILLIS;
 
     private final Time time;
     private final VenueTiming timing;
@@ -46,6 +47,11 @@ final class VenueHealth {
     boolean silent() {
         return unanswered >= SILENCE_MESSAGES
                 && time.nowNs() - unansweredSinceNs > SILENCE_NS + 2 * timing.roundTripNs(0.5);
+    }
+
+    /** Whether it is silent, but not yet for so long that it counts as out of reach. */
+    boolean slow() {
+        return connected && silent() && time.nowNs() - unansweredSinceNs < OUT_OF_REACH_NS;
     }
 
     void connected() {

@@ -3,7 +3,7 @@ package io.crossvenue.core.lead;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.market.Book;
-import io.crossvenue.core.market.ClaimSweep;
+import io.crossvenue.core.market.Moment;
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildState;
@@ -25,8 +25,8 @@ final class ChildEnds {
     private final Holds holds;
     private final ReservedPrices reserved;
     private final SteppingAside aside;
+    private final ChildEffects effects;
     private final Time time;
-    private final ClaimSweep claimSweep = new ClaimSweep();
 
     ChildEnds(
             Proposals proposals,
@@ -35,6 +35,7 @@ final class ChildEnds {
             Holds holds,
             ReservedPrices reserved,
             SteppingAside aside,
+            ChildEffects effects,
             Time time) {
         this.proposals = proposals;
         this.liquidity = liquidity;
@@ -42,17 +43,14 @@ final class ChildEnds {
         this.holds = holds;
         this.reserved = reserved;
         this.aside = aside;
+        this.effects = effects;
         this.time = time;
     }
 
     /** Call it once the ledger holds the child's end, and before its gateway forgets it. */
-    void ended(long number, Child child, long venueMicros) {
+    void ended(long number, Child child, Moment when) {
         Order order = proposals.order(number);
-        liquidity.ended(order, child, venueMicros);
-        Book book = liquidity.bookOf(order, child);
-        if (book != null) {
-            claimSweep.childEnded(liquidity.own(book), book.feed());
-        }
+        effects.ended(order, child, when);
         if (!child.intent().resting()) {
             reserved.takerPassed(order.key().contract(), child.venue());
         }
@@ -60,10 +58,10 @@ final class ChildEnds {
         if (child.reason().equals(SELF_TRADE) && !child.intent().resting()) {
             aside.cancelledTheNewOrder(child.venue());
         } else if (child.reason().equals(INVALID)) {
-            learnTerms(order, child, book);
+            learnTerms(order, child, liquidity.bookOf(order, child));
         }
         if (!order.isFinal()) {
-            inform(order, scheduler.workOf(order), child, asked, venueMicros);
+            inform(order, scheduler.workOf(order), child, asked, when.venueMicros());
         }
     }
 
@@ -81,6 +79,9 @@ final class ChildEnds {
         }
         if (order.stop() != null) {
             return;
+        }
+        if (!child.intent().resting() && child.state() == ChildState.CANCELLED) {
+            work.turn = null; // A later child may have overtaken this one, and left the size that it had claimed.
         }
         // A venue's trouble must not use up an order's children.
         boolean trouble = refused || dropped || child.state() == ChildState.ABANDONED;

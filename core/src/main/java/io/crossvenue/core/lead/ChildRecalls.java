@@ -264,7 +264,7 @@ final class ChildRecalls {
         for (Book book : liquidity.books(order)) {
             if (liquidity.showsWithinLimit(book, terms)
                     && liquidity.ready(book)
-                    && liquidity.offerBehindOwn(book, terms, terms.size()) != null) {
+                    && liquidity.offerBehindOwn(book, terms, terms.size(), null) != null) {
                 return true;
             }
         }
@@ -283,13 +283,14 @@ final class ChildRecalls {
                     order,
                     work,
                     child.atRisk(),
-                    book -> !reaches(order, child, book) && scheduler.usable(order, work, book));
+                    book -> !reaches(order, child, book) && scheduler.usable(order, work, book),
+                    null);
             List<Offer> legs = Planner.split(choice.offers(), order.terms().side(), child.atRisk());
             if (worthMoving(order, work, child, legs)) {
                 events.accept(RoutingEvent.RESTING_CHILD_MOVED);
                 // Without a claim every standing order would come back for the same size.
                 work.moving = true;
-                legs.forEach(leg -> liquidity.claim(order.id(), order, leg));
+                legs.forEach(leg -> liquidity.claim(order.id(), null, order, leg));
                 liquidity.gateway(child).cancel(child.id());
                 return true;
             }

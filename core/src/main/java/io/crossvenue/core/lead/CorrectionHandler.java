@@ -11,6 +11,7 @@ import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.ledger.LateNews;
 import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.ledger.Trimming;
+import io.crossvenue.core.market.Moment;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderIds;
@@ -97,7 +98,7 @@ final class CorrectionHandler {
                 ends.ended(
                         order.number(),
                         Objects.requireNonNull(proposals.order(order.number()).child(child.id())),
-                        0);
+                        new Moment(0, false));
             }
             outcome.accept(refusal);
         });

@@ -17,6 +17,7 @@ import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.ledger.LedgerRules;
 import io.crossvenue.core.ledger.RiskCheck;
 import io.crossvenue.core.market.Market;
+import io.crossvenue.core.market.Moment;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Arrival;
 import io.crossvenue.core.order.Child;
@@ -309,6 +310,7 @@ public final class Leader {
         if (latest != null && (Stop.revokes(latest.stop()) || ahead().kills().by(latest) != null)) {
             gateway(child.venue()).cancel(child.id());
         }
+        routing.effects.sent(order, child);
         gateway(child.venue()).committed(child.id());
     }
 
@@ -456,8 +458,11 @@ public final class Leader {
                 propose(new Command.StopOrder(number, Stop.FILL_CAP, ""));
             }
             Child after = Objects.requireNonNull(proposals.order(order.number()).child(before.id()));
+            Moment when = new Moment(report.asOfMicros(), report.queryId() == 0);
             if (after.state().ended() && !before.state().ended()) {
-                routing.ends.ended(order.number(), after, report.asOfMicros());
+                routing.ends.ended(order.number(), after, when);
+            } else if (before.state() == ChildState.PENDING && after.state() != ChildState.PENDING) {
+                routing.effects.acknowledged(order, after, when);
             } else if (before.settled() && !after.settled()) {
                 gateway(venue).inherit(order, after);
             }
@@ -466,6 +471,11 @@ public final class Leader {
 
         @Override
         public void logCancel(long order, String venue, String childId, Runnable send) {
+            Order open = ahead().orders().byNumber(order);
+            Child child = open == null ? null : open.child(childId);
+            if (open != null && child != null) {
+                routing.effects.cancelling(open, child);
+            }
             cancels.log(order, venue, childId, send);
         }
 

@@ -11,9 +11,10 @@ import io.crossvenue.core.market.Market;
 import io.crossvenue.core.market.OwnBook;
 import io.crossvenue.core.market.OwnOrders;
 import io.crossvenue.core.market.OwnOrders.Own;
+import io.crossvenue.core.market.Turn;
+import io.crossvenue.core.market.VenueBooks;
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.order.Child;
-import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Intent;
 import io.crossvenue.core.order.Level;
 import io.crossvenue.core.order.Order;
@@ -34,13 +35,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What a leader can trade with: the books, less the desk's claims, on the venues that it is in contact with. */
 final class Liquidity {
-    /** Other firms' size changes a little all the time. On a level that we take whole, that is not new size. */
-    private static final int WHOLE_LEVEL_MARGIN_DIVISOR = 2;
-
     final RestingSizes restingSizes = new RestingSizes(this);
 
     private final Market market;
-    private final Shortfalls shortfalls;
     private final RefusedTerms refusedTerms;
     private final Proposals proposals;
     private final Function<String, Gateway> gateways;
@@ -48,10 +45,10 @@ final class Liquidity {
     private final RulesCache statedRules = new RulesCache();
     private final Map<String, OwnOrders> own = new HashMap<>();
     private @Nullable OwnBook[] ownByBook = new OwnBook[0];
+    private long turns;
 
     Liquidity(Market market, Proposals proposals, Function<String, Gateway> gateways, Tactics tactics, Time time) {
         this.market = market;
-        shortfalls = new Shortfalls(time);
         refusedTerms = new RefusedTerms(time);
         this.proposals = proposals;
         this.gateways = gateways;
@@ -131,6 +128,10 @@ final class Liquidity {
         return proposals.ledger().mayRouteTo(book.venue()) && !book.feed().halted();
     }
 
+    VenueBooks feed(String venue) {
+        return market.feed(venue);
+    }
+
     OwnOrders own(String contract) {
         return own.computeIfAbsent(contract, name -> new OwnOrders());
     }
@@ -184,16 +185,35 @@ final class Liquidity {
         return availability(book) == Availability.READY;
     }
 
-    /** The offers of the books that pass the test, each up to the size wanted, and short of the desk's own orders. */
-    List<Offer> offers(String contract, Terms terms, long wanted, Predicate<Book> usable) {
-        List<Offer> offers = new ArrayList<>();
+    /** Whether an order that may wait this long plans on the book's size. Quotes and orders both go by it. */
+    boolean counts(Book book, long waitNs) {
+        return ready(book)
+                || (waitNs > 0
+                        && book.state() == Book.State.OPEN
+                        && mayTrade(book)
+                        && gateway(book).expected());
+    }
 
+    /** A turn after every one so far. */
+    Turn turn(Order order) {
+        return new Turn(order.number(), ++turns);
+    }
+
+    /**
+     * The offers of the books that pass the test, each up to the size wanted, and short of the desk's own orders.
+     *
+     * @param doubting if given, they include the size that is in doubt for this turn
+     */
+    List<Offer> offers(String contract, Terms terms, long wanted, Predicate<Book> usable, @Nullable Turn doubting) {
+        List<Offer> offers = new ArrayList<>();
+        int ready = 0;
         for (Book book : books(contract, terms)) {
             Offer offer = showsWithinLimit(book, terms) && usable.test(book)
-                    ? offer(book, terms, wanted, own(book).takingReach(terms.yesSide()))
+                    ? offer(book, terms, wanted, own(book).takingReach(terms.yesSide()), doubting)
                     : null;
             if (offer != null) {
-                offers.add(offer);
+                // A tie goes to the earlier offer, and is no reason to wait for a venue.
+                offers.add(ready(book) ? ready++ : offers.size(), offer);
             }
         }
         return offers;
@@ -201,18 +221,23 @@ final class Liquidity {
 
     /** Other firms' free size on one book, as if none of the desk's own orders were in its way. */
     @Nullable
-    Offer offerBehindOwn(Book book, Terms terms, long wanted) {
-        return offer(book, terms, wanted, terms.yesSide() == Side.BUY ? Dollars.ONE : 0);
+    Offer offerBehindOwn(Book book, Terms terms, long wanted, @Nullable Turn doubting) {
+        return offer(book, terms, wanted, terms.yesSide() == Side.BUY ? Dollars.ONE : 0, doubting);
     }
 
-    private @Nullable Offer offer(Book book, Terms terms, long wanted, int reach) {
+    private @Nullable Offer offer(Book book, Terms terms, long wanted, int reach, @Nullable Turn doubting) {
         Side taker = terms.yesSide();
         OwnBook ours = own(book);
         ours.expireClaims(book.feed());
         if (terms.options().postOnly()) {
             return null;
         }
-        return Offer.of(book, rules(book), terms, wanted, reach, (price, shown) -> ours.freeSize(taker, price, shown));
+        return Offer.of(book, rules(book), terms, wanted, reach, (price, shown) -> {
+            long free = ours.freeSize(taker, price, shown);
+            return doubting == null || free >= Math.min(shown, wanted)
+                    ? free
+                    : ours.freeSizeAtMost(doubting, taker, price, shown, book.feed());
+        });
     }
 
     /** Whether the best price, even if it is the desk's own, may be within the limit. If not, the book has no offer. */
@@ -258,11 +283,6 @@ final class Liquidity {
         return null;
     }
 
-    /** Whether children have often found less than the books showed, of late. */
-    boolean shifting() {
-        return shortfalls.frequent();
-    }
-
     /** Whether some feed has yet to show what the desk's children on this side did to its book. */
     boolean awaitsFeeds(Order order) {
         for (Book book : books(order)) {
@@ -274,33 +294,11 @@ final class Liquidity {
         return false;
     }
 
-    /** Whether claims may hide more of the size within the order's limit than the desk's children will take. */
-    boolean mayHideFreeSize(Order order) {
-        Side taker = order.terms().yesSide();
+    /** If not, none of the size within the order's limit is in doubt. */
+    boolean mayHaveDoubts(Order order) {
         for (Book book : books(order)) {
-            if (showsWithinLimit(book, order.terms())
-                    && (own(book).mayCountTwice(taker, book.side(taker.opposite())) || mayBeOvertaken(order, book))) {
+            if (own(book).mayHaveDoubts(order.terms().yesSide()) && showsWithinLimit(book, order.terms())) {
                 return true;
-            }
-        }
-        return false;
-    }
-
-    /** A bolder child of the desk's that overtakes this order's takes its size, and leaves the size that it has claimed. */
-    private boolean mayBeOvertaken(Order order, Book book) {
-        Side taker = order.terms().yesSide();
-        Ladder ladder = book.side(taker.opposite());
-        for (Child child : order.children()) {
-            if (child.state() == ChildState.CANCELLED && child.venue().equals(book.venue())) {
-                int reached = ownChild(order, child).price();
-                for (int rank = 0;
-                        rank < ladder.depth() && mayBeWithinLimit(book, order.terms(), ladder.price(rank));
-                        rank++) {
-                    if (taker.cost(ladder.price(rank) - reached) > 0
-                            && own(book).unclaimed(taker, ladder.price(rank), 1) == 0) {
-                        return true;
-                    }
-                }
             }
         }
         return false;
@@ -314,23 +312,17 @@ final class Liquidity {
                 .boldestPrice(Outcome.YES.price(from, terms.outcome()), resting, size);
     }
 
-    /** Sets the size aside for a child, or for a parent that will send one as soon as it can. */
-    void claim(String owner, Order order, Offer taken) {
+    /**
+     * Sets the size aside for a child, or for a parent that will send one as soon as it can.
+     *
+     * @param turn given if later orders should wait to see whether it is really taken
+     */
+    void claim(String owner, @Nullable Turn turn, Order order, Offer taken) {
         Terms terms = order.terms();
         if (tactics.respectsClaims()) {
-            OwnBook ours = own(taken.book());
-            boolean shifting = shifting();
             for (Level level : taken.levels()) {
                 int price = terms.outcome().price(level.price(), Outcome.YES);
-                Ladder ladder = taken.book().side(terms.yesSide().opposite());
-                long shown = ladder.sizeAt(price);
-                boolean whole = shifting && ours.unclaimed(terms.yesSide(), price, shown) <= level.size();
-                ours.claim(
-                        owner,
-                        terms.yesSide(),
-                        price,
-                        level.size() + (whole ? shown / WHOLE_LEVEL_MARGIN_DIVISOR : 0),
-                        ladder.sizeThrough(price));
+                own(taken.book()).claim(owner, turn, terms.yesSide(), price, level.size());
             }
         }
     }
@@ -359,32 +351,6 @@ final class Liquidity {
             if (child.intent().resting() && (child.filled() > 0 || order.amendmentCount() > 0)) {
                 own(order.key().contract()).on(child.venue()).resize(ownChild(order, child), child.atRisk());
             }
-        }
-    }
-
-    /** What a child's end says of the book, as of that time on its venue's clock. */
-    void ended(Order order, Child child, long venueMicros) {
-        Own ours = ownChild(order, child);
-        OwnOrders onContract = own(order.key().contract());
-        onContract.remove(ours);
-        restingSizes.ended(order, child);
-        OwnBook onVenue = onContract.on(child.venue());
-        // Claims are otherwise dropped only when an order could take from the book, which may be never.
-        onVenue.expireClaims(market.feed(child.venue()));
-        if (ours.resting()) {
-            onVenue.markWithdrawn(ours.side(), ours.price(), child.intent().size(), venueMicros);
-        }
-        if (child.state() == ChildState.FILLED) {
-            onVenue.resolve(child.id(), venueMicros);
-            return;
-        }
-        onVenue.release(child.id());
-        if (child.state() == ChildState.CANCELLED && !ours.resting()) {
-            // Being overtaken by a bolder child of the desk's is no sign that a quiet market has begun to shift.
-            if (shifting() || !onVenue.hasClaimsPast(ours.side(), ours.price())) {
-                shortfalls.add();
-            }
-            onVenue.markGone(ours.side(), ours.price(), venueMicros);
         }
     }
 

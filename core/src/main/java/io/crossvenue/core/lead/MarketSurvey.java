@@ -1,7 +1,6 @@
 package io.crossvenue.core.lead;
 
 import io.crossvenue.core.desk.Contract;
-import io.crossvenue.core.gateway.Availability;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.market.Ladder;
 import io.crossvenue.core.money.Dollars;
@@ -30,18 +29,18 @@ final class MarketSurvey {
     private final Proposals proposals;
     private final Liquidity liquidity;
     private final SteppingAside aside;
-    private final Tactics tactics;
+    private final ChildPlanner planner;
 
-    MarketSurvey(Proposals proposals, Liquidity liquidity, SteppingAside aside, Tactics tactics) {
+    MarketSurvey(Proposals proposals, Liquidity liquidity, SteppingAside aside, ChildPlanner planner) {
         this.proposals = proposals;
         this.liquidity = liquidity;
         this.aside = aside;
-        this.tactics = tactics;
+        this.planner = planner;
     }
 
     Quote quote(String contract, Terms terms) {
         SteppingAside.Choice choice = choose(contract, terms);
-        List<Quote.Leg> legs = tactics.split(choice.offers(), terms, terms.size(), offer -> 0).stream()
+        List<Quote.Leg> legs = planner.split(choice.offers(), terms, terms.size()).stream()
                 .map(leg -> leg.priced(terms))
                 .toList();
         return new Quote(legs, arrival(contract, terms, choice));
@@ -67,10 +66,10 @@ final class MarketSurvey {
         return ListingState.of(book, liquidity.books(book.contract()), contract, liquidity.rules(book));
     }
 
-    /** What a new order with these terms could take, among the books that are {@link #inReach}. */
+    /** What a new order with these terms could take, among the books that are {@link #inReach in reach}. */
     SteppingAside.Choice choose(String contract, Terms terms) {
-        return aside.choose(
-                contract, terms, terms.size(), this::inReach, book -> aside.hasTime(book, OrderWork.workForNs(terms)));
+        long waitNs = OrderWork.waitForNs(terms, proposals.atMicros());
+        return aside.choose(contract, terms, terms.size(), book -> inReach(book, terms), book -> waitNs, null);
     }
 
     Arrival arrival(String contract, Terms terms, SteppingAside.Choice choice) {
@@ -81,7 +80,7 @@ final class MarketSurvey {
             if (top != null) {
                 seen.add(top);
             }
-            PassedOver passed = passedOver(book, top, terms, choice, this::inReach);
+            PassedOver passed = passedOver(book, top, terms, choice, each -> inReach(each, terms));
             if (passed != null) {
                 passedOver.add(passed);
             }
@@ -99,8 +98,8 @@ final class MarketSurvey {
                         choice.savingMicros());
     }
 
-    boolean inReach(Book book) {
-        return liquidity.availability(book) != Availability.AWAY;
+    boolean inReach(Book book, Terms terms) {
+        return liquidity.counts(book, OrderWork.waitForNs(terms, proposals.atMicros()));
     }
 
     private @Nullable Level best(Book book, Terms terms) {
@@ -111,7 +110,7 @@ final class MarketSurvey {
     private @Nullable PassedOver passedOver(
             Book book, @Nullable Level top, Terms terms, SteppingAside.Choice choice, Predicate<Book> usable) {
         boolean hidden = choice.hidden().contains(book);
-        if (!liquidity.showsWithinLimit(book, terms) || (!hidden && choice.takesFrom(book))) {
+        if (!liquidity.showsWithinLimit(book, terms) || (!hidden && Offer.on(book, choice.offers()) != null)) {
             return null;
         }
         Level passed = hidden
@@ -154,7 +153,7 @@ final class MarketSurvey {
             return Why.SWITCHED_OFF;
         } else if (book.feed().halted() || (!usable.test(book) && liquidity.halted(book))) {
             return Why.HALTED;
-        } else if (!inReach(book)) {
+        } else if (!inReach(book, terms)) {
             return Why.NO_CONTACT;
         } else if (claimed(book, terms, yesPrice, level.size())) {
             return Why.CLAIMED;

@@ -36,13 +36,20 @@ final class OrderScheduler {
 
     /** Whether the order may send a child to this book now. */
     boolean usable(Order order, OrderWork work, Book book) {
+        return liquidity.ready(book) && welcome(order, work, book) && !work.waitsAt(book.venue());
+    }
+
+    /** Whether the book's size counts in the order's split: it is usable, or the order has time to wait until it is. */
+    boolean counts(Order order, OrderWork work, Book book) {
+        return liquidity.counts(book, work.waitLeftNs(order, time)) && welcome(order, work, book);
+    }
+
+    private boolean welcome(Order order, OrderWork work, Book book) {
         String venue = book.venue();
-        return liquidity.ready(book)
-                && tactics.mayUse(order, venue)
+        return tactics.mayUse(order, venue)
                 && (OrderWork.patient(order.terms())
                         ? work.backoff.allows(venue, time.nowNs())
-                        : !work.backoff.givenUp(venue))
-                && !work.waitsAt(venue);
+                        : !work.backoff.givenUp(venue));
     }
 
     void now(long order) {

@@ -3,11 +3,13 @@ package io.crossvenue.core.lead;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.gateway.VenueExpiry;
 import io.crossvenue.core.market.OwnOrders.Own;
+import io.crossvenue.core.market.Turn;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderOptions;
 import io.crossvenue.core.order.Terms;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** What one leader remembers of one open order, beyond what the ledger holds. A successor starts without it. */
@@ -17,8 +19,11 @@ final class OrderWork {
     /** An immediate order stops sending after this long, unless its trader gave another time. */
     private static final long WORK_FOR_NS = 5_000 * Time.MILLIS;
 
-    /** With this much still to place, an order has more at stake in its price than in its time. */
-    private static final long BLOCK_SIZE = 10_000;
+    /** An immediate order stops waiting for a better price this long before its time is up, to take what there is. */
+    private static final long LAST_ROUNDS_NS = 500 * Time.MILLIS;
+
+    /** And a standing order this long before its expiry. Either keeps at least half of its time for waiting. */
+    private static final long BEFORE_EXPIRY_NS = 2_000 * Time.MILLIS;
 
     /** However short an order's time, its first children have this long to commit and reach their venues. */
     private static final long FIRST_ROUND_NS = 100 * Time.MILLIS;
@@ -28,17 +33,16 @@ final class OrderWork {
     final List<SteppingAside.Wait> waits = new ArrayList<>(0);
     /** The venues where that took too long. */
     final List<String> waitedInVain = new ArrayList<>(0);
-    /** The sick venues that its notes say it has done without. */
-    final List<String> passedOverAsSick = new ArrayList<>(0);
     /** The children for which it shows as paused. Each stays here until its venue has answered. */
     final List<String> unanswered = new ArrayList<>(0);
 
     /** In the round that shares the submit's entry: what the order could take when it was surveyed. */
     SteppingAside.@Nullable Choice arrival;
-    /** Whether it has sent children to take, or waited to. */
-    boolean hadARound;
-    /** Whether any of its legs has waited for colleagues to step aside. */
-    boolean hasWaited;
+    /** It keeps its turn for as long as any of it waits. */
+    @Nullable
+    Turn turn;
+    /** Null unless a share of it waits for a better price. */
+    WaitingShares.@Nullable Share share;
     /** Whether it has claimed size that it will take once its resting child is back. */
     boolean moving;
     /** The price at which it last rested, which the desk's other side may not cross until it is back. */
@@ -59,7 +63,6 @@ final class OrderWork {
     /** How many more children that amendment may cause without spending the order's cap. */
     int amendmentChildren;
 
-    long waitingForVenueSinceNs = NEVER;
     long unplacedSinceNs = NEVER;
     long dueNs = NEVER;
     Time.Alarm alarm = Time.Alarm.NONE;
@@ -70,7 +73,6 @@ final class OrderWork {
         if (order.unanswered()) {
             order.unsettledChildren().forEach(child -> unanswered.add(child.id()));
         }
-        hadARound = !order.children().isEmpty();
         stopsSendingNs = nowNs + workForNs(order.terms()) - Math.max(0, wallMicros - order.createdAtMicros()) * 1_000;
     }
 
@@ -85,9 +87,24 @@ final class OrderWork {
         return !terms.immediate() || terms.options().workForMillis() > 0;
     }
 
-    /** Whether time matters enough to the order that it may give up a little price for it. */
-    static boolean hurried(Terms terms, long sizeToPlace) {
-        return !patient(terms) && sizeToPlace < BLOCK_SIZE;
+    /** How long a new order may wait for a better price. */
+    static long waitForNs(Terms terms, long createdAtMicros) {
+        if (terms.immediate()) {
+            return workForNs(terms) - Math.min(workForNs(terms) / 2, LAST_ROUNDS_NS);
+        }
+        long lifeNs = terms.expireAtMicros() == 0
+                ? Long.MAX_VALUE
+                : TimeUnit.MICROSECONDS.toNanos(terms.expireAtMicros() - createdAtMicros);
+        return lifeNs - Math.min(lifeNs / 2, BEFORE_EXPIRY_NS);
+    }
+
+    /** What is left of that. */
+    long waitLeftNs(Order order, Time time) {
+        Terms terms = order.terms();
+        long ageNs = terms.immediate()
+                ? workForNs(terms) - timeLeftNs(terms, time.nowNs())
+                : Math.max(0, time.wallMicros() - order.createdAtMicros()) * 1_000;
+        return waitForNs(terms, order.createdAtMicros()) - ageNs;
     }
 
     boolean waitsAt(String venue) {

@@ -143,14 +143,11 @@ final class RestingPlacement {
                 : Price.HELD_BACK;
     }
 
-    /** Whether the child, were it withdrawn, could rest again at its price, on its own venue or another. */
+    /** Whether the child, were it withdrawn, would be large enough to rest again at its price, on its own venue or another. */
     boolean couldReturn(Order order, Child child) {
         Terms terms = order.terms();
         Own ours = Liquidity.ownChild(order, child);
         long size = child.atRisk() + order.free();
-        if (order.amending() != null || !hasChildToSpare(order)) {
-            return false;
-        }
         Book own = liquidity.bookOf(order, child);
         if (own != null && size >= liquidity.rules(own).minRestingSize()) {
             return true;

@@ -10,6 +10,7 @@ import io.crossvenue.core.gateway.VenueExpiry;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.market.Market;
+import io.crossvenue.core.market.Turn;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Hold;
@@ -17,6 +18,7 @@ import io.crossvenue.core.order.Intent;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.plan.Offer;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -26,18 +28,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides what an order does next: take, rest, fetch its size back, wait or stop. It may be asked at any time. */
 final class Routing {
-    /** How long an immediate order waits for a venue that is logging on or out of messages. */
-    private static final long PATIENCE_NS = 3_000 * Time.MILLIS;
+    /** A remainder with nothing to take waits a millisecond for this many contracts, to see what our children left. */
+    private static final long CONTRACTS_PER_MILLISECOND = 50;
 
-    private static final long RETRY_NS = 3 * Time.MILLIS;
-    /** Each time this many more orders wait, they all look less often, so that looking never fills the thread. */
-    private static final int WAITING_PER_RETRY = 100;
+    private static final long SECOND_LOOK_MILLIS_MAX = 300;
+
     /** A remainder does not rest while children this young may still add to it. */
     private static final long TAKER_AGE_MICROS = 100_000;
 
     final MarketSurvey survey;
     final ChildRecalls recalls;
     final ChildEnds ends;
+    final ChildEffects effects;
 
     private final Proposals proposals;
     private final Liquidity liquidity;
@@ -46,13 +48,12 @@ final class Routing {
     private final ReservedPrices reserved;
     private final Holds holds;
     private final ChildPlanner childPlanner;
-    private final SickVenues sickVenues;
+    private final WaitingShares shares;
     private final SteppingAside aside;
     private final Tactics tactics;
     private final Time time;
     private final Consumer<RoutingEvent> events;
     private final Quantiles commits = new Quantiles(5 * Time.MILLIS);
-    private int waiting;
 
     Routing(
             Proposals proposals,
@@ -71,10 +72,11 @@ final class Routing {
         resting = new RestingPlacement(liquidity, proposals);
         reserved = new ReservedPrices(liquidity, scheduler, time);
         holds = new Holds(proposals, liquidity, time);
-        childPlanner = new ChildPlanner(liquidity, tactics);
-        sickVenues = new SickVenues(proposals, liquidity, childPlanner);
-        aside = new SteppingAside(proposals, liquidity, resting, reserved, childPlanner, time, events, again);
-        survey = new MarketSurvey(proposals, liquidity, aside, tactics);
+        childPlanner = new ChildPlanner(tactics);
+        effects = new ChildEffects(liquidity);
+        shares = new WaitingShares(liquidity, scheduler, time);
+        aside = new SteppingAside(proposals, liquidity, resting, reserved, time, events, again);
+        survey = new MarketSurvey(proposals, liquidity, aside, childPlanner);
         recalls = new ChildRecalls(
                 proposals,
                 liquidity,
@@ -84,16 +86,16 @@ final class Routing {
                 new HeldBackOrders(liquidity, time, decisions.reviews),
                 aside,
                 events);
-        ends = new ChildEnds(proposals, liquidity, scheduler, holds, reserved, aside, time);
+        ends = new ChildEnds(proposals, liquidity, scheduler, holds, reserved, aside, effects, time);
     }
 
     void committed(long tookNs) {
         commits.add(tookNs);
     }
 
-    /** How many open immediate orders have had to wait for a venue. */
+    /** How many orders have a share that waits for a venue or a feed. */
     int waiting() {
-        return waiting;
+        return shares.waiting();
     }
 
     /** Decides for an order that has just been submitted, which always gets one round. */
@@ -154,11 +156,15 @@ final class Routing {
             order = proposals.order(number);
         }
         if (!order.isFinal()) {
-            tend(order, scheduler.workOf(order));
+            OrderWork work = scheduler.workOf(order);
+            shares.suspend(order, work);
+            tend(order, work);
+            shares.endUnlessRenewed(work);
         }
         OrderWork finished = proposals.order(number).isFinal() ? scheduler.remove(number) : null;
         if (finished != null) {
-            waiting -= finished.waitingForVenueSinceNs == OrderWork.NEVER ? 0 : 1;
+            shares.suspend(order, finished);
+            shares.endUnlessRenewed(finished);
             aside.endWaits(order, finished, true);
             recalls.finished(order, finished);
             reserved.release(order, finished);
@@ -201,18 +207,31 @@ final class Routing {
             }
             return;
         }
-        Predicate<Book> usable = book -> scheduler.usable(order, work, book);
-        List<Book> avoided = sickVenues.avoided(order, work, wanted, usable);
-        Predicate<Book> well = avoided.isEmpty() ? usable : usable.and(book -> !avoided.contains(book));
+        Predicate<Book> counts = book -> scheduler.counts(order, work, book);
         SteppingAside.Choice surveyed = work.arrival;
-        SteppingAside.Choice choice =
-                surveyed != null && asSurveyed(order, well) ? surveyed : aside.choose(order, work, wanted, well);
-        if (!choice.offers().isEmpty()) {
-            take(order, work, wanted, choice);
-        } else if (!work.waits.isEmpty()) {
+        SteppingAside.Choice choice = surveyed != null && asSurveyed(order, counts)
+                ? surveyed
+                : aside.choose(order, work, wanted, counts, null);
+        Turn turn = shares.doubting(order, work);
+        ChildPlanner.Round round = childPlanner.round(
+                choice.offers(),
+                turn == null
+                        ? List.of()
+                        : aside.choose(order, work, wanted, counts, turn).offers(),
+                terms,
+                wanted);
+        long awaited = take(order, work, round.legs(), choice);
+        if (round.doubtful() > 0) {
+            shares.awaitDoubts(order, work, round.fallback());
+        }
+        if (awaited < Offer.size(round.legs()) || !work.waits.isEmpty()) {
+            return;
+        }
+        awaited += round.doubtful();
+        if (awaited > 0 && (terms.immediate() || awaited == wanted || shares.young(work, TAKER_AGE_MICROS * 1_000))) {
             return;
         } else if (terms.immediate()) {
-            giveUpOrWait(order, work, avoided, () -> survey.shortfall(order, choice, well));
+            giveUpOrWait(order, work, () -> survey.shortfall(order, choice, counts));
         } else if (hasChild(order, this::youngTaker)) {
             scheduler.later(order, work, TAKER_AGE_MICROS * 1_000);
         } else if (recalls.regrouping(order, work)) {
@@ -220,50 +239,60 @@ final class Routing {
         } else if (reserved.standsAside(order, work)) {
             reserved.awaitTakers(order, work);
         } else {
-            rest(order, work);
+            rest(order, work, wanted - awaited);
         }
     }
 
     /** Whether a new order may use just those books that its survey counted. */
     private boolean asSurveyed(Order order, Predicate<Book> usable) {
         for (Book book : liquidity.books(order)) {
-            if (liquidity.showsWithinLimit(book, order.terms()) && usable.test(book) != survey.inReach(book)) {
+            if (liquidity.showsWithinLimit(book, order.terms())
+                    && usable.test(book) != survey.inReach(book, order.terms())) {
                 return false;
             }
         }
         return true;
     }
 
-    private void take(Order order, OrderWork work, long wanted, SteppingAside.Choice choice) {
-        work.hadARound = true;
-        for (ChildPlanner.Shot shot : childPlanner.round(order, wanted, choice.offers(), proposals.atMicros())) {
-            Book book = shot.leg().book();
-            // A child that tries a failing venue makes the others that fail wait their turn.
-            if (work.backoff.allows(book.venue(), time.nowNs()) || !OrderWork.patient(order.terms())) {
-                Child child = aside.clearWay(order, work, shot.leg(), choice)
-                        ? send(order, work, book, shot.price(), shot.size(), false)
-                        : null;
+    /** Returns the size of the legs that wait for their venues. */
+    private long take(Order order, OrderWork work, List<Offer> legs, SteppingAside.Choice choice) {
+        long awaited = 0;
+        for (Offer leg : legs) {
+            if (!scheduler.usable(order, work, leg.book())) {
+                awaited += leg.size();
+                awaitVenue(order, work, leg);
+            } else if (aside.clearWay(order, work, leg, choice)) {
+                Child child = send(order, work, leg.book(), leg.childPrice(order.terms()), leg.size(), false);
                 if (child != null) {
-                    liquidity.claim(child.id(), order, shot.leg());
+                    liquidity.claim(child.id(), liquidity.turn(order), order, leg);
                 }
             }
         }
-        if (!order.terms().immediate()) {
+        if (awaited < Offer.size(legs) && !order.terms().immediate()) {
             scheduler.later(order, work, TAKER_AGE_MICROS * 1_000);
+        }
+        return awaited;
+    }
+
+    private void awaitVenue(Order order, OrderWork work, Offer leg) {
+        if (work.share == null) {
+            events.accept(RoutingEvent.ORDER_WAITED_FOR_VENUE);
+        }
+        shares.awaitVenue(order, work, leg);
+        if (!order.terms().immediate() && !liquidity.ready(leg.book())) {
+            holds.unplaced(order, work, Hold.VENUES_BUSY);
         }
     }
 
-    private void rest(Order order, OrderWork work) {
+    private void rest(Order order, OrderWork work, long size) {
         Predicate<Book> usable = book -> scheduler.usable(order, work, book);
         RestingPlacement.Place place = resting.place(
-                order,
-                order.free(),
-                usable.and(book -> liquidity.gateway(book).expiry().hasTimeToRest(order)));
+                order, size, usable.and(book -> liquidity.gateway(book).expiry().hasTimeToRest(order)));
         if (place == null) {
             holds.unplaced(order, work, resting.whyUnplaced(order, usable));
             return;
         }
-        Child child = send(order, work, place.book(), place.price(), order.free(), true);
+        Child child = send(order, work, place.book(), place.price(), size, true);
         if (child != null) {
             reserved.rested(order, work, child);
             if (recalls.noneComingBack(order)) {
@@ -281,40 +310,38 @@ final class Routing {
         }
     }
 
-    private void giveUpOrWait(Order order, OrderWork work, List<Book> avoided, Supplier<Stop> why) {
+    private void giveUpOrWait(Order order, OrderWork work, Supplier<Stop> why) {
         long leftNs = work.timeLeftNs(order.terms(), time.nowNs());
         if (OrderWork.patient(order.terms())) {
             // New size wakes it, but a claim that runs out changes no book.
-            scheduler.later(order, work, liquidity.awaitsFeeds(order) ? Math.min(RETRY_NS, leftNs) : leftNs);
-        } else if (leftNs > 0 && childPlanner.worthAnotherLook(order, proposals.atMicros())) {
-            scheduler.later(order, work, RETRY_NS);
+            scheduler.later(order, work, leftNs);
+            if (liquidity.awaitsFeeds(order)) {
+                shares.lookAgain(order, work);
+            }
+        } else if (leftNs > 0 && worthAnotherLook(order)) {
+            shares.lookAgain(order, work);
         } else if (hasOpenChild(order)) {
             return;
-        } else if (leftNs > 0 && venueComesSoon(order, avoided) && waitedNs(work) < PATIENCE_NS) {
+        } else if (work.waitLeftNs(order, time) > 0 && awaitsFirstBook(order)) {
             events.accept(RoutingEvent.ORDER_WAITED_FOR_VENUE);
-            scheduler.later(order, work, RETRY_NS * (1 + waiting / WAITING_PER_RETRY));
+            shares.lookAgain(order, work);
         } else {
             stop(order, why.get());
         }
     }
 
-    private boolean venueComesSoon(Order order, List<Book> avoided) {
-        List<Book> books = liquidity.books(order);
-        Predicate<Book> soon = book -> liquidity.availability(book) == Availability.SOON && !avoided.contains(book);
-        // A feed that has broken is not waited for while another works: its venue is simply out of the plan.
-        return books.stream().noneMatch(book -> book.state() == Book.State.OPEN)
-                ? books.stream().anyMatch(soon)
-                : !liquidity
-                        .offers(order.key().contract(), order.terms(), 1, soon)
-                        .isEmpty();
+    /** Taken size often comes back at once. Looking for it costs only time, so the larger the remainder, the longer. */
+    private boolean worthAnotherLook(Order order) {
+        long ageMillis = Math.abs(proposals.atMicros() - order.createdAtMicros()) / 1_000;
+        return ageMillis < Math.min(SECOND_LOOK_MILLIS_MAX, order.free() / CONTRACTS_PER_MILLISECOND)
+                && liquidity.awaitsFeeds(order);
     }
 
-    private long waitedNs(OrderWork work) {
-        if (work.waitingForVenueSinceNs == OrderWork.NEVER) {
-            work.waitingForVenueSinceNs = time.nowNs();
-            waiting++;
-        }
-        return time.nowNs() - work.waitingForVenueSinceNs;
+    /** A feed that has broken is not waited for while another works: its venue is simply out of the plan. */
+    private boolean awaitsFirstBook(Order order) {
+        List<Book> books = liquidity.books(order);
+        return books.stream().noneMatch(book -> book.state() == Book.State.OPEN)
+                && books.stream().anyMatch(book -> liquidity.availability(book) == Availability.SOON);
     }
 
     /** A new leader keeps showing the pause until the venue has answered it too. */
@@ -373,7 +400,7 @@ final class Routing {
         Order routed = proposals.order(order.number());
         Child child = routed.children().get(routed.children().size() - 1);
         gateway.proposed(routed, child, end);
-        liquidity.opened(routed, child);
+        effects.proposed(routed, child);
         work.backoff.sending(book.venue(), time.nowNs());
         if (work.amendmentChildren > 0) {
             work.amendmentChildren--;

@@ -2,11 +2,12 @@ package io.crossvenue.core.lead;
 
 import io.crossvenue.core.RoutingEvent;
 import io.crossvenue.core.Time;
-import io.crossvenue.core.desk.Limits;
+import io.crossvenue.core.gateway.Gateway;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.market.OwnLevel;
 import io.crossvenue.core.market.OwnOrders.Own;
+import io.crossvenue.core.market.Turn;
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.Order;
@@ -24,6 +25,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,33 +33,28 @@ import org.jspecify.annotations.Nullable;
  * in the queue, the order is cancelled, the taker goes once the cancel is confirmed, and the order rests again.
  */
 final class SteppingAside {
-    /** So many children may step aside on any venue. On one with messages to spare more may, up to the maximum. */
+    /** So many children step aside for nothing if the taker would otherwise fill less. */
     private static final int FEW_CHILDREN = 20;
 
-    private static final int CHILDREN_MAX = 1_000;
-    private static final int MESSAGES_PER_SEC_PER_CHILD = 4;
+    /** A larger crowd is asked in several goes, so that no log entry is too long. */
+    private static final int ASKED_AT_ONCE = 1_000;
+
     /** What a contract is worth to an order that would otherwise not fill it, besides what it saves against the limit. */
     private static final long FILL_EACH_MICROS = 5_000;
-    /** What it costs to cancel and rest a child. It rises for an order that has had many, which have a bound. */
+    /** What it costs to cancel and rest a child. */
     private static final long CHILD_MICROS = 20_000;
-
-    private static final int CHILDREN_PER_RISE = 20;
-    /** What each child after the first few costs besides. The taker waits for the slowest cancel, and all rest again. */
-    private static final long CROWD_EACH_MICROS = 1_000_000;
+    /** What a contract loses if its child is too small to rest again: all that it could be worth. */
+    private static final long STRANDED_EACH_MICROS = 1_000_000;
     /** What a resting contract loses by going behind another firm's contract at its price. */
     private static final long QUEUE_EACH_MICROS = 1_000;
 
-    /** A child that has waited this long for its venue's answer is not worth waiting for. */
-    private static final long UNANSWERED_NS = 250 * Time.MILLIS;
-
-    private static final long WAIT_LEAST_NS = 100 * Time.MILLIS;
-    private static final long WAIT_MOST_NS = 2_000 * Time.MILLIS;
+    /** How long a taker waits for confirmations, beyond the time that they should take. */
+    private static final long WAIT_NS = 2_000 * Time.MILLIS;
 
     private final Proposals proposals;
     private final Liquidity liquidity;
     private final RestingPlacement placement;
     private final ReservedPrices reserved;
-    private final ChildPlanner childPlanner;
     private final Time time;
     private final Consumer<RoutingEvent> events;
     private final LongConsumer attend;
@@ -70,19 +67,9 @@ final class SteppingAside {
      * The offers for one round.
      *
      * @param savingsMicros for each book that is reached behind the desk's own orders, what that saves
-     * @param needed those of them without which the order would fill less
      * @param hidden the books whose size would have helped, and was left behind them
      */
-    record Choice(List<Offer> offers, Map<Book, Long> savingsMicros, List<Book> needed, List<Book> hidden) {
-        boolean takesFrom(Book book) {
-            for (Offer offer : offers) {
-                if (offer.book().equals(book)) {
-                    return true;
-                }
-            }
-            return false;
-        }
-
+    record Choice(List<Offer> offers, Map<Book, Long> savingsMicros, List<Book> hidden) {
         long savingMicros() {
             long micros = 0;
             for (long each : savingsMicros.values()) {
@@ -100,7 +87,6 @@ final class SteppingAside {
             Liquidity liquidity,
             RestingPlacement placement,
             ReservedPrices reserved,
-            ChildPlanner childPlanner,
             Time time,
             Consumer<RoutingEvent> events,
             LongConsumer attend) {
@@ -108,105 +94,99 @@ final class SteppingAside {
         this.liquidity = liquidity;
         this.placement = placement;
         this.reserved = reserved;
-        this.childPlanner = childPlanner;
         this.time = time;
         this.events = events;
         this.attend = attend;
     }
 
-    Choice choose(Order order, OrderWork work, long wanted, Predicate<Book> usable) {
-        long leftNs = work.timeLeftNs(order.terms(), time.nowNs());
-        // Later rounds are the slowest orders', so such an order waits once at most, and only as its last resort.
-        boolean mayWait = !work.hadARound
-                || !OrderWork.hurried(order.terms(), order.free())
-                || (!work.hasWaited
-                        && liquidity
-                                .offers(order.key().contract(), order.terms(), wanted, usable)
-                                .isEmpty());
+    /** @param doubting if given, the offers include the size that is in doubt for this turn */
+    Choice choose(Order order, OrderWork work, long wanted, Predicate<Book> usable, @Nullable Turn doubting) {
+        long waitNs = work.waitLeftNs(order, time);
         return choose(
                 order.key().contract(),
                 order.terms(),
                 wanted,
                 usable,
-                book -> mayWait && hasTime(book, leftNs) && !work.waitedInVain.contains(book.venue()));
+                book -> work.waitedInVain.contains(book.venue()) ? 0 : waitNs,
+                doubting);
     }
 
-    /** The usable books' offers, each reaching behind as many of the desk's own orders as is worth it. */
-    Choice choose(String contract, Terms terms, long wanted, Predicate<Book> usable, Predicate<Book> mayWait) {
-        List<Offer> offers = liquidity.offers(contract, terms, wanted, usable);
-        List<Book> needed = new ArrayList<>(0);
+    /**
+     * The usable books' offers, each reaching behind as many of the desk's own orders as is worth it.
+     *
+     * @param waitNs how long the order may wait for cancels on a book
+     */
+    Choice choose(
+            String contract,
+            Terms terms,
+            long wanted,
+            Predicate<Book> usable,
+            ToLongFunction<Book> waitNs,
+            @Nullable Turn doubting) {
+        List<Offer> offers = liquidity.offers(contract, terms, wanted, usable, doubting);
         List<Book> hidden = new ArrayList<>(0);
         Map<Book, Long> savings = new HashMap<>(0);
         for (Book book : liquidity.books(contract, terms)) {
             Offer all = liquidity.showsWithinLimit(book, terms)
                             && meetsOwn(book, terms.yesSide(), terms.yesLimit())
                             && usable.test(book)
-                    ? liquidity.offerBehindOwn(book, terms, wanted)
+                    ? liquidity.offerBehindOwn(book, terms, wanted, doubting)
                     : null;
-            if (all == null || !meetsOwn(book, terms.yesSide(), yesPrice(all, terms))) {
+            if (all == null || !meetsOwn(book, terms.yesSide(), all.childYesPrice(terms))) {
                 continue;
             }
             List<Offer> plain = split(offers, terms, wanted);
             long gainMicros = worthMicros(split(with(offers, all), terms, wanted), terms) - worthMicros(plain, terms);
-            List<Offer> best = passesOwn(book) || mayWait.test(book)
-                    ? worthIt(offers, plain, all, gainMicros, terms, wanted)
-                    : null;
+            List<Offer> best = worthIt(offers, plain, all, gainMicros, terms, wanted, waitNs.applyAsLong(book));
             if (best != null) {
                 List<Offer> legs = split(best, terms, wanted);
-                savings.put(book, surplusMicros(legs, terms) - surplusMicros(plain, terms));
-                if (Offer.size(legs) > Offer.size(plain)) {
-                    needed.add(book);
-                }
+                savings.put(book, Offer.surplusMicros(legs, terms) - Offer.surplusMicros(plain, terms));
                 offers = best;
             } else if (gainMicros > 0) {
                 hidden.add(book);
             }
         }
-        return new Choice(offers, savings, needed, hidden);
-    }
-
-    /** Whether an order has time for a cancel's round trip to the book's venue before its child leaves. */
-    boolean hasTime(Book book, long timeLeftNs) {
-        return timeLeftNs > slowRoundTripNs(book);
+        return new Choice(offers, savings, hidden);
     }
 
     /** Gets the desk's own orders out of a leg's way. Returns whether its child can go now; if not, the order waits. */
     boolean clearWay(Order order, OrderWork work, Offer leg, Choice choice) {
         Book book = leg.book();
-        if (!meetsOwn(book, order.terms().yesSide(), yesPrice(leg, order.terms()))) {
+        Terms terms = order.terms();
+        if (!meetsOwn(book, terms.yesSide(), leg.childYesPrice(terms))) {
             return true;
         }
+        List<OwnLevel> levels = inTheWay(leg, terms);
+        int count = count(levels);
+        boolean passes = passesOwn(book, count);
         Set<String> children = new HashSet<>();
-        for (OwnLevel level : inTheWay(leg, order.terms())) {
-            for (Own child : level.children()) {
-                children.add(child.id());
-                ask(book, child);
-            }
+        List<Own> asked = levels.stream()
+                .flatMap(level -> level.children().stream())
+                .limit(ASKED_AT_ONCE)
+                .toList();
+        for (Own child : asked) {
+            children.add(child.id());
+            ask(book, child, passes);
         }
         proposals.propose(new Command.Annotate(
                 order.number(),
                 "asked " + children.size() + " of the desk's resting orders on " + book.venue()
                         + " to step aside, to save " + Dollars.moneyText(choice.savingsMicros.getOrDefault(book, 0L))));
-        if (passesOwn(book)) {
+        if (passes) {
             return true;
         }
-        Terms terms = order.terms();
         Own way = new Own(
                 order.number(),
                 order.id() + "/" + book.venue(),
                 book.venue(),
                 terms.yesSide(),
-                yesPrice(leg, terms),
+                leg.childYesPrice(terms),
                 false);
-        long worthNs = choice.needed.contains(book)
-                ? WAIT_MOST_NS
-                : WAIT_LEAST_NS + ChildPlanner.worthWaitingNs(choice.savingsMicros.getOrDefault(book, 0L));
-        long waitNs = slowRoundTripNs(book) + Math.min(WAIT_MOST_NS, worthNs);
+        long waitNs = Math.min(cancelsNs(book, count) + WAIT_NS, work.waitLeftNs(order, time));
         Wait wait = new Wait(way, leg.size(), children, time.nowNs() + waitNs);
         liquidity.own(book.contract()).add(way);
-        liquidity.claim(way.id(), order, leg);
+        liquidity.claim(way.id(), null, order, leg);
         work.waits.add(wait);
-        work.hasWaited = true;
         children.forEach(
                 child -> leaving.computeIfAbsent(child, id -> new ArrayList<>()).add(wait));
         time.after(waitNs, () -> attend.accept(order.number()));
@@ -251,13 +231,13 @@ final class SteppingAside {
         cancelNew.add(venue);
     }
 
-    private void ask(Book book, Own child) {
+    private void ask(Book book, Own child, boolean passes) {
         if (leaving.putIfAbsent(child.id(), new ArrayList<>(1)) == null) {
             events.accept(RoutingEvent.STEPPED_ASIDE);
             proposals.propose(
                     new Command.Spare(child.order(), child.id() + " steps aside for another of the desk's orders"));
         }
-        if (!passesOwn(book)) {
+        if (!passes) {
             liquidity.gateway(book).cancel(child.id());
         }
     }
@@ -269,22 +249,21 @@ final class SteppingAside {
      * @param gainMicros how much more the split is worth with the whole of {@code all}
      */
     private @Nullable List<Offer> worthIt(
-            List<Offer> offers, List<Offer> plain, Offer all, long gainMicros, Terms terms, long wanted) {
+            List<Offer> offers, List<Offer> plain, Offer all, long gainMicros, Terms terms, long wanted, long waitNs) {
         Book book = all.book();
         List<Offer> best = null;
         long bestWorth = worthMicros(plain, terms);
-        long mostGainMicros = gainMicros - delayMicros(book, terms, wanted, true);
         for (int depth = 1; depth <= all.levels().size(); depth++) {
             Offer part = new Offer(book, all.rules(), all.levels().subList(0, depth));
             List<Offer> with = with(offers, part);
             List<Offer> legs = split(with, terms, wanted);
             // An order does not go unfilled only to save two messages.
             boolean fillsMore = Offer.size(legs) > Offer.size(plain);
-            long costMicros = costMicros(part, terms, fillsMore, mostGainMicros);
+            long costMicros = costMicros(part, terms, fillsMore, gainMicros, waitNs);
             if (costMicros < 0) {
                 break;
             }
-            long worth = worthMicros(legs, terms) - costMicros - delayMicros(book, terms, wanted, fillsMore);
+            long worth = worthMicros(legs, terms) - costMicros;
             if (worth > bestWorth) {
                 best = with;
                 bestWorth = worth;
@@ -294,73 +273,75 @@ final class SteppingAside {
     }
 
     /** What stepping aside for this offer costs the desk's resting orders, or -1 if they cannot or it is over the most. */
-    private long costMicros(Offer offer, Terms terms, boolean fillsMore, long mostMicros) {
+    private long costMicros(Offer offer, Terms terms, boolean fillsMore, long mostMicros, long waitNs) {
         Book book = offer.book();
-        long micros = 0;
-        int children = 0;
-        int childrenMax = Math.max(
-                FEW_CHILDREN,
-                Math.min(CHILDREN_MAX, liquidity.gateway(book).terms().messagesPerSec() / MESSAGES_PER_SEC_PER_CHILD));
         List<OwnLevel> levels = inTheWay(offer, terms);
-        for (OwnLevel level : levels) {
-            children += level.count();
-        }
-        micros += CROWD_EACH_MICROS * Math.max(0, children - FEW_CHILDREN);
-        if (children > childrenMax) {
+        int count = count(levels);
+        if (count > 0 && !passesOwn(book, count) && cancelsNs(book, count) >= waitNs) {
             return -1;
         }
-        Side maker = terms.yesSide().opposite();
-        children = 0;
+        long micros = 0;
         for (OwnLevel level : levels) {
-            if (micros >= mostMicros) {
-                return -1;
-            }
-            children += level.count();
-            long others = Math.max(0, book.side(maker).sizeAt(level.price()) - level.total());
+            long others = Math.max(0, book.side(terms.yesSide().opposite()).sizeAt(level.price()) - level.total());
             for (Own child : level.children()) {
-                Order resting = proposals.order(child.order());
-                if (resting.children().size() >= Limits.CHILDREN_MAX / 2
-                        || proposals.ledger().history().holds(resting)
-                        || liquidity.gateway(book).waitedNs(child.id()) > UNANSWERED_NS + slowRoundTripNs(book)) {
+                long lossMicros = lossMicros(book, child, others, fillsMore && count <= FEW_CHILDREN);
+                micros += lossMicros;
+                if (lossMicros < 0 || micros >= mostMicros) {
                     return -1;
-                }
-                if (!leaving.containsKey(child.id())) {
-                    Child open = Objects.requireNonNull(resting.child(child.id()));
-                    if (!liquidity.gateway(book).cancelling(child.id()) && !placement.couldReturn(resting, open)) {
-                        return -1;
-                    }
-                    micros += QUEUE_EACH_MICROS * Math.min(others, open.atRisk())
-                            + CHILD_MICROS
-                                    * ((fillsMore && children <= FEW_CHILDREN ? 0 : 1)
-                                            + resting.children().size() / CHILDREN_PER_RISE);
                 }
             }
         }
         return micros;
     }
 
-    private long delayMicros(Book book, Terms terms, long wanted, boolean fillsMore) {
-        return passesOwn(book) ? 0 : childPlanner.cancelFirstMicros(book, terms, wanted, fillsMore);
+    /** What one child loses by stepping aside, with so much of other firms' at its price. It is -1 if it cannot. */
+    private long lossMicros(Book book, Own child, long others, boolean messagesAreFree) {
+        Order resting = proposals.order(child.order());
+        Gateway gateway = liquidity.gateway(book);
+        if (proposals.ledger().history().holds(resting)
+                || gateway.waitedNs(child.id()) > Gateway.STUCK_NS + slowRoundTripNs(book)) {
+            return -1;
+        } else if (leaving.containsKey(child.id()) || gateway.cancelling(child.id())) {
+            return 0;
+        } else if (resting.amending() != null || !RestingPlacement.hasChildToSpare(resting)) {
+            return -1;
+        }
+        Child open = Objects.requireNonNull(resting.child(child.id()));
+        return placement.couldReturn(resting, open)
+                ? QUEUE_EACH_MICROS * Math.min(others, open.atRisk()) + (messagesAreFree ? 0 : CHILD_MICROS)
+                : STRANDED_EACH_MICROS * open.atRisk();
+    }
+
+    /** How long it should take to have so many cancels confirmed. */
+    private long cancelsNs(Book book, int count) {
+        return slowRoundTripNs(book)
+                + (long)
+                        (1_000.0 * Time.MILLIS * count / liquidity.gateway(book).messagesPerSec());
     }
 
     private long slowRoundTripNs(Book book) {
-        return 2 * liquidity.gateway(book).timing().roundTripNs(0.9);
+        return 2 * liquidity.gateway(book).timing().usualRoundTripNs();
     }
 
-    private boolean passesOwn(Book book) {
-        return liquidity.gateway(book).cancelsResting() && !cancelNew.contains(book.venue());
+    /** Whether the venue itself will cancel so many children as the taker reaches them. */
+    private boolean passesOwn(Book book, int count) {
+        return count <= ASKED_AT_ONCE && liquidity.gateway(book).cancelsResting() && !cancelNew.contains(book.venue());
+    }
+
+    private static int count(List<OwnLevel> levels) {
+        int count = 0;
+        for (OwnLevel level : levels) {
+            count += level.count();
+        }
+        return count;
     }
 
     private List<OwnLevel> inTheWay(Offer offer, Terms terms) {
-        return liquidity.own(offer.book()).inTheWay(terms.yesSide(), yesPrice(offer, terms));
+        return liquidity.own(offer.book()).inTheWay(terms.yesSide(), offer.childYesPrice(terms));
     }
 
     private boolean meetsOwn(Book book, Side taker, int yesPrice) {
         return liquidity.own(book).meets(taker, yesPrice);
-    }
-
-    private static int yesPrice(Offer offer, Terms terms) {
-        return offer.childYesPrice(terms);
     }
 
     private static List<Offer> with(List<Offer> offers, Offer replacement) {
@@ -376,15 +357,7 @@ final class SteppingAside {
     }
 
     /** What the legs save against the limit, plus a little for each contract that they fill. */
-    static long worthMicros(List<Offer> legs, Terms terms) {
-        return surplusMicros(legs, terms) + FILL_EACH_MICROS * Offer.size(legs);
-    }
-
-    private static long surplusMicros(List<Offer> legs, Terms terms) {
-        long micros = 0;
-        for (Offer leg : legs) {
-            micros += leg.priced(terms).surplusMicros();
-        }
-        return micros;
+    private static long worthMicros(List<Offer> legs, Terms terms) {
+        return Offer.surplusMicros(legs, terms) + FILL_EACH_MICROS * Offer.size(legs);
     }
 }

@@ -6,15 +6,14 @@ import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.plan.Offer;
 import io.crossvenue.core.plan.Planner;
 import java.util.List;
-import java.util.function.ToLongFunction;
 
 /** The choices that bear on speed and price. None of them bears on safety, which the ledger and gateways keep. */
 public interface Tactics extends QueryTiming {
     Tactics STANDARD = new Tactics() {};
 
-    /** Which parts of the offers to take in one round, with each offer counted dearer by its handicap. */
-    default List<Offer> split(List<Offer> offers, Terms terms, long size, ToLongFunction<Offer> handicapMicros) {
-        return Planner.split(offers, terms.side(), size, handicapMicros);
+    /** Which parts of the offers to take in one round. */
+    default List<Offer> split(List<Offer> offers, Terms terms, long size) {
+        return Planner.split(offers, terms.side(), size);
     }
 
     /** Whether a parent may send children to a venue at all. */

@@ -3,54 +3,94 @@ package io.crossvenue.core.market;
 import io.crossvenue.core.order.Side;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Size on one book that the feed still shows, but that is not there to be had: children are aimed at it, or found it
- * gone. All prices are of YES.
+ * gone. Some of that is certain, and some is in doubt. All prices are of YES, and all times are on the venue's clock.
  */
 final class Claims {
+    private static final long NEVER = Long.MAX_VALUE;
+    private static final long ALWAYS = Long.MIN_VALUE;
     private static final Comparator<Claim> FIRST_TO_END = Comparator.comparingLong(claim -> claim.untilMicros);
 
-    /** Each owner's newest claim, until the owner is released or resolved. */
+    /** Each owner's newest claim, until the owner is released. */
     private final Map<String, Claim> byOwner = new HashMap<>(4);
 
     private final PriorityQueue<Claim> ending = new PriorityQueue<>(4, FIRST_TO_END);
     private final Totals buys = new Totals();
     private final Totals sells = new Totals();
 
-    private static final class Claim {
-        /** As a size: all that there is, at this price and at every better one. */
-        static final long ALL = -1;
+    private enum Kind {
+        /** It hides its size. */
+        SIZE,
+        /** It hides all that there is, at its price and at every better one. */
+        ALL,
+        /** It hides nothing. A resting child of this size counts as the desk's own, and may not be on the feed. */
+        UNSHOWN
+    }
 
+    private static final class Claim {
         final Totals totals;
+        final Kind kind;
         final long cost;
         final long size;
+
+        /** Orders with later turns doubt it. */
+        final @Nullable Turn turn;
+
+        /** Every order doubts it once the feed has reached this time, since the feed may then show its effect. */
+        long doubtedFromMicros;
+
+        long untilMicros;
+        boolean ended;
 
         /** The same owner's claim before this one. */
         @Nullable
         Claim earlier;
 
-        long untilMicros;
-
-        /** What the book showed through its price when an owner made it. A child takes better levels first. */
-        long shown;
-
-        Claim(Totals totals, long cost, long size) {
+        Claim(Totals totals, Kind kind, long cost, long size, @Nullable Turn turn, long doubtedFromMicros) {
             this.totals = totals;
+            this.kind = kind;
             this.cost = cost;
             this.size = size;
+            this.turn = turn;
+            this.doubtedFromMicros = doubtedFromMicros;
             count(1);
+            if (mayBeDoubted()) {
+                totals.doubtable.add(this);
+            }
         }
 
-        void count(int sign) {
+        boolean mayBeDoubted() {
+            return turn != null || doubtedFromMicros != NEVER;
+        }
+
+        boolean doubtedBy(Turn asker, long caughtUpMicros) {
+            return caughtUpMicros >= doubtedFromMicros || (turn != null && asker.follows(turn));
+        }
+
+        void end() {
+            if (!ended) {
+                ended = true;
+                count(-1);
+                totals.doubtable.remove(this);
+            }
+        }
+
+        private void count(int sign) {
             totals.claims += sign;
-            if (size == ALL) {
-                totals.gone.add(cost, sign);
-            } else {
+            if (kind == Kind.SIZE) {
                 totals.sizes.add(cost, sign * size);
+            } else if (kind == Kind.ALL) {
+                totals.gone.add(cost, sign);
+                if (!mayBeDoubted()) {
+                    totals.surelyGone.add(cost, sign);
+                }
             }
         }
     }
@@ -61,68 +101,93 @@ final class Claims {
         /** How many claims there are on all the size. */
         final PriceTotals gone = new PriceTotals();
 
+        final PriceTotals surelyGone = new PriceTotals();
+        final Set<Claim> doubtable = new LinkedHashSet<>(4);
+
         int claims;
     }
 
-    void claim(String owner, Side taker, int price, long size, long shown) {
-        Claim claim = new Claim(totals(taker), taker.cost(price), size);
-        claim.shown = shown;
-        claim.earlier = byOwner.put(owner, claim);
+    void claim(String owner, @Nullable Turn turn, Side taker, int price, long size) {
+        own(owner, new Claim(totals(taker), Kind.SIZE, taker.cost(price), size, turn, NEVER));
     }
 
-    void release(String owner) {
-        for (Claim claim = byOwner.remove(owner); claim != null; claim = claim.earlier) {
-            claim.count(-1);
+    void markUnshown(String owner, Side taker, int price, long size) {
+        own(owner, new Claim(totals(taker), Kind.UNSHOWN, taker.cost(price), size, null, ALWAYS));
+    }
+
+    /** It may be said only once of an owner's claims. */
+    void arrives(String owner, long fromMicros, long byMicros) {
+        for (Claim claim = byOwner.get(owner); claim != null; claim = claim.earlier) {
+            claim.doubtedFromMicros = Math.min(claim.doubtedFromMicros, fromMicros);
+            claim.totals.doubtable.add(claim);
+            endAt(claim, byMicros);
         }
     }
 
-    void resolve(String owner, long venueMicros) {
+    /** Returns whether any of them still stood. */
+    boolean release(String owner) {
+        boolean stood = false;
         for (Claim claim = byOwner.remove(owner); claim != null; claim = claim.earlier) {
-            endAt(claim, venueMicros);
+            stood |= !claim.ended;
+            claim.end();
         }
+        return stood;
     }
 
-    void markGone(Side taker, int price, long venueMicros) {
-        endAt(new Claim(totals(taker), taker.cost(price), Claim.ALL), venueMicros);
+    void markGone(Side taker, int price, Moment when) {
+        mark(taker, Kind.ALL, price, 0, when);
     }
 
-    void markTaken(Side taker, int price, long size, long venueMicros) {
-        endAt(new Claim(totals(taker), taker.cost(price), size), venueMicros);
+    void markTaken(Side taker, int price, long size, Moment when) {
+        mark(taker, Kind.SIZE, price, size, when);
     }
 
     void expire(long caughtUpMicros) {
         while (!ending.isEmpty() && ending.element().untilMicros <= caughtUpMicros) {
-            ending.remove().count(-1);
+            ending.remove().end();
         }
-    }
-
-    /** Whether the book has shrunk under a claim whose owner has not been answered, and whose level still shows size. */
-    boolean shrunk(Side taker, Ladder ladder) {
-        for (Claim newest : byOwner.values()) {
-            for (Claim claim = newest; claim != null; claim = claim.earlier) {
-                int price = (int) taker.cost(claim.cost);
-                if (claim.totals == totals(taker)
-                        && ladder.sizeAt(price) > 0
-                        && ladder.sizeThrough(price) < claim.shown) {
-                    return true;
-                }
-            }
-        }
-        return false;
-    }
-
-    boolean anyBolder(Side taker, int price) {
-        return totals(taker).sizes.reaches(taker.cost(price) + 1);
     }
 
     boolean any(Side taker) {
         return totals(taker).claims > 0;
     }
 
+    boolean anyDoubtable(Side taker) {
+        return !totals(taker).doubtable.isEmpty();
+    }
+
     long unclaimed(Side taker, int price, long displayed) {
         Totals totals = totals(taker);
         long cost = taker.cost(price);
         return totals.gone.reaches(cost) ? 0 : Math.max(0, displayed - totals.sizes.at(cost));
+    }
+
+    /**
+     * What is left if every doubt turns out in the asker's favour.
+     *
+     * @param others the displayed size less the desk's own, which may be negative
+     */
+    long unclaimedAtMost(Turn asker, Side taker, int price, long others, long caughtUpMicros) {
+        Totals totals = totals(taker);
+        long cost = taker.cost(price);
+        if (totals.surelyGone.reaches(cost)) {
+            return 0;
+        }
+        long size = others - totals.sizes.at(cost);
+        for (Claim claim : totals.doubtable) {
+            size += claim.cost == cost && claim.doubtedBy(asker, caughtUpMicros) ? claim.size : 0;
+        }
+        return Math.max(0, size);
+    }
+
+    private void own(String owner, Claim claim) {
+        claim.earlier = byOwner.put(owner, claim);
+    }
+
+    private void mark(Side taker, Kind kind, int price, long size, Moment when) {
+        endAt(
+                new Claim(totals(taker), kind, taker.cost(price), size, null, when.exact() ? NEVER : ALWAYS),
+                when.venueMicros());
     }
 
     private void endAt(Claim claim, long venueMicros) {

@@ -55,15 +55,6 @@ public final class Ladder {
         return 0;
     }
 
-    /** The size at this price and at every better one. */
-    public long sizeThrough(int price) {
-        long size = 0;
-        for (int rank = 0; rank < depth() && sign(cells) * price(rank) <= sign(cells) * price; rank++) {
-            size += size(rank);
-        }
-        return size;
-    }
-
     /** Its best levels as they are now. */
     public Ladder copy(int depthMax) {
         Ladder copy = new Ladder(false);

@@ -116,38 +116,42 @@ public final class OwnBook {
         return level == null ? displayed : Math.max(0, displayed - level.total());
     }
 
-    /** Size that {@code owner} will take or has taken, of a book that shows so much through that price. */
-    public void claim(String owner, Side taker, int price, long size, long shown) {
-        claims().claim(owner, taker, price, size, shown);
+    /** What may yet fill of a resting child, or 0 if it is not here. */
+    public long sizeOf(Own resting) {
+        OwnLevel level = restingAt(resting.side(), resting.price());
+        return level == null ? 0 : level.sizeOf(resting);
     }
 
-    /** Whether the feed may be ahead of the reports, so that size which the desk has taken is both gone and claimed. */
-    public boolean mayCountTwice(Side taker, Ladder ladder) {
-        return claims != null && claims.shrunk(taker, ladder);
+    /** Size that {@code owner} means to take. With a turn, orders that come later wait to see whether it does. */
+    public void claim(String owner, @Nullable Turn turn, Side taker, int price, long size) {
+        claims().claim(owner, turn, taker, price, size);
     }
 
-    /** The owner took nothing, and learned nothing of the book. */
-    public void release(String owner) {
+    /** The feed may not show this resting child, so as much size at its price may be other firms' after all. */
+    public void markUnshown(String owner, Own resting, long size) {
+        claims().markUnshown(owner, resting.side().opposite(), resting.price(), size);
+    }
+
+    /** The owner meets the book between these times on the venue's clock. A feed that has passed them ends its claims. */
+    public void arrives(String owner, long fromMicros, long byMicros) {
         if (claims != null) {
-            claims.release(owner);
+            claims.arrives(owner, fromMicros, byMicros);
         }
     }
 
-    /** The owner has met the book. Its claims last until the feed has caught up with that moment. */
-    public void resolve(String owner, long venueMicros) {
-        if (claims != null) {
-            claims.resolve(owner, venueMicros);
-        }
+    /** Ends the owner's claims, and returns whether any still stood. */
+    public boolean release(String owner) {
+        return claims != null && claims.release(owner);
     }
 
-    /** At that moment there was nothing left for a taker at this price or better, whatever the feed still shows. */
-    public void markGone(Side taker, int price, long venueMicros) {
-        claims().markGone(taker, price, venueMicros);
+    /** There was then nothing left for a taker at this price or better, whatever the feed still shows. */
+    public void markGone(Side taker, int price, Moment when) {
+        claims().markGone(taker, price, when);
     }
 
-    /** A resting child that has ended stays on the feed for a while, where it must not pass for another firm's. */
-    public void markWithdrawn(Side maker, int price, long size, long venueMicros) {
-        claims().markTaken(maker.opposite(), price, size, venueMicros);
+    /** So much then left the book: the desk took it, or it was a child of the desk's own. */
+    public void markTaken(Side taker, int price, long size, Moment when) {
+        claims().markTaken(taker, price, size, when);
     }
 
     /** Drops the claims that the feed has caught up with. */
@@ -163,9 +167,9 @@ public final class OwnBook {
         return claims != null && claims.any(taker);
     }
 
-    /** Whether any is at a bolder price than this. */
-    public boolean hasClaimsPast(Side taker, int price) {
-        return claims != null && claims.anyBolder(taker, price);
+    /** If not, {@link #freeSizeAtMost} is {@link #freeSize}. */
+    public boolean mayHaveDoubts(Side taker) {
+        return claims != null && claims.anyDoubtable(taker);
     }
 
     /** What the claims leave of a level's size. */
@@ -176,6 +180,16 @@ public final class OwnBook {
     /** What is left of a displayed level for a taker: neither the desk's own nor claimed. */
     public long freeSize(Side taker, int price, long displayed) {
         return unclaimed(taker, price, othersSize(taker.opposite(), price, displayed));
+    }
+
+    /** The same, with all the size that is in doubt for the asker. */
+    public long freeSizeAtMost(Turn asker, Side taker, int price, long displayed, VenueBooks feed) {
+        if (claims == null) {
+            return freeSize(taker, price, displayed);
+        }
+        OwnLevel level = restingAt(taker.opposite(), price);
+        long others = displayed - (level == null ? 0 : level.total());
+        return Math.min(displayed, claims.unclaimedAtMost(asker, taker, price, others, feed.caughtUpMicros()));
     }
 
     private Claims claims() {

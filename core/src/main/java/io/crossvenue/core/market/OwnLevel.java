@@ -57,6 +57,10 @@ public final class OwnLevel {
         }
     }
 
+    long sizeOf(Own child) {
+        return sizes.getOrDefault(child, 0L);
+    }
+
     void put(Own child, long size) {
         Long old = sizes.put(child, size);
         resized(child, old == null ? 0 : old, size);

@@ -64,6 +64,26 @@ public record Offer(Book book, ListingRules rules, List<Level> levels) {
         return new Level(book.venue(), price, price * Dollars.MICROS_PER_PRICE_UNIT + taker.cost(feeMicros), size);
     }
 
+    /** Null if none of the offers is that book's. */
+    public static @Nullable Offer on(Book book, List<Offer> offers) {
+        for (Offer offer : offers) {
+            if (offer.book.equals(book)) {
+                return offer;
+            }
+        }
+        return null;
+    }
+
+    /** At a price of the order's outcome. */
+    public long sizeAt(int price) {
+        for (Level level : levels) {
+            if (level.price() == price) {
+                return level.size();
+            }
+        }
+        return 0;
+    }
+
     public String venue() {
         return book.venue();
     }
@@ -82,6 +102,15 @@ public record Offer(Book book, ListingRules rules, List<Level> levels) {
             size += offer.size();
         }
         return size;
+    }
+
+    /** What taking them all would save against the limit, net of fees. */
+    public static long surplusMicros(List<Offer> offers, Terms terms) {
+        long micros = 0;
+        for (Offer offer : offers) {
+            micros += offer.priced(terms).surplusMicros();
+        }
+        return micros;
     }
 
     /** The price that a child needs in order to reach all of it. */

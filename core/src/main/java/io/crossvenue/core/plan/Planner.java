@@ -4,9 +4,7 @@ import io.crossvenue.core.order.Level;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Terms;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Splits size over offers by price net of fees. */
@@ -18,13 +16,6 @@ public final class Planner {
      * left, again and again, gives the most size at the least cost. A tie goes to the earlier offer.
      */
     public static List<Offer> split(List<Offer> offers, Side side, long size) {
-        return split(offers, side, size, offer -> 0);
-    }
-
-    /** As if each contract of an offer cost that much more. */
-    public static List<Offer> split(List<Offer> offers, Side side, long size, ToLongFunction<Offer> handicapMicros) {
-        long[] handicaps = new long[offers.size()];
-        Arrays.setAll(handicaps, i -> handicapMicros.applyAsLong(offers.get(i)));
         int[] next = new int[offers.size()];
         int[] legOf = new int[offers.size()];
         List<Offer> legs = new ArrayList<>(2);
@@ -33,9 +24,8 @@ public final class Planner {
             long bestCost = Long.MAX_VALUE;
             for (int i = 0; i < next.length; i++) {
                 List<Level> levels = offers.get(i).levels();
-                long cost = next[i] < levels.size()
-                        ? side.cost(levels.get(next[i]).netMicros()) + handicaps[i]
-                        : Long.MAX_VALUE;
+                long cost =
+                        next[i] < levels.size() ? side.cost(levels.get(next[i]).netMicros()) : Long.MAX_VALUE;
                 if (cost < bestCost) {
                     best = i;
                     bestCost = cost;
@@ -51,12 +41,7 @@ public final class Planner {
             }
             Level level = offer.levels().get(next[best]++);
             long part = Math.min(left, level.size());
-            legs.get(legOf[best])
-                    .levels()
-                    .add(
-                            part == level.size()
-                                    ? level
-                                    : new Level(level.venue(), level.price(), level.netMicros(), part));
+            legs.get(legOf[best]).levels().add(withSize(level, part));
             left -= part;
         }
         return legs;
@@ -74,5 +59,38 @@ public final class Planner {
             }
         }
         return best;
+    }
+
+    /** How much of one split the other takes too, level by level. */
+    public static long sharedSize(List<Offer> legs, List<Offer> others) {
+        long size = 0;
+        for (Offer leg : legs) {
+            Offer other = Offer.on(leg.book(), others);
+            for (int i = 0; other != null && i < leg.levels().size(); i++) {
+                Level level = leg.levels().get(i);
+                size += Math.min(level.size(), other.sizeAt(level.price()));
+            }
+        }
+        return size;
+    }
+
+    /** What is left of the legs without a part of them. */
+    public static List<Offer> without(List<Offer> legs, List<Offer> part) {
+        List<Offer> left = new ArrayList<>(legs.size());
+        for (Offer leg : legs) {
+            Offer taken = Offer.on(leg.book(), part);
+            List<Level> levels = leg.levels().stream()
+                    .map(level -> withSize(level, level.size() - (taken == null ? 0 : taken.sizeAt(level.price()))))
+                    .filter(level -> level.size() > 0)
+                    .toList();
+            if (!levels.isEmpty()) {
+                left.add(new Offer(leg.book(), leg.rules(), levels));
+            }
+        }
+        return left;
+    }
+
+    private static Level withSize(Level level, long size) {
+        return size == level.size() ? level : new Level(level.venue(), level.price(), level.netMicros(), size);
     }
 }

@@ -17,7 +17,9 @@ import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.desk.ListingTerms;
+import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Execution;
+import io.crossvenue.core.order.Hold;
 import io.crossvenue.core.order.OrderOptions;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.venue.VenueOrder;
@@ -146,15 +148,27 @@ class KeepingPlaceTest {
     }
 
     @Test
-    void aRemainderThatCouldNotRestAgainNeverStepsAside() {
+    void aRemainderThatCouldNotRestAgainStepsAsideOnlyForOverADollarEachAndMayStillTake() {
         shard.a.asks(5_500, 10_000);
-        shard.submit(on("A", terms(SELL, 10, 5_400, GTC)));
+        shard.b.asks(5_600, 10_000);
+        long colleague = shard.submit(on("A", terms(SELL, 10, 5_400, GTC)));
         shard.a.reports(WORKING, 7, new Execution("x", 5_400, 7, 0));
         shard.market.feed("A").publish(0, new ListingTerms(100, 5, null));
 
-        shard.submit(terms(BUY, 5_000, 7_500, IOC));
-
+        shard.submit(terms(BUY, 300, 7_500, IOC));
         assertThat(shard.a.cancels).isEmpty();
+        shard.submit(terms(BUY, 301, 7_500, IOC));
+        assertThat(shard.a.cancels).hasSize(1);
+
+        shard.a.reports(CANCELLED, 7);
+        shard.a.reports(ChildState.FILLED, 301, new Execution("y", 5_500, 301, 0));
+        shard.waitMillis(1_000);
+        assertThat(shard.order(colleague).hold()).isEqualTo(Hold.BELOW_MIN_SIZE);
+        shard.a.shows(true, 5_400, 100);
+        shard.a.feedCatchesUp();
+        shard.waitMillis(300);
+        assertThat(List.<Object>of(shard.a.child().side(), shard.a.child().size()))
+                .containsExactly(SELL, 3L);
     }
 
     @Test

@@ -48,6 +48,7 @@ class OwnOrdersTest {
         long colleague = shard.submit(on("A", terms(SELL, 1, 5_400, GTC)));
         shard.a.reports(WORKING, 0);
         shard.a.asks(5_400, 1);
+        shard.a.feedCatchesUp();
         return colleague;
     }
 
@@ -88,6 +89,7 @@ class OwnOrdersTest {
             shard.a.reports(WORKING, 0);
         }
         shard.a.asks(5_400, 200);
+        shard.a.feedCatchesUp();
 
         long buy = shard.submit(terms(BUY, 5_000, 7_500, IOC));
         List.copyOf(shard.a.cancels).forEach(child -> tell(shard.a, child, CANCELLED, ""));
@@ -99,8 +101,8 @@ class OwnOrdersTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"20, 20", "40, 0"})
-    void aCrowdStaysForAGainThatMovesAFew(int colleagues, int steppingAside) {
+    @CsvSource({"20, 20", "499, 499", "500, 0"})
+    void aCrowdOfAnySizeStepsAsideIfTheGainExceedsItsLoss(int colleagues, int steppingAside) {
         shard.a.asks(5_500, 10_000);
         shard.b.asks(5_600, 10_000);
         for (int i = 0; i < colleagues; i++) {
@@ -114,18 +116,15 @@ class OwnOrdersTest {
     }
 
     @Test
-    void anImmediateOrderWaitsForColleaguesInALaterRoundOnlyIfNothingElseIsOffered() {
+    void aLaterRoundReachesBehindAColleagueToo() {
         shard.b.asks(5_000, 5_000);
         colleagueInFront();
         shard.submit(terms(BUY, 5_000, 7_500, IOC));
 
         shard.b.reports(CANCELLED, 0);
 
-        assertThat(shard.a.cancels).isEmpty();
-        assertThat(shard.b.child().price()).isEqualTo(6_200);
-
-        shard.b.reports(CANCELLED, 0);
         assertThat(shard.a.cancels).hasSize(1);
+        assertThat(shard.b.orders).extracting(VenueOrder::price).containsExactly(5_000, 5_500);
     }
 
     @Test
@@ -155,7 +154,7 @@ class OwnOrdersTest {
 
         shard.submit(terms(BUY, 100, 7_500, IOC));
         shard.b.reports(FILLED, 10, new Execution("b", 5_500, 10, 0));
-        shard.waitMillis(300);
+        shard.waitMillis(2_200);
 
         assertThat(shard.a.orders).hasSize(1);
         assertThat(List.<Object>of(shard.b.child().price(), shard.b.child().size()))
@@ -224,6 +223,7 @@ class OwnOrdersTest {
         shard.submit(on("A", terms(SELL, 100, 5_400, GTC)));
         shard.a.reports(WORKING, 0);
         shard.a.asks(5_400, 100);
+        shard.a.feedCatchesUp();
 
         long buy = shard.submit(terms(BUY, 100, 7_500, IOC));
 

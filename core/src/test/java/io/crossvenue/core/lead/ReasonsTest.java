@@ -51,6 +51,7 @@ class ReasonsTest {
         shard.submit(on("A", terms(SELL, 5_000, 5_500, GTC)));
         shard.a.reports(WORKING, 0);
         shard.a.asks(5_500, 5_000);
+        shard.a.feedCatchesUp();
 
         assertQuoteAndOrderSay(buy, Stop.OWN_ORDER_AHEAD);
     }

@@ -64,6 +64,7 @@ class RoutingTest {
     void aMissMarksTheLevelAsGone() {
         shard.a.asks(5_000, 5_000);
         long order = shard.buy(IOC);
+        shard.waitMillis(2);
 
         shard.a.reports(CANCELLED, 0);
 
@@ -75,6 +76,7 @@ class RoutingTest {
     void noChildReachesTheDesksOwnRestingOrder() {
         shard.restOnA();
         shard.a.shows(true, 5_200, 100);
+        shard.a.feedCatchesUp();
 
         shard.submit(new Terms(Side.SELL, Outcome.YES, 100, 3_000, GTC, 0));
         shard.b.reports(FILLED, 10, new Execution("b", 4_900, 10, 0));

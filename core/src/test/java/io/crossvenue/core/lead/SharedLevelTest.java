@@ -1,17 +1,23 @@
 package io.crossvenue.core.lead;
 
+import static io.crossvenue.core.lead.TestOrders.on;
+import static io.crossvenue.core.lead.TestOrders.terms;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.order.ChildState;
+import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.Side;
+import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TimeInForce;
 import io.crossvenue.core.venue.VenueOrder;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** The feed can show a child's trade before its report has come. */
+/** The feed can be ahead of a child's reports or behind them. No size is subtracted twice. */
 class SharedLevelTest {
     private final TestShard shard = new TestShard(Finality.ORDERED);
 
@@ -34,25 +40,121 @@ class SharedLevelTest {
     void anOrderWhoseChildWasOvertakenGetsTheSizeThatTheOtherLeft() {
         shard.a.asks(5_000, 100);
         shard.a.asks(5_100, 100);
+        shard.b.asks(5_200, 100);
         shard.buy(TimeInForce.IOC);
         String overtaken = shard.a.child().childId();
-        shard.buy(TimeInForce.IOC);
-        shard.a.reports(ChildState.FILLED, 100, ScriptedVenue.fill("x", 100));
-        shard.a.tells(overtaken, ChildState.CANCELLED);
+        Terms terms = terms(Side.BUY, 100, 5_200, TimeInForce.IOC);
+        shard.submit(terms.with(terms.options().withWorkForMillis(0)));
 
-        shard.a.asks(5_000, 0);
-        shard.a.feedCatchesUp();
+        shard.a.tells(overtaken, ChildState.CANCELLED);
+        shard.a.reports(ChildState.FILLED, 100, ScriptedVenue.fill("x", 100));
         shard.waitMillis(5);
 
         assertThat(shard.a.orders).extracting(VenueOrder::price).containsExactly(5_000, 5_100, 5_100);
+        assertThat(shard.b.orders).isEmpty();
     }
 
     @Test
-    void anOrderDoesNotWaitForALevelThatIsSimplyAllClaimed() {
+    void aShareThatWaitsForAClaimKeepsItsFallbackFromLaterOrders() {
         shard.a.asks(5_000, 100);
+        shard.b.asks(5_100, 150);
+        shard.b.asks(5_200, 1_000);
         shard.buy(TimeInForce.IOC);
+        long second = shard.submit(terms(Side.BUY, 150, 5_200, TimeInForce.IOC));
+        long third = shard.buy(TimeInForce.IOC);
+        assertThat(pricesOf(second)).containsExactly(5_100);
+        assertThat(shard.b.orders).extracting(VenueOrder::size).containsExactly(50L);
 
-        assertThat(shard.order(shard.buy(TimeInForce.IOC)).isFinal()).isTrue();
+        shard.a.reports(ChildState.FILLED, 100, ScriptedVenue.fill("x", 100));
+        shard.b.reports(ChildState.FILLED, 50, new Execution("y", 5_100, 50, 0));
+        shard.waitMillis(10);
+
+        assertThat(pricesOf(second)).containsExactly(5_100, 5_100);
+        assertThat(pricesOf(third)).containsExactly(5_200);
+    }
+
+    @Test
+    void claimedSizeThatIsNotTakenGoesToTheOrderThatWaited() {
+        shard.a.asks(5_000, 100);
+        shard.b.asks(5_100, 100);
+        long first = shard.buy(TimeInForce.IOC);
+        long second = shard.buy(TimeInForce.IOC);
+
+        shard.cancel(first);
+        shard.a.reports(ChildState.REJECTED, 0);
+        shard.waitMillis(5);
+
+        assertThat(pricesOf(second)).containsExactly(5_000);
+    }
+
+    /** If the child was lost, the size is still there. Either way the feed tells. */
+    @ParameterizedTest
+    @CsvSource({"0, 5100", "100, 5000"})
+    void noOrderWaitsForAnothersAcknowledgement(long leftOnA, int price) {
+        TestShard none = new TestShard(Finality.NONE);
+        none.a.asks(5_000, 100);
+        none.b.asks(5_100, 100);
+        none.buy(TimeInForce.IOC);
+        long second = none.buy(TimeInForce.IOC);
+        none.waitMillis(120);
+
+        none.a.asks(5_000, leftOnA);
+        none.a.feedCatchesUp();
+        none.waitMillis(5);
+
+        assertThat(none.order(second).children())
+                .extracting(child -> child.intent().price())
+                .containsExactly(price);
+    }
+
+    @Test
+    void aFillThatOnlyAQueryFoundIsNotCountedTwice() {
+        shard.a.asks(5_000, 200);
+        shard.b.asks(5_100, 100);
+        shard.buy(TimeInForce.IOC);
+        shard.waitMillis(1);
+        shard.a.asks(5_000, 100);
+        shard.a.feedCatchesUp();
+        shard.waitMillis(300);
+        shard.a.answers(ChildState.FILLED, 100, ScriptedVenue.fill("x", 100));
+
+        long second = shard.buy(TimeInForce.IOC);
+        shard.a.feedCatchesUp();
+        shard.waitMillis(5);
+
+        assertThat(pricesOf(second)).containsExactly(5_000);
+    }
+
+    @Test
+    void aPartlyFilledColleagueHidesOnlyWhatIsLeftOfIt() {
+        shard.submit(on("A", terms(Side.SELL, 1_000, 5_000, TimeInForce.GTC)));
+        shard.a.reports(ChildState.WORKING, 990, ScriptedVenue.fill("x", 990));
+        shard.a.asks(5_000, 110);
+        shard.a.feedCatchesUp();
+        shard.b.asks(5_200, 100);
+
+        long buy = shard.buy(TimeInForce.IOC);
+        shard.waitMillis(5);
+        shard.a.reports(ChildState.CANCELLED, 990);
+
+        assertThat(pricesOf(buy)).containsExactly(5_000);
+    }
+
+    @Test
+    void aColleagueThatTheFeedHasYetToShowHidesNothing() {
+        shard.a.asks(5_000, 100);
+        shard.b.asks(5_200, 100);
+        shard.submit(on("A", terms(Side.SELL, 100, 5_000, TimeInForce.GTC)));
+        shard.a.reports(ChildState.WORKING, 0);
+
+        long buy = shard.buy(TimeInForce.IOC);
+        shard.waitMillis(300);
+        shard.a.asks(5_000, 200);
+        shard.a.feedCatchesUp();
+        shard.waitMillis(5);
+        shard.a.reports(ChildState.CANCELLED, 0);
+
+        assertThat(pricesOf(buy)).containsExactly(5_000);
     }
 
     @Test
@@ -67,6 +169,12 @@ class SharedLevelTest {
 
         shard.a.feedCatchesUp();
         assertThat(ownBid()).isZero();
+    }
+
+    private List<Integer> pricesOf(long order) {
+        return shard.order(order).children().stream()
+                .map(child -> child.intent().price())
+                .toList();
     }
 
     /** A leader and a standby must agree on it. */

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildState;
-import io.crossvenue.core.order.Note;
+import io.crossvenue.core.order.OrderOptions;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Terms;
@@ -17,6 +17,8 @@ import io.crossvenue.core.venue.VenueReport.Trouble;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A is a cent cheaper than B, and has been answering in 2 ms. */
 class SickVenueTest {
@@ -31,64 +33,41 @@ class SickVenueTest {
         }
     }
 
-    @Test
-    void anImmediateOrderPassesOverAVenueThatHasTurnedSlowAndSaysSo() {
-        leaveUnanswered(4);
+    @ParameterizedTest
+    @ValueSource(ints = {OrderOptions.UNSET, 0, 60_000})
+    void aVenueThatHasTurnedSlowKeepsItsOrders(int workForMillis) {
+        leaveUnanswered(10);
+        Terms terms = new Terms(Side.BUY, Outcome.YES, 100, 5_200, TimeInForce.IOC, 0);
 
+        long order = shard.submit(terms.with(terms.options().withWorkForMillis(workForMillis)));
+
+        assertThat(venuesOf(order)).containsExactly("A");
+    }
+
+    @Test
+    void aVenueThatHasStoppedAnsweringIsWaitedFor() {
+        leaveUnanswered(30);
+        shard.waitMillis(200);
         long order = shard.buy(TimeInForce.IOC);
-
-        assertThat(venuesOf(order)).containsExactly("B");
-        assertThat(shard.order(order).notes())
-                .extracting(Note::text)
-                .containsExactly("passed over A, which was slow or refusing messages; its size was worth 1.00 more");
-    }
-
-    @Test
-    void aFewLateChildrenChangeNothing() {
-        leaveUnanswered(3);
-
-        assertThat(venuesOf(shard.buy(TimeInForce.IOC))).containsExactly("A");
-    }
-
-    @Test
-    void aSlowVenueIsUsedWhenItSavesMuchOrIsTheOnlyWayToFill() {
-        leaveUnanswered(4);
-
-        long large = shard.submit(new Terms(Side.BUY, Outcome.YES, 50_000, 5_200, TimeInForce.IOC, 0));
-        long tight = shard.submit(new Terms(Side.BUY, Outcome.YES, 100, 5_000, TimeInForce.IOC, 0));
-
-        assertThat(venuesOf(large)).containsExactly("A");
-        assertThat(venuesOf(tight)).containsExactly("A");
-    }
-
-    @Test
-    void ordersThatCanWaitShowThatTheVenueIsWellAgain() {
-        leaveUnanswered(4);
-        assertThat(venuesOf(shard.buy(TimeInForce.IOC))).containsExactly("B");
-
-        for (int i = 0; i < 50; i++) {
-            fillOnA(TimeInForce.GTC, 2);
-        }
-
-        assertThat(venuesOf(shard.buy(TimeInForce.IOC))).containsExactly("A");
-    }
-
-    @Test
-    void aSlowVenueThatNobodyUsesIsTriedAgainAfterASecond() {
-        leaveUnanswered(4);
-        assertThat(venuesOf(shard.buy(TimeInForce.IOC))).containsExactly("B");
+        shard.waitMillis(1_000);
+        assertThat(venuesOf(order)).isEmpty();
 
         shard.a.reports(ChildState.FILLED, 100, fill("late", 100));
-        for (int i = 0; i < 10; i++) {
-            shard.waitMillis(100);
-            shard.a.doesNotFind("none", 1, 0);
-        }
+        shard.waitMillis(5);
 
-        assertThat(venuesOf(shard.buy(TimeInForce.IOC))).containsExactly("A");
+        assertThat(venuesOf(order)).containsExactly("A");
     }
 
     @Test
-    void aVenueThatRejectsMostChildrenLosesANarrowLeadUntilItStops() {
+    void aVenueThatStaysSilentIsOutOfReach() {
+        leaveUnanswered(30);
+        shard.waitMillis(5_000);
+
+        assertThat(venuesOf(shard.buy(TimeInForce.IOC))).containsExactly("B");
+    }
+
+    @Test
+    void aVenueThatRejectsMostChildrenKeepsANarrowLead() {
         shard.b.asks(5_100, 0);
         for (int i = 0; i < 20; i++) {
             shard.buy(TimeInForce.IOC);
@@ -97,10 +76,8 @@ class SickVenueTest {
                 shard.a.reports(ChildState.REJECTED, 0);
             }
         }
-        shard.b.asks(5_000, 1_000_000);
-        assertThat(venuesOf(shard.buy(TimeInForce.IOC))).containsExactly("B");
+        shard.b.asks(5_100, 1_000_000);
 
-        shard.waitMillis(1_000);
         assertThat(venuesOf(shard.buy(TimeInForce.IOC))).containsExactly("A");
     }
 

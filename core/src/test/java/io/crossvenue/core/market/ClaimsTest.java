@@ -22,35 +22,46 @@ class ClaimsTest {
                 int price = 1 + random.nextInt(5);
                 long size = random.nextInt(40);
                 long until = now + random.nextInt(10);
-                switch (random.nextInt(8)) {
+                Moment when = new Moment(until, random.nextBoolean());
+                Turn turn = random.nextInt(4) == 0 ? null : new Turn(random.nextInt(3), now);
+                switch (random.nextInt(9)) {
                     case 0 -> {
                         fast.release(owner);
-                        plain.release("A", owner);
+                        plain.release(owner);
                     }
-                    case 1 -> {
-                        fast.resolve(owner, until);
-                        plain.resolve("A", owner, until);
-                    }
-                    case 2 -> {
-                        fast.markGone(side, price, until);
-                        plain.markGone("A", side, price, until);
+                    case 1, 2 -> {
+                        fast.release(owner);
+                        plain.release(owner);
+                        fast.claim(owner, turn, side, price, size);
+                        fast.arrives(owner, now + 2, until + 2);
+                        plain.add(new PlainClaims.Claim(owner, turn, side, price, size, now + 2, until + 2));
                     }
                     case 3 -> {
-                        fast.markWithdrawn(side, price, size, until);
-                        plain.markWithdrawn("A", side, price, size, until);
+                        fast.markGone(side, price, when);
+                        plain.add(PlainClaims.Claim.past(side, price, PlainClaims.ALL, when));
                     }
-                    case 4, 5 -> book.feed().caughtUp(now);
+                    case 4 -> {
+                        fast.markTaken(side, price, size, when);
+                        plain.add(PlainClaims.Claim.past(side, price, size, when));
+                    }
+                    case 5, 6 -> book.feed().caughtUp(now);
                     default -> {
-                        fast.claim(owner, side, price, size, size);
-                        plain.claim("A", owner, side, price, size);
+                        fast.claim(owner, turn, side, price, size);
+                        plain.add(
+                                new PlainClaims.Claim(owner, turn, side, price, size, Long.MAX_VALUE, Long.MAX_VALUE));
                     }
                 }
                 fast.expireClaims(book.feed());
-                assertThat(fast.hasClaims(side)).as("seed %d", seed).isEqualTo(plain.pending(book, side));
+                plain.caughtUp(book.feed().caughtUpMicros());
+                Turn asker = new Turn(0, now - random.nextInt(10));
+                assertThat(fast.hasClaims(side)).as("seed %d", seed).isEqualTo(plain.any(side));
                 for (int level = 1; level <= 5; level++) {
                     assertThat(fast.unclaimed(side, level, 60))
                             .as("seed %d", seed)
-                            .isEqualTo(plain.unclaimed("A", side, level, 60));
+                            .isEqualTo(plain.unclaimed(null, side, level, 60));
+                    assertThat(fast.freeSizeAtMost(asker, side, level, 60, book.feed()))
+                            .as("seed %d", seed)
+                            .isEqualTo(plain.unclaimed(asker, side, level, 60));
                 }
             }
         }
@@ -60,8 +71,8 @@ class ClaimsTest {
     void aSweepDropsOnlyTheClaimsThatTheFeedHasCaughtUpWith() {
         VenueBooks feed = new Market(0, 1).feed("A");
         OwnBook book = new OwnOrders().on("A");
-        book.markGone(Side.BUY, 5, 10);
-        book.markGone(Side.SELL, 4, 11);
+        book.markGone(Side.BUY, 5, new Moment(10, true));
+        book.markGone(Side.SELL, 4, new Moment(11, true));
         feed.caughtUp(10);
 
         ClaimSweep sweep = new ClaimSweep();

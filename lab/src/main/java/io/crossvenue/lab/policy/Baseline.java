@@ -13,7 +13,6 @@ import io.crossvenue.platform.Loop;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.BiFunction;
-import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -116,7 +115,7 @@ public enum Baseline implements Policy {
 
     private static final class OneVenue implements Tactics {
         @Override
-        public List<Offer> split(List<Offer> offers, Terms terms, long size, ToLongFunction<Offer> handicapMicros) {
+        public List<Offer> split(List<Offer> offers, Terms terms, long size) {
             Offer best = Planner.bestSingle(offers, terms);
             return best == null ? List.of() : List.of(best);
         }

@@ -1,0 +1,130 @@
+package io.crossvenue.core.lead;
+
+import static io.crossvenue.core.lead.TestOrders.terms;
+import static io.crossvenue.core.order.Side.BUY;
+import static io.crossvenue.core.order.TimeInForce.GTC;
+import static io.crossvenue.core.order.TimeInForce.IOC;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import io.crossvenue.core.Fees;
+import io.crossvenue.core.desk.Finality;
+import io.crossvenue.core.desk.VenueTerms;
+import io.crossvenue.core.order.Child;
+import io.crossvenue.core.order.Outcome;
+import io.crossvenue.core.order.PassedOver;
+import io.crossvenue.core.order.Stop;
+import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.order.TimeInForce;
+import io.crossvenue.core.plan.Quote;
+import io.crossvenue.core.venue.VenueOrder;
+import io.crossvenue.core.venue.VenueReport;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A offers 100 at 0.50 and is out of messages. B offers plenty at 0.70. */
+class BusyVenueTest {
+    private final TestShard shard =
+            new TestShard(new VenueTerms("A", Finality.ORDERED, 100, 20, 0, Fees.FREE), Outcome.YES);
+
+    @BeforeEach
+    void spendTheMessages() {
+        shard.a.asks(5_000, 100);
+        shard.b.asks(7_000, 10_000);
+        refuseForRate();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"IOC", "GTC"})
+    void onlyTheShareThatTheVenueShowsWaitsForIt(TimeInForce timeInForce) {
+        Terms terms = terms(BUY, 150, 8_000, timeInForce);
+        Quote quote = shard.leader.quote("C", terms);
+        long first = shard.submit(terms);
+        long second = shard.submit(terms);
+        assertThat(shard.a.orders).isEmpty();
+        assertThat(shard.b.orders).extracting(VenueOrder::size).containsExactly(50L, 150L);
+
+        shard.waitMillis(2_000);
+
+        assertThat(quote.legs())
+                .extracting(Quote.Leg::venue, Quote.Leg::size)
+                .containsExactly(tuple("A", 100L), tuple("B", 50L));
+        assertThat(venuesOf(first)).containsExactly("B", "A");
+        assertThat(venuesOf(second)).containsExactly("B");
+    }
+
+    @Test
+    void anOrderOfOneRoundGoesOnAndLikeItsQuoteSaysWhatItPassedOver() {
+        Terms patient = terms(BUY, 100, 8_000, IOC);
+        Terms terms = patient.with(patient.options().withWorkForMillis(0));
+
+        Quote quote = shard.leader.quote("C", terms);
+        long order = shard.submit(terms);
+
+        assertThat(venuesOf(order)).containsExactly("B");
+        assertThat(quote.legs()).extracting(Quote.Leg::venue).containsExactly("B");
+        assertThat(List.of(quote.arrival(), shard.order(order).arrival()))
+                .allSatisfy(arrival -> assertThat(arrival.passedOver())
+                        .containsExactly(new PassedOver("A", 5_000, 100, PassedOver.Why.NO_CONTACT)));
+    }
+
+    @Test
+    void anOrderWhoseTimeRunsOutTakesWhatThereIsOrSaysWhyNot() {
+        long dearer = shard.submit(terms(BUY, 50, 8_000, IOC));
+        long unfilled = shard.submit(terms(BUY, 50, 6_000, IOC));
+        stayBusyFor(4_400);
+        assertThat(shard.b.orders).isEmpty();
+
+        stayBusyFor(200);
+
+        assertThat(venuesOf(dearer)).containsExactly("B");
+        assertThat(shard.order(unfilled).stop()).isEqualTo(Stop.VENUE_UNAVAILABLE);
+    }
+
+    @Test
+    void theRestOfAStandingOrderRestsWhileItsShareWaits() {
+        shard.submit(terms(BUY, 150, 6_000, GTC));
+
+        stayBusyFor(200);
+
+        assertThat(shard.b.orders)
+                .extracting(VenueOrder::size, VenueOrder::immediate)
+                .containsExactly(tuple(50L, false));
+    }
+
+    @Test
+    void aCancelledOrderLeavesItsShareToTheNext() {
+        shard.cancel(shard.submit(terms(BUY, 100, 8_000, IOC)));
+
+        long next = shard.submit(terms(BUY, 100, 8_000, IOC));
+        shard.waitMillis(2_000);
+
+        assertThat(venuesOf(next)).containsExactly("A");
+    }
+
+    @Test
+    void anEqualPriceElsewhereIsNoReasonToWait() {
+        shard.b.asks(5_000, 100);
+
+        assertThat(venuesOf(shard.submit(terms(BUY, 100, 8_000, IOC)))).containsExactly("B");
+    }
+
+    private void stayBusyFor(int millis) {
+        for (int waited = 0; waited < millis; waited += 20) {
+            refuseForRate();
+            shard.waitMillis(20);
+        }
+    }
+
+    private void refuseForRate() {
+        shard.a.says(new VenueReport.Unclear(
+                "none", shard.a.now(), VenueReport.About.CANCEL, VenueReport.Trouble.RATE_LIMIT));
+    }
+
+    private List<String> venuesOf(long order) {
+        return shard.order(order).children().stream().map(Child::venue).toList();
+    }
+}
