@@ -30,7 +30,7 @@ public enum Stop {
     VENUES_LEFT_OUT(Status.CANCELLED),
     /** An immediate order found its venues halted, or those that show size within its limit. */
     VENUES_HALTED(Status.CANCELLED),
-    /** An immediate order found size within its limit on a venue that is off, away, busy, slow or rejecting. */
+    /** An immediate order found size within its limit on a venue that is off, away or rejecting, or busy for too long. */
     VENUE_UNAVAILABLE(Status.CANCELLED),
     /** An immediate order found size within its limit that a fee, a tick or a least size rules out. */
     LISTING_TERMS(Status.CANCELLED);
