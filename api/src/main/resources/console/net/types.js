@@ -116,7 +116,7 @@
  * @property {Replica[]} replicas
  * @property {ShardHealth[]} shards
  * @property {{shard: number, detail: string}[]} unreachable
- * @property {Kill[]} kills
+ * @property {Kill[]} [kills] left out if no shard answers
  *
  * @typedef {{at: string, orders: number, p50Ms: number, p99Ms: number, maxMs: number}} LatencyPoint
  * @typedef {{number: number, by: string, at: string, summary: string}} Revision

@@ -31,10 +31,11 @@ export function startKillSwitch(onChange) {
   });
 }
 
-/** @param {Kill[]} kills */
+/** @param {Kill[] | undefined} kills */
 export function showKills(kills) {
-  say(byId("kills-count"), kills.length ? `${kills.length} on` : "");
-  redraw(byId("kills-body"), table(COLUMNS, kills, "No switch is on.", describeKill));
+  say(byId("kills-count"), kills?.length ? `${kills.length} on` : "");
+  const none = kills ? "No switch is on." : "Not known: no shard's leader answers.";
+  redraw(byId("kills-body"), table(COLUMNS, kills ?? [], none, describeKill));
 }
 
 /** The dialog opens with the focus on Back, so a stray Enter changes nothing. @param {Kill} kill @param {boolean} on */

@@ -23,7 +23,7 @@ const COLUMNS = [
 ];
 
 /** @param {import("../net/types.js").Health} health */
-export function showVenues({ shards, kills, unreachable }) {
+export function showVenues({ shards, kills = [], unreachable }) {
   const byName = Map.groupBy(
     shards.flatMap(({ venues }) => venues),
     ({ name }) => name,

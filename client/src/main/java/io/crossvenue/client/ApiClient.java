@@ -2,6 +2,7 @@ package io.crossvenue.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.crossvenue.api.http.LocalRouter;
 import io.crossvenue.core.Refusal;
 import java.io.IOException;
 import java.io.InputStream;
@@ -26,6 +27,7 @@ import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -52,9 +54,14 @@ public final class ApiClient {
             ". An attempt may have been saved: check before you do otherwise, or repeat it unchanged";
 
     private final List<String> routers;
-    private final String authorization;
     private final HttpClient http;
+    private String authorization;
     private int current;
+
+    /** By router: its data folder, if that is on this machine and its rescue key may stand in for the operator's. */
+    private Map<Integer, Path> dataDirs = Map.of();
+
+    private @Nullable Path rescueKey;
 
     /** A change got no final answer, and one of its attempts may have been saved. */
     public static final class OutcomeUnknown extends IOException {
@@ -84,11 +91,18 @@ public final class ApiClient {
         this.http = http;
     }
 
+    /** A client of {@link #only} one of these routers then uses its rescue key, if the router asks for that. */
+    void rescueFrom(Map<Integer, Path> folders) {
+        dataDirs = folders;
+    }
+
     /** A client of one router only, for the calls that act on the router that gets them. */
     public ApiClient only(int id) throws IOException, InterruptedException {
         for (JsonNode router : get("/v1/status").path("routers")) {
             if (router.path("id").asInt() == id) {
-                return new ApiClient(List.of(router.path("http").asText()), authorization, http);
+                ApiClient one = new ApiClient(List.of(router.path("http").asText()), authorization, http);
+                one.rescueKey = dataDirs.containsKey(id) ? dataDirs.get(id).resolve(LocalRouter.RESCUE_KEY_FILE) : null;
+                return one;
             }
         }
         throw new IllegalArgumentException("this cluster has no router " + id);
@@ -180,7 +194,9 @@ public final class ApiClient {
                     return answer.body();
                 }
                 trouble = detail(answer);
-                if (answer.statusCode() < 500 && inDoubt) {
+                if (answer.statusCode() == 401 && trouble.contains(LocalRouter.RESCUE_KEY_FILE) && takeRescueKey()) {
+                    continue;
+                } else if (answer.statusCode() < 500 && inDoubt) {
                     throw new OutcomeUnknown(trouble);
                 } else if (answer.statusCode() == 400) {
                     throw new IllegalArgumentException(trouble);
@@ -217,6 +233,16 @@ public final class ApiClient {
             }
             Thread.sleep(unreached > 0 ? 0 : DELAY_MILLIS);
         }
+    }
+
+    private boolean takeRescueKey() throws IOException {
+        Path file = rescueKey;
+        rescueKey = null;
+        if (file == null || !Files.isReadable(file)) {
+            return false;
+        }
+        authorization = "Bearer " + Files.readString(file).strip();
+        return true;
     }
 
     /** A request's own timeout ends with the answer's head, so a body that stops arriving is timed here. */

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -67,7 +68,18 @@ final class ClusterOptions {
             throw new IllegalArgumentException(
                     "name the routers with --url or CROSSVENUE_URL, or give --cluster cluster.json");
         }
-        return new ApiClient(routers, key(described, operator), authority);
+        String chosen = key(described, operator);
+        ApiClient client = new ApiClient(routers, chosen, authority);
+        if (chosen.equals(described.path("operatorKey").asText())) {
+            client.rescueFrom(described
+                    .path("routers")
+                    .valueStream()
+                    .filter(router -> router.has("dataDir"))
+                    .collect(Collectors.toMap(
+                            router -> router.path("id").asInt(),
+                            router -> Path.of(router.path("dataDir").asText()))));
+        }
+        return client;
     }
 
     /** What cluster.json holds; nothing if there is none. */

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
@@ -48,7 +49,7 @@ final class Sheet {
         read(text.substring(heading.start()), columns);
         checkTitle(text.substring(0, heading.start()));
         Refusal.require(!rows.isEmpty(), "there are no rows under the headings");
-        checkWidths();
+        checkWidths(columns);
         Row last = rows.get(rows.size() - 1);
         if (rows.size() > 1 && String.valueOf(last.text("name")).matches("(?i)totals?|sum")) {
             throw at(last.line, "this looks like a row of totals; delete it, or move it up if that is its name");
@@ -122,16 +123,27 @@ final class Sheet {
         }
     }
 
-    /** A separator in a cell without quotes moves the cells after it, which shows only in the row's width. */
-    private void checkWidths() {
+    /**
+     * A separator in a cell without quotes moves the cells after it, which shows only in the row's width. A row that ends
+     * early may mean to clear its last cells or to keep them, or the file may have been cut off.
+     */
+    private void checkWidths(List<String> columns) {
         int usual = Math.max(
                 headings.size(),
                 rows.stream().mapToInt(row -> row.cells.size()).min().orElse(0));
+        int needed = IntStream.range(0, headings.size())
+                .filter(index -> columns.contains(headings.get(index)))
+                .reduce(0, (unused, index) -> index + 1);
         for (Row row : rows) {
             if (row.cells.size() > usual) {
                 throw at(
                         row.line,
                         "this row has more cells than the others; quote a cell that holds a '" + separator + "'");
+            } else if (row.cells.size() < needed) {
+                throw at(
+                        row.line,
+                        "this row ends before the column '" + headings.get(needed - 1) + "'; add a '" + separator
+                                + "' for each empty cell");
             }
         }
     }

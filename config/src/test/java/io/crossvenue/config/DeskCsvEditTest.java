@@ -48,7 +48,9 @@ class DeskCsvEditTest {
     void aContractKeepsWhateverHasNoColumn() {
         assertThat(contract("name,title\nRAIN,Hail")).isEqualTo(rain("Hail", WET, DRY));
         assertThat(contract("name,alder,birch,cedar\nRAIN,WET,DRY,")).isEqualTo(rain("Rain", WET, DRY));
-        assertThat(contract("name,title,alder,birch,opposite\nRAIN,Hail")).isEqualTo(rain("Hail", WET, DRY));
+        assertThatThrownBy(() -> contract("name,title,alder,birch,opposite\nRAIN,Hail"))
+                .hasMessageContaining("line 2: this row ends before the column 'opposite'");
+        assertThat(contract("name,title,notes\nRAIN,Hail")).isEqualTo(rain("Hail", WET, DRY));
         assertThat(contract("name,cedar,opposite\nRAIN,R/5,"))
                 .isEqualTo(rain("Rain", WET, DRY, new Listing("cedar", "R/5", Outcome.YES)));
     }

@@ -110,6 +110,7 @@ class DeskCsvTest {
             name,orderSize~ann,-1           | line 2: orderSize must be a number of 0 or more
             name,orderSize~ann,1E+99        | line 2: orderSize may be at most
             name,key~ann,short              | line 2: key must be 16 to 128
+            name,role,orderSize~ann,trader  | line 2: this row ends before the column 'orderSize'
             name~1.23457E+11                | line 2: name '1.23457E+11' lost its digits
             name,role~ann,"trader~bob       | line 2: a quoted cell is not closed
             """)

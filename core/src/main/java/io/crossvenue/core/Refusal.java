@@ -1,7 +1,7 @@
 package io.crossvenue.core;
 
 /** A request that was not carried out, with a message for whoever made it. */
-public final class Refusal extends RuntimeException {
+public class Refusal extends RuntimeException {
     private static final long serialVersionUID = 1;
 
     private final Kind kind;

@@ -2,6 +2,8 @@ package io.crossvenue.labcli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -41,9 +43,12 @@ class PullCommandTest {
         assertThat(pull.exit()).as("%s", pull).isZero();
         assertThat(pull.err()).contains("displaces any leader's logon");
         assertThat(pull.out()).contains("No child is live");
-        assertThat(api.call(200, operator, "getPull", "").findValuesAsText("found"))
+        api.call(401, operator, "pullChildren", "");
+        String rescue = Files.readString(Path.of(CLUSTER.info().routers().get(0).dataDir(), "rescue.key"))
+                .strip();
+        assertThat(api.call(200, rescue, "getPull", "").findValuesAsText("found"))
                 .containsOnlyOnce("1");
-        api.call(202, operator, "pullChildren", "");
+        api.call(202, rescue, "pullChildren", "");
 
         for (ApiDescription router : routers) {
             router.call(204, operator, "isolate", "{'on':false}");

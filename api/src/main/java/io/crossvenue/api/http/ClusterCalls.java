@@ -31,6 +31,7 @@ final class ClusterCalls {
     CompletableFuture<HttpAnswer> health(HttpCall call) {
         return ShardReports.ask(
                         apiThread, IntStream.range(0, local.shards()).boxed().toList())
+                .thenApply(reports -> checked(call, reports))
                 .thenApply(reports -> HttpAnswer.ok(apiThread.front(), (out, front) -> {
                     out.list("replicas", front.replicas(), HealthJson::replica)
                             .list("shards", reports.heard(), HealthJson::shard)
@@ -39,8 +40,21 @@ final class ClusterCalls {
                                     reports.unreachable().entrySet(),
                                     (one, shard) ->
                                             one.number("shard", shard.getKey()).text("detail", shard.getValue()));
-                    DeskJson.kills(out, front.desk().kills());
+                    if (!reports.heard().isEmpty()) {
+                        DeskJson.kills(out, front.desk().kills());
+                    }
                 }));
+    }
+
+    /** A leader's report comes with its desk. With none, health tells only what the calls that need no key do. */
+    private ShardReports checked(HttpCall call, ShardReports reports) {
+        Front front = apiThread.front();
+        if (!call.keyValidIn(front.desk())) {
+            throw new Problem(401, "the key has been revoked");
+        }
+        return front.knowsKeys()
+                ? reports
+                : reports.withheld("it has a leader, but keys cannot be checked until every shard has");
     }
 
     CompletableFuture<HttpAnswer> latency(HttpCall call) {

@@ -15,16 +15,13 @@ record Operation(String id, Access access, Capacity.@Nullable Pool pool, int bod
     private static final Set<String> CHECKED_BY_LEADER =
             Set.of("submitOrder", "cancelOrder", "amendOrder", "getOrder", "listOrders", "explainOrder", "setKill");
 
-    /** Operators need these most when there is no leader. They tell of no order, and change nothing in the log. */
+    /** With no leader, health tells only what needs no key. The fault hooks are for drills, and must undo their own faults. */
     private static final Set<String> FOR_OUTAGES =
             Set.of("getHealth", "isolate", "cutLink", "isolateFromVenues", "skewClock");
 
     /** Whether the router must first make sure that it has not missed the key's revocation. */
     boolean confirmsKey() {
-        return access != Access.ANYONE
-                && access != Access.RESCUER
-                && !CHECKED_BY_LEADER.contains(id)
-                && !FOR_OUTAGES.contains(id);
+        return access != Access.ANYONE && !CHECKED_BY_LEADER.contains(id) && !FOR_OUTAGES.contains(id);
     }
 
     /** Who may make a call. */
@@ -33,8 +30,8 @@ record Operation(String id, Access access, Capacity.@Nullable Pool pool, int bod
         TRADER,
         OPERATOR,
         /**
-         * An operator; or, while no leader has told this router of any keys, whoever can read its data folder.
-         * Otherwise nobody could help a cluster that cannot elect a leader without help.
+         * An operator whose key a leader confirms; or, while a shard has no leader in reach, whoever can read this router's
+         * data folder. Otherwise nobody could help a cluster that cannot elect a leader without help.
          */
         RESCUER,
         /** An operator; or whoever can read this router's data folder, since every operator's key may be lost. */

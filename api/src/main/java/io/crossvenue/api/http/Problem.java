@@ -2,8 +2,10 @@ package io.crossvenue.api.http;
 
 import io.crossvenue.api.json.JsonOut;
 import io.crossvenue.core.Refusal;
+import io.crossvenue.router.front.PartlySaved;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -13,9 +15,15 @@ final class Problem extends RuntimeException {
     private static final Logger LOG = LoggerFactory.getLogger(Problem.class);
 
     private final int status;
+    private final @Nullable PartlySaved partly;
 
     Problem(int status, String detail) {
+        this(status, detail, null);
+    }
+
+    private Problem(int status, String detail, @Nullable PartlySaved partly) {
         super(detail, null, false, false);
+        this.partly = partly;
         this.status = status;
     }
 
@@ -29,7 +37,8 @@ final class Problem extends RuntimeException {
         } else if (failure instanceof Problem problem) {
             return problem;
         } else if (failure instanceof Refusal refusal) {
-            return new Problem(status(refusal.kind()), refusal.detail());
+            return new Problem(
+                    status(refusal.kind()), refusal.detail(), refusal instanceof PartlySaved partly ? partly : null);
         }
         LOG.error("A request failed", failure);
         return new Problem(500, "the router failed on this request, and has logged why; the outcome is unknown");
@@ -57,5 +66,8 @@ final class Problem extends RuntimeException {
                 .text("title", HttpResponseStatus.valueOf(status).reasonPhrase())
                 .number("status", status)
                 .text("detail", getMessage());
+        if (partly != null) {
+            out.numbers("shardsWithIt", partly.shardsWithIt()).numbers("shardsWithoutIt", partly.shardsWithoutIt());
+        }
     }
 }

@@ -91,6 +91,7 @@ final class RequestGate implements Handler<RoutingContext> {
                 if (operation.access() != Operation.Access.RESCUER
                         && front.desk().revision() > 0
                         && front.desk().traderWithKeyHash(keyHash) == null
+                        && !front.desk().revoked(keyHash)
                         && !issuesWithRescueKey()) {
                     refuseUnknownKey();
                     return;
@@ -141,14 +142,16 @@ final class RequestGate implements Handler<RoutingContext> {
             Trader trader = desk.traderWithKeyHash(keyHash);
             // A desk from a backup may not have the operator's key, and no leader can be asked.
             boolean cannotJudge = desk.revision() == 0
-                    || (trader == null && !apiThread.front().ready());
+                    || (trader == null && (!apiThread.front().ready() || followsRescue()));
             if (cannotJudge && operation.access() == Operation.Access.RESCUER) {
                 return rescuer();
             } else if (desk.revision() == 0) {
                 throw new Problem(
                         503,
                         "this router has not reached a leader yet, so it cannot check keys; GET /v1/status says what it waits for");
-            } else if (trader == null && !apiThread.front().ready()) {
+            } else if (trader == null
+                    && !desk.revoked(keyHash)
+                    && !apiThread.front().ready()) {
                 throw new Problem(503, KEY_NOT_HEARD_OF);
             } else if (trader == null && issuesWithRescueKey()) {
                 return rescuer();
@@ -160,6 +163,11 @@ final class RequestGate implements Handler<RoutingContext> {
             return trader;
         }
 
+        /** A pull's report can still be read once the leaders are back. */
+        private boolean followsRescue() {
+            return operation.access() == Operation.Access.RESCUER && isRead();
+        }
+
         private boolean issuesWithRescueKey() {
             return operation.access() == Operation.Access.KEY_ISSUER && keyHash.equals(local.rescueKeyHash());
         }
@@ -169,9 +177,13 @@ final class RequestGate implements Handler<RoutingContext> {
             return new Problem(401, WRONG_KEY + (rescuable ? "; if no operator has a key, " + USE_RESCUE_KEY : ""));
         }
 
+        private Problem unconfirmed() {
+            return new Problem(401, "no leader has confirmed this key, so " + USE_RESCUE_KEY);
+        }
+
         private Trader rescuer() {
             if (!keyHash.equals(local.rescueKeyHash())) {
-                throw new Problem(401, "with no leader, operators' keys cannot be checked: " + USE_RESCUE_KEY);
+                throw unconfirmed();
             }
             return new Trader(LocalRouter.RESCUE_KEY_FILE, true, List.of(keyHash), Limits.UNSET);
         }
@@ -210,7 +222,7 @@ final class RequestGate implements Handler<RoutingContext> {
                 if (pool != null) {
                     giveBack = pool.take(trader == null ? "" : trader.name());
                 }
-                (operation.confirmsKey() ? confirmThenAnswer() : answer(trader)).whenComplete((answer, failure) -> {
+                (confirmsKey(trader) ? confirmThenAnswer() : answer(trader)).whenComplete((answer, failure) -> {
                     if (failure == null) {
                         finish(answer, trader);
                     } else {
@@ -222,6 +234,13 @@ final class RequestGate implements Handler<RoutingContext> {
             }
         }
 
+        private boolean confirmsKey(@Nullable Trader trader) {
+            boolean rescuing = operation.access() == Operation.Access.RESCUER
+                    && trader != null
+                    && apiThread.front().desk().traderWithKeyHash(keyHash) == null;
+            return operation.confirmsKey() && !rescuing;
+        }
+
         private CompletableFuture<HttpAnswer> confirmThenAnswer() {
             boolean upgrade = request.canUpgradeToWebSocket();
             if (upgrade) {
@@ -230,6 +249,13 @@ final class RequestGate implements Handler<RoutingContext> {
             return apiThread
                     .front()
                     .confirmDesk()
+                    .exceptionally(failure -> {
+                        if (operation.access() != Operation.Access.RESCUER) {
+                            throw Problem.of(failure);
+                        }
+                        local.rescueKeyHash();
+                        throw unconfirmed();
+                    })
                     .thenCompose(desk -> {
                         requireClient();
                         return answer(authorize());

@@ -34,6 +34,12 @@ record ShardReports(List<ShardHealth> heard, Map<Integer, String> unreachable) {
         });
     }
 
+    ShardReports withheld(String why) {
+        Map<Integer, String> all = new TreeMap<>(unreachable);
+        heard.forEach(health -> all.put(health.shard(), why));
+        return new ShardReports(List.of(), all);
+    }
+
     private void add(int shard, CompletableFuture<ShardHealth> asked) {
         if (!asked.isDone()) {
             unreachable.put(shard, "no leader answered within a second");

@@ -50,6 +50,11 @@ public final class ChangeSummary {
         } else if (change instanceof DeskChange.SetKill set) {
             return "turned " + (set.on() ? "on" : "off") + " the kill switch of "
                     + set.kill().describe();
+        } else if (change instanceof DeskChange.Late late) {
+            return "asked at " + Words.time(late.askedAtMicros()) + ", while shard 0 did not answer";
+        } else if (change instanceof DeskChange.MissedKill missed) {
+            return "cancelled the orders under the kill switch of "
+                    + missed.kill().describe() + ", which has since been turned off";
         } else if (change instanceof DeskChange.Abridged rows) {
             return counted(rows.what(), rows.rows());
         } else if (change instanceof DeskChange.Repaired repair) {
@@ -59,6 +64,7 @@ public final class ChangeSummary {
                 .changes().stream()
                         .filter(part -> !(part instanceof DeskChange.IfStillAt))
                         .map(ChangeSummary::of)
+                        .filter(summary -> !summary.isEmpty())
                         .collect(Collectors.joining("; "));
     }
 

@@ -30,6 +30,7 @@ public final class HealthJson {
                 .number("pausedOrders", shard.pausedOrders())
                 .number("unknownChildren", shard.unknownChildren())
                 .textIfAny("lostHistory", shard.lostHistory())
+                .number("deskRevision", shard.desk().revision())
                 .texts("uncheckedVenues", shard.uncheckedVenues())
                 .list("venues", shard.venues(), HealthJson::venue)
                 .list(
@@ -45,6 +46,7 @@ public final class HealthJson {
                         (alert, note) -> alert.time("at", note.atMicros())
                                 .text("by", note.by())
                                 .text("text", note.text()));
+        DeskJson.kills(out, shard.kills());
     }
 
     public static void latency(JsonOut out, LatencySeries.Point point) {

@@ -138,7 +138,11 @@ class DeskModelTest {
                 call("PATCH", terms, minSize ? "{'minSize':" + value + "}" : "{'fee':{" + fee + "}}", 200);
                 String symbol = plain.cells.get("symbol " + listing);
                 Consumer<PlainDesk> set = set("terms " + listing + " " + (minSize ? "minSize" : part), value);
-                return desk -> (symbol.equals(desk.cells.get("symbol " + listing)) ? set : nothing()).accept(desk);
+                return desk -> {
+                    if (symbol.equals(desk.cells.get("symbol " + listing))) {
+                        set.accept(desk);
+                    }
+                };
             }
             case 6 -> {
                 boolean turned = !plain.cells.containsKey("opposite " + listing + " is");
@@ -189,7 +193,7 @@ class DeskModelTest {
                         "name,keyHash," + limit + "\n" + trader + "," + key + "," + value + "\n",
                         refused ? 400 : 200);
                 return refused
-                        ? nothing()
+                        ? desk -> {}
                         : set("limit " + trader + " " + limit, value).andThen(desk -> {
                             if (!held) {
                                 desk.keysOf(trader).forEach(desk::revoke);
@@ -289,10 +293,6 @@ class DeskModelTest {
 
     private static Consumer<PlainDesk> set(String cell, String value) {
         return desk -> desk.cells.put(cell, value);
-    }
-
-    private static Consumer<PlainDesk> nothing() {
-        return desk -> {};
     }
 
     private <T> T any(List<T> choices) {

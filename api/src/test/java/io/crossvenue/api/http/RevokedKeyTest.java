@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.DeskChange;
 import java.io.IOException;
+import java.net.http.HttpResponse;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -32,6 +33,42 @@ class RevokedKeyTest {
             server.front.onConfirm = () -> server.front.change("operator", REVOKE);
 
             assertThat(server.call(method, path, ALICE, "").statusCode()).isEqualTo(401);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"POST,vouch", "POST,pull", "GET,pull"})
+    void aRescueTakesOnlyTheRescueKeyOrOneThatALeaderConfirms(String method, String path) {
+        try (TestServer server = new TestServer()) {
+            server.front.ready = false;
+            server.front.onConfirm = () -> ScriptedFront.refuse(Refusal.Kind.UNAVAILABLE);
+
+            HttpResponse<String> answer = server.call(method, "/v1/admin/" + path, OPERATOR, "{\"router\":1}");
+
+            assertThat(answer.statusCode()).isEqualTo(401);
+            assertThat(answer.body()).contains("rescue.key");
+            assertThat(server.vouchedWithout).isEmpty();
+            assertThat(server.call("POST", "/v1/admin/vouch", TestServer.RESCUE_KEY, "{\"router\":1}")
+                            .statusCode())
+                    .isEqualTo(202);
+        }
+    }
+
+    @Test
+    void healthShowsNoSwitchesThatNoLeaderHasConfirmed() throws IOException {
+        try (TestServer server = new TestServer()) {
+            assertThat(TestServer.json(server.get("/v1/admin/health", OPERATOR)).has("kills"))
+                    .isFalse();
+        }
+    }
+
+    @Test
+    void aKeyThatIsKnownToBeRevokedIsRefusedForGoodWithAShardDown() {
+        try (TestServer server = new TestServer()) {
+            server.front.change("operator", REVOKE).join();
+            server.front.ready = false;
+
+            assertThat(server.get("/v1/me", ALICE).statusCode()).isEqualTo(401);
         }
     }
 

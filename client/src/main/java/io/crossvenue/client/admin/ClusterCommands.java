@@ -46,7 +46,7 @@ final class ClusterCommands {
                                     ofEachShard(health, "unknownSymbols"),
                                     "contract venue symbol")
                             .section("Alerts", ofEachShard(health, "alerts"), "shard at by what=text")
-                            .section("Kill switches that are on", health.path("kills"), "scope name"));
+                            .section("Kill switches that are on", ofEachShard(health, "kills"), "shard scope name"));
         }
 
         private static List<JsonNode> shardsWith(JsonNode health, String field) {

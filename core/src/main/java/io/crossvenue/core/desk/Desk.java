@@ -30,6 +30,11 @@ public final class Desk {
     private List<Kill> kills = List.of();
     private Limits limits = Limits.DEFAULT;
 
+    private List<DeskStop> stops = List.of();
+
+    /** The same desk without its stops; null if it has none. */
+    private @Nullable Desk saved;
+
     private Desk() {}
 
     /** From all of its revisions, as the first release stored it. They were checked when they were made. */
@@ -60,8 +65,55 @@ public final class Desk {
         return desk;
     }
 
-    /** All of this desk, for a snapshot, or for a copy that cannot catch up by revisions. */
+    /** This desk's revisions, with those of these stops in force that none of them has saved. */
+    public Desk under(List<DeskStop> known) {
+        Desk base = saved();
+        List<DeskStop> unsaved = known.stream()
+                .filter(stop -> history.madeBy(stop.token()) == null)
+                .toList();
+        if (unsaved.isEmpty()) {
+            return base;
+        }
+        Desk stopped = base.copy();
+        unsaved.forEach(stop -> stopped.apply(stop.effectOn(base), 0));
+        stopped.stops = unsaved;
+        stopped.saved = base;
+        return stopped;
+    }
+
+    /** Those that are in force here, and in no revision yet. */
+    public List<DeskStop> stops() {
+        return stops;
+    }
+
+    public List<Long> stopTokens() {
+        return stops.isEmpty() ? List.of() : stops.stream().map(DeskStop::token).toList();
+    }
+
+    /** Whether a stop that is not among these may have taken a key from this trader. */
+    public boolean revokedUnseen(String trader, List<Long> seenTokens) {
+        return !stops.isEmpty()
+                && stops.stream()
+                        .anyMatch(stop ->
+                                DeskChanges.mayRevoke(stop.change(), trader) && !seenTokens.contains(stop.token()));
+    }
+
+    /** Throws the {@link Refusal} that shard 0 would give a kill or a revocation. */
+    public void checkStop(DeskChange change) {
+        Desk next = copy();
+        next.apply(change, 0);
+        requireOperatorIn(next);
+    }
+
+    Desk saved() {
+        return saved == null ? this : saved;
+    }
+
+    /** All that its revisions have made, for a snapshot, or for a copy that cannot catch up by them. */
     public DeskChange whole() {
+        if (saved != null) {
+            return saved.whole();
+        }
         return new DeskChange.Together(Stream.<DeskChange>concat(
                         Stream.of(
                                 new DeskChange.PutHistory(history.lines()),
@@ -74,17 +126,23 @@ public final class Desk {
                 .toList());
     }
 
-    /** The desk after one more revision, or a {@link Refusal}. */
+    /** The desk after one more revision, or a {@link Refusal}. It has no stops. */
     public Desk after(Revision revision) {
         Invariant.check(revision.number() == revision() + 1, "desk revisions out of order");
         requireStillAt(revision(), revision.parentHash());
         checkGuards(revision.change());
-        Desk next = unchecked(revision);
+        Desk next = saved().unchecked(revision);
         DeskChanges.each(revision.change(), DeskChange.PutContracts.class)
                 .forEach(put -> next.checkListings(put.contracts()));
+        if (DeskChanges.each(revision.change(), DeskChange.Late.class).findAny().isEmpty()) {
+            saved().requireOperatorIn(next);
+        }
+        return next;
+    }
+
+    private void requireOperatorIn(Desk next) {
         Refusal.require(
                 !hasOperator() || next.hasOperator(), "this would leave no operator with a key; add another first");
-        return next;
     }
 
     /** Refuses a change that was worked out from another version of the desk. */
@@ -357,6 +415,10 @@ public final class Desk {
             all.addAll(added);
             revokedKeys = Collections.unmodifiableSet(all);
         }
+    }
+
+    boolean knows(Kill kill) {
+        return copy().applyIfPossible(new DeskChange.SetKill(kill, true), 0);
     }
 
     private void setKill(Kill kill, boolean on) {

@@ -47,6 +47,12 @@ public sealed interface DeskChange {
     /** Turning a venue's switch off also lifts its quarantine. */
     record SetKill(Kill kill, boolean on) implements DeskChange {}
 
+    /** Goes {@link Together} with what is left of a {@link DeskStop}, which cannot be refused any more. */
+    record Late(long askedAtMicros) implements DeskChange {}
+
+    /** A switch that was lifted before shard 0 had heard of it. It still cancels the orders that were entered until then. */
+    record MissedKill(Kill kill, long liftedAtMicros) implements DeskChange {}
+
     /** Goes {@link Together} with a change that was worked out from this revision, and refuses it if another came first. */
     record IfStillAt(int revision, long hash) implements DeskChange {
         public IfStillAt(DeskVersion version) {

@@ -44,7 +44,7 @@ public final class DeskRepair {
      * with a copy of shard 0's desk that may only be behind.
      */
     public static DeskChange of(Desk kept, Desk lost) {
-        return new DeskRepair(kept, lost).change();
+        return new DeskRepair(kept.saved(), lost.saved()).change();
     }
 
     private DeskChange change() {

@@ -52,7 +52,9 @@ public final class HealthCheck {
                 alerts,
                 leader.ahead().history().loss(),
                 leader.ahead().history().restart().awaited(),
-                leader.unknownSymbols().limit(LISTED_MAX).toList());
+                leader.unknownSymbols().limit(LISTED_MAX).toList(),
+                committed.desk().version(),
+                committed.desk().kills());
     }
 
     /** Null unless the committed ledger has it as an unsettled child of an open order. */

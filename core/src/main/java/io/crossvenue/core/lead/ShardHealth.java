@@ -1,5 +1,7 @@
 package io.crossvenue.core.lead;
 
+import io.crossvenue.core.desk.DeskVersion;
+import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.order.Note;
 import io.crossvenue.core.plan.ListingState;
 import java.util.List;
@@ -13,6 +15,7 @@ import java.util.List;
  * @param lostHistory what was lost, what may be missing and how to go on; empty unless that has stopped trading
  * @param uncheckedVenues those that have yet to list their children after a start with no witness
  * @param unknownSymbols the first hundred
+ * @param kills the switches that are on at this shard, whether or not shard 0 has saved them
  */
 public record ShardHealth(
         int shard,
@@ -25,7 +28,9 @@ public record ShardHealth(
         List<Note> alerts,
         String lostHistory,
         List<String> uncheckedVenues,
-        List<ListingState> unknownSymbols) {
+        List<ListingState> unknownSymbols,
+        DeskVersion desk,
+        List<Kill> kills) {
 
     /**
      * One venue, as this shard sees it.

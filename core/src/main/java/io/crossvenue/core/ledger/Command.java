@@ -5,6 +5,7 @@ import io.crossvenue.core.StoredAs;
 import io.crossvenue.core.correction.ChildReport;
 import io.crossvenue.core.correction.Stray;
 import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.DeskStop;
 import io.crossvenue.core.desk.Revision;
 import io.crossvenue.core.history.HistoryIntegrity;
 import io.crossvenue.core.order.Amendment;
@@ -149,6 +150,9 @@ public sealed interface Command {
 
     /** A change to the desk. */
     record Revise(Revision revision) implements Command {}
+
+    /** A kill or a revocation that cannot wait for shard 0. */
+    record TakeStop(DeskStop stop) implements Command {}
 
     /** One slice for a later {@link Revise} or {@link AdoptDesk}. */
     record StageDesk(long token, int index, DeskChange slice) implements Command {}

@@ -4,6 +4,7 @@ import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.DeskChanges;
 import io.crossvenue.core.desk.DeskStaging;
+import io.crossvenue.core.desk.DeskStop;
 import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.desk.Revision;
 import io.crossvenue.core.order.Note;
@@ -56,9 +57,22 @@ final class DeskRevisions {
         return replace(next, List.of(whole), atMicros);
     }
 
-    /** @param news the revisions that the old desk lacks: at least one, and abridged if a whole desk is adopted */
-    private boolean replace(Desk next, List<Revision> news, long atMicros) {
+    boolean take(DeskStop stop, long atMicros) {
         Desk before = desk;
+        Desk next = desk.under(DeskStop.plus(desk.stops(), stop));
+        if (desk.past().madeBy(stop.token()) != null || next.stops().equals(before.stops())) {
+            return false;
+        }
+        desk = next;
+        ledger.sweeper().revised(before, next, List.of(), stop.by(), atMicros);
+        ledger.rulesChanged();
+        return true;
+    }
+
+    /** @param news the revisions that the old desk lacks: at least one, and abridged if a whole desk is adopted */
+    private boolean replace(Desk saved, List<Revision> news, long atMicros) {
+        Desk before = desk;
+        Desk next = saved.under(before.stops());
         desk = next;
         for (Revision revision : news) {
             ledger.integrity().revised(before, revision);

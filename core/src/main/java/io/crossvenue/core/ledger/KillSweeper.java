@@ -66,15 +66,26 @@ final class KillSweeper {
 
     /** A shard that copies the whole desk also acts on each switch that went on and off again meanwhile. */
     private void missed(Desk before, List<Revision> news) {
-        Revision oldest = news.get(0);
-        if (oldest.number() > before.revision() + 1 && before.revision() > 0) {
+        if (!news.isEmpty() && news.get(0).number() > before.revision() + 1 && before.revision() > 0) {
             kills = kills.plus(Kill.DESK, BEYOND_HISTORY, ledger.lastNumber());
         }
         for (Revision revision : news) {
             DeskChanges.each(revision.change(), DeskChange.SetKill.class)
                     .filter(set -> set.on() && isNew(set.kill(), before))
                     .forEach(set -> kills = kills.plus(set.kill(), revision.by(), ledger.lastNumber()));
+            DeskChanges.each(revision.change(), DeskChange.MissedKill.class)
+                    .filter(late -> isNew(late.kill(), before))
+                    .forEach(late -> kills = kills.plus(late.kill(), revision.by(), lastBefore(late.liftedAtMicros())));
         }
+    }
+
+    private long lastBefore(long micros) {
+        return ledger.orders()
+                .open()
+                .filter(order -> order.createdAtMicros() < micros)
+                .mapToLong(Order::number)
+                .max()
+                .orElse(0);
     }
 
     private static boolean isNew(Kill kill, Desk before) {

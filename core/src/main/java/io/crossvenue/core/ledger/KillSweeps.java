@@ -41,10 +41,13 @@ public record KillSweeps(boolean sliced, List<Sweep> sweeps, boolean lossesSlice
     /** A switch that is thrown again starts again, as its new sweep covers all that the old one did. */
     KillSweeps plus(Kill kill, String by, long through) {
         Stream<Sweep> others = sweeps.stream().filter(sweep -> !sweep.kill.equals(kill));
+        long last = sweeps.stream()
+                .filter(sweep -> sweep.kill.equals(kill))
+                .mapToLong(Sweep::through)
+                .reduce(through, Math::max);
         return new KillSweeps(
                 sliced,
-                Stream.concat(others, Stream.of(new Sweep(kill, by, 0, through)))
-                        .toList(),
+                Stream.concat(others, Stream.of(new Sweep(kill, by, 0, last))).toList(),
                 lossesSliced);
     }
 

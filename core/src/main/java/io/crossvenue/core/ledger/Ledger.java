@@ -100,7 +100,8 @@ public final class Ledger {
                         null,
                         List.of(),
                         null,
-                        LedgerRules.UP_TO_0_3),
+                        LedgerRules.UP_TO_0_3,
+                        List.of()),
                 listener);
     }
 
@@ -108,7 +109,9 @@ public final class Ledger {
         this(
                 ids,
                 state,
-                state.wholeDesk() == null ? Desk.of(state.desk()) : Desk.of(state.wholeDesk()),
+                state.wholeDesk() == null
+                        ? Desk.of(state.desk())
+                        : Desk.of(state.wholeDesk()).under(state.stops()),
                 new OrderTable(state.orders()),
                 listener);
     }
@@ -162,7 +165,8 @@ public final class Ledger {
                 followUps(),
                 tombstones.all(),
                 kills(),
-                rules);
+                rules,
+                desk().stops());
     }
 
     /** Quick, because it shares the orders and copies only arrays of numbers. */
@@ -192,7 +196,7 @@ public final class Ledger {
 
     /** Differs after any command that has begun to change an order or the desk. */
     public long progress() {
-        return lastNumber + version + desk().version().hash();
+        return lastNumber + version + desk().version().hash() + desk().stops().size();
     }
 
     public History history() {
@@ -325,6 +329,8 @@ public final class Ledger {
             return save(draft);
         } else if (command instanceof Command.Revise revise) {
             return revisions.revise(revise.revision(), atMicros);
+        } else if (command instanceof Command.TakeStop take) {
+            return revisions.take(take.stop(), atMicros);
         } else if (command instanceof Command.StageDesk stage) {
             return revisions.stage(stage);
         } else if (command instanceof Command.AdoptDesk adopt) {

@@ -3,6 +3,7 @@ package io.crossvenue.core.ledger;
 import io.crossvenue.core.correction.FollowUps;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.DeskStaging;
+import io.crossvenue.core.desk.DeskStop;
 import io.crossvenue.core.desk.Revision;
 import io.crossvenue.core.history.HistoryState;
 import io.crossvenue.core.order.Note;
@@ -35,9 +36,11 @@ public record LedgerState(
         @Nullable FollowUps followUps,
         List<Tombstones.Tombstone> tombstones,
         @Nullable KillSweeps kills,
-        LedgerRules rules) {
+        LedgerRules rules,
+        List<DeskStop> stops) {
     public LedgerState {
         rules = Objects.requireNonNullElse(rules, LedgerRules.UP_TO_0_3);
+        stops = Objects.requireNonNullElse(stops, List.of());
         tombstones = Objects.requireNonNullElse(tombstones, List.of());
         sessions = Objects.requireNonNullElse(sessions, List.of());
     }
@@ -59,6 +62,7 @@ public record LedgerState(
                 followUps,
                 tombstones,
                 kills,
-                rules);
+                rules,
+                stops);
     }
 }

@@ -16,6 +16,7 @@ import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.core.order.Stop;
 import io.crossvenue.platform.Disk;
+import io.crossvenue.router.front.Cursor;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -73,6 +74,32 @@ class DeskForkTest {
         assertRepaired();
     }
 
+    @Test
+    void aRestoredShardServesNoKeyUntilItsRoutersHaveHeardFromTheOthers() {
+        routers = Routers.spread(4, 2, 6);
+        change(new DeskChange.AddKey(ANN.name(), "stolen"));
+        backUp();
+        change(new DeskChange.RevokeKey(ANN.name(), "stolen"));
+        List<Routers.Node> restored = routers.nodes.subList(0, 3);
+        restoreFiles();
+        restored.forEach(one ->
+                routers.nodes.subList(3, 6).forEach(other -> routers.world.partition(one.machine, other.machine)));
+        Routers.Node node = restored.get(0);
+        routers.await(
+                () -> routers.result(node.send(front -> CompletableFuture.completedFuture(front.anyLeaderInReach()))));
+
+        assertThat(routers.refusal(node.send(front -> front.orders(ANN.name(), true, Cursor.START, 1))))
+                .isEqualTo(Refusal.Kind.UNAVAILABLE);
+        assertThat(routers.refusal(node.send(front -> front.order(
+                        ANN, new OrderRef.ByKey(new OrderKey(ANN.name(), Routers.onAnotherShard(2), "any"))))))
+                .isEqualTo(Refusal.Kind.UNAVAILABLE);
+        assertThat(routers.refusal(node.send(front -> front.confirmDesk()))).isEqualTo(Refusal.Kind.UNAVAILABLE);
+
+        routers.world.healAll();
+        routers.awaitReady();
+        assertThat(deskOf(node).revoked("stolen")).isTrue();
+    }
+
     private void loseASwitchAndARevocation() {
         change(new DeskChange.AddKey(ANN.name(), "stolen"));
         backUp();
@@ -123,6 +150,11 @@ class DeskForkTest {
     }
 
     private void restore() {
+        restoreFiles();
+        routers.awaitReady();
+    }
+
+    private void restoreFiles() {
         routers.runFor(100);
         List<Routers.Node> replicas = routers.nodes.subList(0, 3);
         replicas.forEach(node -> node.machine.powerOff());
@@ -136,6 +168,5 @@ class DeskForkTest {
             });
             node.start();
         }
-        routers.awaitReady();
     }
 }

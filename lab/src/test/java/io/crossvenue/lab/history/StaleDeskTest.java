@@ -3,7 +3,7 @@ package io.crossvenue.lab.history;
 import static io.crossvenue.lab.history.Routers.ANN;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crossvenue.core.Refusal;
+import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.router.front.Cursor;
@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 /** A router reaches the leader of C0's shard, but no replica of shard 0, while a key is revoked. */
 class StaleDeskTest {
     @Test
-    void aRouterThatIsBehindConfirmsNoDeskAndPassesOnNoUpdateUntilItHasCaughtUp() {
+    void aRouterThatIsBehindConfirmsNoDeskAndPassesOnNoUpdateUntilThatLeaderHasBroughtItUpToDate() {
         Routers routers = Routers.spread(1, 4, 6);
         Routers.Node behind = routers.nodes.get(5);
         routers.ask(front -> front.change("operator", new DeskChange.AddKey(ANN.name(), "stolen")));
@@ -40,12 +40,11 @@ class StaleDeskTest {
         routers.runFor(3_000);
 
         routers.ask(front -> front.change("operator", new DeskChange.RevokeKey(ANN.name(), "stolen")));
+        CompletableFuture<Desk> confirmed = behind.send(Front::confirmDesk);
         routers.trade("secret", 5);
 
-        assertThat(routers.refusal(behind.send(Front::confirmDesk))).isEqualTo(Refusal.Kind.UNAVAILABLE);
-        assertThat(keyValidAtUpdate).isEmpty();
-        routers.world.healAll();
-        routers.awaitReady();
+        assertThat(routers.result(confirmed).revoked("stolen")).isTrue();
+        routers.await(() -> !keyValidAtUpdate.isEmpty());
         assertThat(keyValidAtUpdate).containsOnly(false);
     }
 }

@@ -3,6 +3,7 @@ package io.crossvenue.router.call;
 import io.crossvenue.core.StoredAs;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.DeskStop;
 import io.crossvenue.core.desk.DeskVersion;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Execution;
@@ -28,6 +29,7 @@ public sealed interface Call {
                 || this instanceof OpenSession
                 || this instanceof SaveSessions
                 || this instanceof Revise
+                || this instanceof TakeStop
                 || this instanceof StageDesk
                 || this instanceof AwaitDesk;
     }
@@ -108,6 +110,13 @@ public sealed interface Call {
 
     /** For shard 0 alone. Answered with {@link Notice.DeskAt}. */
     record Revise(long token, DeskChange change) implements Call {}
+
+    /**
+     * Answered with {@link Notice.DeskAt}.
+     *
+     * @param relayed another shard has taken it, so it can no longer be refused
+     */
+    record TakeStop(DeskStop stop, boolean relayed) implements Call {}
 
     /** Answered with {@link Notice.DeskAt} once the shard has committed that revision. */
     record AwaitDesk(DeskVersion version) implements Call {}

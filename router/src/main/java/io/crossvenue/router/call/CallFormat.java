@@ -45,11 +45,18 @@ final class CallFormat {
             return false;
         }
         out.optional(envelope.timing().equals(Timing.NONE) ? null : envelope.timing(), CallFormat::timing);
+        out.list(envelope.stopTokens(), ByteWriter::number);
         return true;
     }
 
     static CallEnvelope read(ByteReader in) {
-        return new CallEnvelope(in.number(), in.text(), desk(in), call(in), in.flag() ? timing(in) : Timing.NONE);
+        return new CallEnvelope(
+                in.number(),
+                in.text(),
+                desk(in),
+                call(in),
+                in.flag() ? timing(in) : Timing.NONE,
+                in.list(ByteReader::number));
     }
 
     static void desk(ByteWriter out, DeskVersion desk) {

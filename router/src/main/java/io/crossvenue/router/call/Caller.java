@@ -69,15 +69,23 @@ public final class Caller {
     /** A router that is cut off from shard 0 must not go on honouring a revoked key. */
     public void checkKey(Desk committed) {
         DeskVersion seen = envelope.desk();
-        if (by().isEmpty()
+        if (committed.revokedUnseen(by(), envelope.stopTokens())) {
+            throw keysChanged();
+        } else if (envelope.call() instanceof Call.TakeStop && seen.revision() > committed.revision()) {
+            return; // A stop does not wait for this shard to catch up, and the front knows better.
+        } else if (by().isEmpty()
                 || seen.equals(committed.version())
                 || (seen.revision() == 0 && committed.trader(by()) == null)) {
             return; // The last is a router's call in its own name.
         }
         List<Revision> unseen = committed.past().since(seen);
         if (unseen == null || unseen.stream().anyMatch(each -> DeskChanges.mayRevoke(each.change(), by()))) {
-            throw new Refusal(Refusal.Kind.UNAVAILABLE, "this router has not yet heard of a change to your keys");
+            throw keysChanged();
         }
+    }
+
+    public static Refusal keysChanged() {
+        return new Refusal(Refusal.Kind.UNAVAILABLE, "this router has not yet heard of a change to your keys");
     }
 
     void leave() {

@@ -4,9 +4,11 @@ import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.DeskVersion;
 import io.crossvenue.core.desk.Revision;
 
-/** What passes between a router and a replica of shard 0 about the desk. They take turns, and the router begins. */
+/** What passes between a router and a replica about the desk. They take turns, and the router begins. */
 public sealed interface DeskNews {
-    String SERVICE = "desk";
+    static String service(int shard) {
+        return "desk-" + shard;
+    }
 
     /** From the router. The replica answers once it has something else. */
     record Has(DeskVersion version) implements DeskNews {}

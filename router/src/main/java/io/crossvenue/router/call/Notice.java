@@ -2,6 +2,7 @@ package io.crossvenue.router.call;
 
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.Time;
+import io.crossvenue.core.desk.DeskStop;
 import io.crossvenue.core.desk.DeskVersion;
 import io.crossvenue.core.lead.ShardHealth;
 import io.crossvenue.core.order.Order;
@@ -22,6 +23,7 @@ public sealed interface Notice {
      * @param leadingTerm 0 unless it takes calls
      * @param version every change through this one has been sent to those who follow
      * @param reopening it leads, but keeps new orders back until the venues have shown that no history was lost
+     * @param stops those that it has taken, and that its desk has yet to save
      */
     record Role(
             long id,
@@ -30,7 +32,8 @@ public sealed interface Notice {
             ReplicaStatus status,
             VenueContact contact,
             DeskVersion desk,
-            boolean reopening)
+            boolean reopening,
+            List<DeskStop> stops)
             implements Notice {
         public static final long EVERY_NS = 100 * Time.MILLIS;
     }

@@ -47,13 +47,12 @@ public final class ClusterFront implements Front {
 
     private final MajorityClock clock;
     private final List<ShardClient> shards = new ArrayList<>();
-    private final List<Runnable> deskListeners = new ArrayList<>();
+    private final DeskView view;
     private final DeskCalls deskCalls;
     private final StreamHold hold;
     private final long source;
     private long changes;
     private String cluster = "";
-    private Desk desk = Desk.EMPTY;
 
     /** The replicas on this router. */
     public interface OwnReplicas {
@@ -66,15 +65,17 @@ public final class ClusterFront implements Front {
         this.clock = clock;
         RandomGenerator random = host.newRandom();
         source = random.nextLong() >>> 1 | 1;
+        for (int shard = 0; shard < membership.shards(); shard++) {
+            shards.add(new ShardClient(host, loop, membership, shard));
+        }
+        view = new DeskView(loop, shards);
         deskCalls = new DeskCalls(
                 loop,
                 random,
                 membership.shards(),
                 (shard, by, call, timing) -> call(shard, by, call, timing, Notice.DeskAt.class),
-                () -> desk);
-        for (int shard = 0; shard < membership.shards(); shard++) {
-            shards.add(new ShardClient(host, loop, membership, shard));
-        }
+                view,
+                clock::micros);
     }
 
     /** Call it on the loop, once the cluster's identity is known. */
@@ -85,12 +86,7 @@ public final class ClusterFront implements Front {
 
     /** Call it on the loop. */
     public void deskHeard(Desk newer) {
-        if (!newer.version().equals(desk.version())) {
-            desk = newer;
-            // The listeners end what revoked keys had open, before the shards pass on what they held back.
-            List.copyOf(deskListeners).forEach(Runnable::run);
-            shards.forEach(shard -> shard.links.deskHeard(newer));
-        }
+        view.heard(newer);
     }
 
     @Override
@@ -100,12 +96,17 @@ public final class ClusterFront implements Front {
 
     @Override
     public Desk desk() {
-        return desk;
+        return view.desk();
+    }
+
+    @Override
+    public boolean knowsKeys() {
+        return view.knowsKeys();
     }
 
     @Override
     public void onDeskChange(Runnable task) {
-        deskListeners.add(task);
+        view.onChange(task);
     }
 
     @Override
@@ -149,6 +150,7 @@ public final class ClusterFront implements Front {
     public CompletableFuture<Accepted> cancel(Trader viewer, OrderRef order, @Nullable String cancelId) {
         return on(
                 shardOf(order),
+                viewer.name(),
                 client -> client.change(viewer.name(), new Call.Cancel(owner(viewer), order, cancelId), Timing.NONE));
     }
 
@@ -156,6 +158,7 @@ public final class ClusterFront implements Front {
     public CompletableFuture<Accepted> amend(Trader viewer, OrderRef order, Amendment amendment, Timing timing) {
         return on(
                 shardOf(order),
+                viewer.name(),
                 client -> client.change(viewer.name(), new Call.Amend(owner(viewer), order, amendment), timing));
     }
 
@@ -280,7 +283,7 @@ public final class ClusterFront implements Front {
 
     @Override
     public boolean ready() {
-        return desk.revision() > 0 && shards.stream().allMatch(shard -> shard.links.hasCaughtUp());
+        return desk().revision() > 0 && shards.stream().allMatch(shard -> shard.links.hasCaughtUp());
     }
 
     @Override
@@ -328,7 +331,7 @@ public final class ClusterFront implements Front {
     }
 
     private CompletableFuture<Accepted> one(int shard, String by, Call call, Timing timing) {
-        return on(shard, client -> client.calls.call(by, call, timing, ShardClient::accepted));
+        return on(shard, by, client -> client.calls.call(by, call, timing, ShardClient::accepted));
     }
 
     private <T extends Notice> CompletableFuture<T> call(int shard, String by, Call call, Class<T> answer) {
@@ -337,19 +340,21 @@ public final class ClusterFront implements Front {
 
     private <T extends Notice> CompletableFuture<T> call(
             int shard, String by, Call call, Timing timing, Class<T> answer) {
-        return on(shard, client -> client.calls.call(by, call, timing, answer::cast));
+        return on(shard, by, client -> client.calls.call(by, call, timing, answer::cast));
     }
 
     private <T> CompletableFuture<T> read(int shard, String by, Call query, long version, Function<Notice, T> result) {
-        return on(shard, client -> client.reads.read(by, query, version, result));
+        return on(shard, by, client -> client.reads.read(by, query, version, result));
     }
 
-    private <T> CompletableFuture<T> on(int shard, Function<ShardClient, CompletableFuture<T>> request) {
+    private <T> CompletableFuture<T> on(int shard, String by, Function<ShardClient, CompletableFuture<T>> request) {
         if (cluster.isEmpty()) {
             return CompletableFuture.failedFuture(
                     new Refusal(Kind.UNAVAILABLE, "this router is still recovering from its peers"));
         } else if (shard < 0 || shard >= shards.size()) {
             return CompletableFuture.failedFuture(new Refusal(Kind.NOT_FOUND, "unknown order"));
+        } else if (!view.knowsKeys() && desk().trader(by) != null) {
+            return CompletableFuture.failedFuture(DeskCalls.cannotTell(view.doubt()));
         }
         return request.apply(shards.get(shard));
     }

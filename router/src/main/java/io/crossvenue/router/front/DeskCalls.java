@@ -8,16 +8,19 @@ import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.DeskChanges;
+import io.crossvenue.core.desk.DeskStop;
 import io.crossvenue.core.desk.DeskVersion;
 import io.crossvenue.core.desk.Revision;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.router.Codec;
 import io.crossvenue.router.call.Call;
+import io.crossvenue.router.call.LastWord;
 import io.crossvenue.router.call.Notice;
 import io.crossvenue.router.call.Timing;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +33,8 @@ final class DeskCalls {
     private final RandomGenerator random;
     private final int shards;
     private final Leaders leaders;
-    private final Supplier<Desk> desk;
+    private final DeskView view;
+    private final LongSupplier clockMicros;
     private boolean confirming;
 
     /** For those who asked while a confirmation was under way, and so cannot rely on it. */
@@ -45,30 +49,51 @@ final class DeskCalls {
         }
     }
 
-    DeskCalls(Loop loop, RandomGenerator random, int shards, Leaders leaders, Supplier<Desk> desk) {
+    DeskCalls(Loop loop, RandomGenerator random, int shards, Leaders leaders, DeskView view, LongSupplier clockMicros) {
         this.loop = loop;
         this.random = random;
         this.shards = shards;
         this.leaders = leaders;
-        this.desk = desk;
+        this.view = view;
+        this.clockMicros = clockMicros;
     }
 
     /** See {@link Front#change}. */
     CompletableFuture<Desk> change(String by, DeskChange change, Timing timing) {
-        CompletableFuture<Desk> done = new CompletableFuture<>();
         try {
             DeskChanges.check(change);
         } catch (Refusal refusal) {
             return CompletableFuture.failedFuture(refusal);
         }
-        Futures.when(
-                save(by, change, timing), saved -> awaitShards(saved.version(), done), done::completeExceptionally);
-        return done;
+        long token = tokenOf(by, change, timing);
+        DeskDelivery delivery = new DeskDelivery(loop, shards, leaders);
+        if (DeskStop.fits(change) && shards > 1) {
+            Desk desk = view.desk();
+            LastWord lastWord = new LastWord(timing, clockMicros.getAsLong());
+            delivery.orStraight(new DeskStop(token, by, lastWord.date(), desk.revision(), change), timing, () -> {
+                if (desk.revision() == 0) {
+                    throw new Refusal(Kind.UNAVAILABLE, "this router has not heard the desk yet");
+                }
+                desk.checkStop(change);
+                lastWord.checkDeskChange(desk, change);
+            });
+        }
+        return thenOwn(delivery.after(save(token, by, change, timing)));
     }
 
-    /** Completes once shard 0 has committed the change. A large one goes there a slice at a time. */
+    /** See {@link Front#awaitShards}. */
+    CompletableFuture<Desk> awaitShards(DeskVersion saved) {
+        return thenOwn(new DeskDelivery(loop, shards, leaders)
+                .after(CompletableFuture.completedFuture(new Notice.DeskAt(0, saved))));
+    }
+
+    /** Completes once shard 0 has committed the change. */
     CompletableFuture<Notice.DeskAt> save(String by, DeskChange change, Timing timing) {
-        long token = (timing.statesDecision() ? tokenOf(by, change, timing) : random.nextLong()) | 1;
+        return save(tokenOf(by, change, timing), by, change, timing);
+    }
+
+    /** A large change goes a slice at a time. */
+    private CompletableFuture<Notice.DeskAt> save(long token, String by, DeskChange change, Timing timing) {
         if (DeskChanges.fitsOneSlice(change)) {
             return leaders.call(0, by, new Call.Revise(token, change), timing);
         }
@@ -84,8 +109,12 @@ final class DeskCalls {
     }
 
     /** Every repeat of one decision has the same token, at any router, so it is saved only once. */
-    private static long tokenOf(String by, DeskChange change, Timing timing) {
-        return Fingerprint.of(Codec.encode(new Revision(0, timing.date().source(), by, 0, change)));
+    private long tokenOf(String by, DeskChange change, Timing timing) {
+        return 1
+                | (timing.statesDecision()
+                        ? Fingerprint.of(
+                                Codec.encode(new Revision(0, timing.date().source(), by, 0, change)))
+                        : random.nextLong());
     }
 
     /** See {@link Front#checkListings}. A symbol's last owner can be on any shard, so all are asked. */
@@ -110,8 +139,8 @@ final class DeskCalls {
     }
 
     /**
-     * A change is answered only once every shard has it, so any one leader will do. The answer reaches this class only
-     * once the front has that leader's desk.
+     * A change is answered only once every shard has it, so any one leader will do, unless it may have lost changes. The
+     * answer reaches this class only once the front has that leader's desk.
      */
     @SuppressWarnings("FutureReturnValueIgnored")
     private void confirmNext() {
@@ -124,39 +153,40 @@ final class DeskCalls {
         List<CompletableFuture<Notice.DeskAt>> answers = IntStream.range(0, shards)
                 .mapToObj(shard -> leaders.call(shard, "", new Call.ShowDesk()))
                 .toList();
-        answers.forEach(answer -> Futures.when(answer, at -> confirmed.complete(desk.get()), refusal -> {}));
-        Futures.when(
-                Futures.all(answers),
-                all -> confirmed.complete(desk.get()),
-                refusal -> confirmed.completeExceptionally(new Refusal(
-                        Kind.UNAVAILABLE,
-                        "this router cannot tell whether the key is still valid: " + refusal.detail())));
+        List<Refusal> refusals = new ArrayList<>();
+        int[] open = {shards};
+        Runnable judge = () -> {
+            open[0]--;
+            if (shards - open[0] > refusals.size() && view.knowsKeys()) {
+                confirmed.complete(view.desk());
+            } else if (open[0] == 0) {
+                confirmed.completeExceptionally(
+                        cannotTell(refusals.size() == shards ? refusals.get(0).detail() : view.doubt()));
+            }
+        };
+        answers.forEach(answer -> Futures.when(answer, at -> judge.run(), refusal -> {
+            refusals.add(refusal);
+            judge.run();
+        }));
         confirmed.whenComplete((current, failure) -> {
             confirming = false;
             confirmNext();
         });
     }
 
-    CompletableFuture<Desk> awaitShards(DeskVersion saved) {
+    static Refusal cannotTell(String why) {
+        return new Refusal(Kind.UNAVAILABLE, "this router cannot tell whether the key is still valid: " + why);
+    }
+
+    private CompletableFuture<Desk> thenOwn(CompletableFuture<DeskVersion> delivered) {
         CompletableFuture<Desk> done = new CompletableFuture<>();
-        awaitShards(saved, done);
+        Futures.when(delivered, saved -> awaitOwn(saved, done, HEARING_MILLIS_MAX), done::completeExceptionally);
         return done;
     }
 
-    private void awaitShards(DeskVersion saved, CompletableFuture<Desk> done) {
-        Futures.when(
-                Futures.all(IntStream.range(1, shards)
-                        .mapToObj(shard -> leaders.call(shard, "", new Call.AwaitDesk(saved)))
-                        .toList()),
-                all -> awaitOwn(saved, done, HEARING_MILLIS_MAX),
-                refusal -> done.completeExceptionally(new Refusal(
-                        Kind.OUTCOME_UNKNOWN,
-                        "the change is saved, and a shard has yet to apply it: " + refusal.detail())));
-    }
-
     private void awaitOwn(DeskVersion saved, CompletableFuture<Desk> done, int millisLeft) {
-        if (desk.get().past().includes(saved)) {
-            done.complete(desk.get());
+        if (view.desk().past().includes(saved)) {
+            done.complete(view.desk());
         } else if (millisLeft > 0) {
             loop.schedule(Time.MILLIS, () -> awaitOwn(saved, done, millisLeft - 1));
         } else {

@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A {@code viewer} sees only their own orders, unless they are an operator. The caller checks keys and roles.
  */
 public interface Front {
-    /** The newest desk heard of. It is {@link Desk#EMPTY} until a leader has answered. */
+    /** The newest desk heard of, under the stops that shards have taken by themselves. It is {@link Desk#EMPTY} until a leader has answered. */
     Desk desk();
 
     /**
@@ -43,6 +43,14 @@ public interface Front {
      * leader, so use it for requests in which no leader checks the caller's key.
      */
     CompletableFuture<Desk> confirmDesk();
+
+    /**
+     * False from a start until the desk has been compared with a leader's that cannot have been restored from a backup, or
+     * else with every shard's. Meanwhile, calls in a trader's name fail.
+     */
+    default boolean knowsKeys() {
+        return true;
+    }
 
     /** Runs the task after each change of {@link #desk}, so that sessions with revoked keys can be ended. */
     void onDeskChange(Runnable task);
@@ -129,7 +137,11 @@ public interface Front {
         return change(by, change, now());
     }
 
-    /** Completes once every shard has committed the change. One that goes in slices may take more than five seconds. */
+    /**
+     * Completes once every shard has committed the change, and fails with {@link PartlySaved} if only some have. A kill or
+     * a revocation reaches every shard that has a leader, even without shard 0. A change that goes in slices may take more
+     * than five seconds.
+     */
     CompletableFuture<Desk> change(String by, DeskChange change, Timing timing);
 
     /** Completes once every shard has committed this version of the desk. */

@@ -82,8 +82,13 @@ final class LeaderCalls {
 
     <T> CompletableFuture<T> call(String by, Call call, Timing timing, Function<Notice, T> result) {
         long nowNs = loop.nowNs();
-        CallEnvelope envelope =
-                new CallEnvelope(links.nextId(), by, links.desk().version(), call, timing);
+        CallEnvelope envelope = new CallEnvelope(
+                links.nextId(),
+                by,
+                links.desk().version(),
+                call,
+                timing,
+                links.desk().stopTokens());
         Pending<T> sent;
         try {
             CallEncoder.check(call);

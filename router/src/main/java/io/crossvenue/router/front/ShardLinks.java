@@ -1,6 +1,7 @@
 package io.crossvenue.router.front;
 
 import io.crossvenue.core.desk.Desk;
+import io.crossvenue.core.desk.DeskStop;
 import io.crossvenue.platform.Host;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.router.RouterEvent;
@@ -10,6 +11,7 @@ import io.crossvenue.router.call.Notice;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +35,7 @@ final class ShardLinks {
     private long lastId;
     private long newestAtLastCheck;
     private long dueVersion;
+    private Consumer<List<DeskStop>> watcher = stops -> {};
 
     /** Hears the replicas. */
     interface Listener {
@@ -60,6 +63,11 @@ final class ShardLinks {
     /** Call it on the loop. */
     void start() {
         loop.schedule(Notice.Role.EVERY_NS, this::check);
+    }
+
+    /** It runs after each word of a replica's role, before anything that followed that word, with any stops that are news. */
+    void watch(Consumer<List<DeskStop>> roles) {
+        watcher = roles;
     }
 
     /** Each replica's link needs its own. */
@@ -222,6 +230,7 @@ final class ShardLinks {
         }
 
         private void announced(Notice.Role role) {
+            boolean sameStops = replica != null && replica.role().stops().equals(role.stops());
             if (replica == null) {
                 replica = new LinkedReplica(Objects.requireNonNull(link), role);
                 replicas.add(replica);
@@ -229,6 +238,7 @@ final class ShardLinks {
             LinkedReplica from = replica;
             from.announced(role);
             choose();
+            watcher.accept(sameStops ? List.of() : role.stops());
             release(from);
             if (from.equals(source) && from.holdsNothing()) {
                 listener.quietThrough(role.version());

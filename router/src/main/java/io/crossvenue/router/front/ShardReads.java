@@ -6,7 +6,9 @@ import io.crossvenue.core.desk.DeskVersion;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.router.call.Call;
 import io.crossvenue.router.call.CallEnvelope;
+import io.crossvenue.router.call.Caller;
 import io.crossvenue.router.call.Notice;
+import io.crossvenue.router.call.Timing;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -65,6 +67,7 @@ final class ShardReads {
     private abstract class Read {
         final String by;
         final DeskVersion checkedAt = links.desk().version();
+        final List<Long> stopTokens = links.desk().stopTokens();
         final Window window;
         Call.Read call;
 
@@ -234,7 +237,13 @@ final class ShardReads {
                 leader.call("", new Call.ReadIndex(), Notice.Confirmed.class::cast),
                 index -> confirmed(batch, read -> {
                     read.call = new Call.Read(index.version(), index.desk(), read.call.query());
-                    begin(read);
+                    // A follower waits for the leader's revisions, but not for its stops, which the leader has just
+                    // told.
+                    if (links.desk().revokedUnseen(read.by, read.stopTokens)) {
+                        giveUp(read, Caller.keysChanged());
+                    } else {
+                        begin(read);
+                    }
                 }),
                 refusal -> confirmed(batch, read -> giveUp(read, refusal)));
     }
@@ -258,7 +267,8 @@ final class ShardReads {
             read.sentTo = target;
             read.id = links.nextId();
             sent.put(read.id, read);
-            target.link.send(new CallEnvelope(read.id, read.by, read.checkedAt, read.call));
+            target.link.send(
+                    new CallEnvelope(read.id, read.by, read.checkedAt, read.call, Timing.NONE, read.stopTokens));
         }
     }
 

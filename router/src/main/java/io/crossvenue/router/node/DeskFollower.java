@@ -5,18 +5,22 @@ import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.DeskChanges;
 import io.crossvenue.core.desk.DeskRepair;
+import io.crossvenue.core.desk.DeskVersion;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.replication.peer.Link;
 import io.crossvenue.router.Codec;
 import io.crossvenue.router.call.DeskNews;
 import io.crossvenue.router.call.Inbox;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps one router's copy of the desk, from whichever replica of shard 0 tells of a change first. A copy that holds
+ * Keeps one router's copy of the desk, from whichever replica tells of a change first. A copy that holds
  * revisions which shard 0 has lost gives way only once a {@link DeskRepair} has saved them.
  */
 final class DeskFollower {
@@ -25,6 +29,7 @@ final class DeskFollower {
     private final Loop loop;
     private final BiConsumer<String, DeskChange> reviser;
     private final List<Consumer<Desk>> listeners = new ArrayList<>();
+    private final Set<Source> ofShard0 = new LinkedHashSet<>();
     private Desk desk = Desk.EMPTY;
 
     DeskFollower(Loop loop, BiConsumer<String, DeskChange> reviser) {
@@ -37,31 +42,49 @@ final class DeskFollower {
         listener.accept(desk);
     }
 
-    Link.Handler source() {
-        return new Source();
+    Link.Handler source(int shard) {
+        return new Source(shard);
     }
 
-    private void adopt(Desk newer) {
+    private void adopt(Desk newer, int fromShard) {
         desk = newer;
         listeners.forEach(listener -> listener.accept(newer));
+        if (fromShard != 0) {
+            loop.schedule(REPAIR_WAIT_NS, () -> List.copyOf(ofShard0).forEach(source -> source.tellOf(newer)));
+        }
     }
 
     private final class Source extends Inbox<DeskNews> {
+        private final int shard;
         private final List<DeskChange> slices = new ArrayList<>();
+        private DeskVersion told = DeskVersion.NONE;
+        private @Nullable Link current;
 
-        Source() {
+        Source(int shard) {
             super(DeskNews.class);
+            this.shard = shard;
+        }
+
+        /** Shard 0 may have lost what another shard has sent. It is not this router's turn to speak, except on a new link. */
+        void tellOf(Desk newer) {
+            if (current != null && told.revision() < newer.revision() && slices.isEmpty()) {
+                current.close();
+            }
         }
 
         @Override
         protected void linked(Link link) {
+            current = link;
+            if (shard == 0) {
+                ofShard0.add(this);
+            }
             ask(link);
         }
 
         @Override
         protected void received(Link link, DeskNews news) {
             if (news instanceof DeskNews.Next next && next.parent().equals(desk.version())) {
-                adopt(desk.after(next.revision()));
+                adopt(desk.after(next.revision()), shard);
                 ask(link);
             } else if (news instanceof DeskNews.Slice slice && slice.had().equals(desk.version())) {
                 slices.add(slice.rows());
@@ -77,13 +100,15 @@ final class DeskFollower {
 
         @Override
         protected void unlinked(Link link) {
+            current = null;
+            ofShard0.remove(this);
             slices.clear();
         }
 
         private void compare(Link link, Desk theirs) {
             slices.clear();
             if (theirs.past().supersedes(desk.version())) {
-                adopt(theirs);
+                adopt(theirs, shard);
                 ask(link);
             } else {
                 reviser.accept(DeskRepair.AUTHOR, DeskRepair.of(theirs, desk));
@@ -94,7 +119,8 @@ final class DeskFollower {
 
         private void ask(Link link) {
             slices.clear();
-            link.send(Codec.encode(new DeskNews.Has(desk.version())));
+            told = desk.version();
+            link.send(Codec.encode(new DeskNews.Has(told)));
         }
     }
 }

@@ -9,6 +9,7 @@ import io.crossvenue.platform.Host;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.replication.log.WholeFiles;
 import io.crossvenue.router.front.Front;
+import io.crossvenue.router.front.PartlySaved;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -86,6 +87,7 @@ final class KillRequest {
         front.get().change(by, new DeskChange.SetKill(Kill.DESK, true)).whenComplete((changed, failure) -> {
             Desk desk = front.get().desk();
             if (failure == null
+                    || failure instanceof PartlySaved
                     || (before > 0 && desk.revision() > before && desk.kills().contains(Kill.DESK))) {
                 LOG.warn("The desk's kill switch is on, after a {}", by);
                 by = "";

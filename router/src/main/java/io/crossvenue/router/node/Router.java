@@ -37,6 +37,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -94,9 +95,14 @@ public final class Router {
         feeds = context.newFeeds(feedsLoop(host), membership.shards());
         first.forEach(this::start);
         whenIdentified(control, cluster -> {
-            replication
-                    .peers()
-                    .keepLinked(now -> now.replicasOf(0), DeskNews.SERVICE, control, router -> desk.source());
+            IntStream.range(0, membership.shards())
+                    .forEach(shard -> replication
+                            .peers()
+                            .keepLinked(
+                                    now -> now.replicasOf(shard),
+                                    DeskNews.service(shard),
+                                    control,
+                                    router -> desk.source(shard)));
             placement.follow(control, now -> hold(now).forEach(this::start));
         });
         replication.whenIdentified(identity::complete);

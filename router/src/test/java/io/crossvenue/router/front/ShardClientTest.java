@@ -291,7 +291,8 @@ class ShardClientTest {
                         status,
                         new VenueContact(venues, List.of(), List.of()),
                         DeskVersion.NONE,
-                        false));
+                        false,
+                        List.of()));
             }
         }
 

@@ -4,12 +4,16 @@ import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.DeskChanges;
+import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.desk.Trader;
 
 /** How far a change may grow the desk. Only a leader checks this, so a log replays whatever the bounds have become. */
 final class DeskBounds {
     static final int ROWS_MAX = 200_000;
     static final int KEYS_MAX = 100;
+
+    /** A replica tells every front of its stops ten times a second. */
+    static final int STOPS_MAX = 500;
 
     private DeskBounds() {}
 
@@ -37,6 +41,14 @@ final class DeskBounds {
                     trader == null || trader.keyHashes().size() < KEYS_MAX,
                     "a trader may have at most " + KEYS_MAX + " keys; revoke one first");
         });
+    }
+
+    static void checkStop(Desk desk, DeskChange change) {
+        if (desk.stops().size() >= STOPS_MAX && !change.equals(new DeskChange.SetKill(Kill.DESK, true))) {
+            throw new Refusal(
+                    Refusal.Kind.UNAVAILABLE,
+                    STOPS_MAX + " kills and revocations already wait for shard 0; the desk's own switch still works");
+        }
     }
 
     private static void checkRows(String what, int held, long added) {

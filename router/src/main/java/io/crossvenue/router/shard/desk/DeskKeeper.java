@@ -6,10 +6,12 @@ import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.DeskChanges;
 import io.crossvenue.core.desk.DeskRepair;
+import io.crossvenue.core.desk.DeskStop;
 import io.crossvenue.core.desk.DeskVersion;
 import io.crossvenue.core.desk.Revision;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.router.RouterSettings;
+import io.crossvenue.router.call.Call;
 import io.crossvenue.router.call.LastWord;
 import io.crossvenue.router.call.Timing;
 import io.crossvenue.router.shard.leader.LeaderTerm;
@@ -72,6 +74,21 @@ public final class DeskKeeper {
         propose(Revision.following(own().version(), token, by, term.wallMicros(), change)
                 .with(lastWord.date()));
         return own().version();
+    }
+
+    /** Shard 0 saves a stop as a revision. Any other shard keeps it beside its desk until that revision arrives. */
+    public void take(Call.TakeStop call, LastWord lastWord) {
+        DeskStop stop = call.stop();
+        if (own().past().madeBy(stop.token()) != null || stop.coveredBy(own().stops())) {
+            return;
+        } else if (ordersRevisions()) {
+            propose(stop.savedAfter(own(), term.wallMicros()));
+            return;
+        } else if (!call.relayed()) {
+            lastWord.checkDeskChange(own(), stop.change());
+            DeskBounds.checkStop(own(), stop.change());
+        }
+        term.leader.propose(new Command.TakeStop(call.relayed() ? stop : stop.seeing(own().revision())));
     }
 
     /** On shard 0. A ledger stages one change at a time, and two that kept displacing each other would never end. */

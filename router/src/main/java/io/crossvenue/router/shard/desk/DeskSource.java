@@ -1,10 +1,12 @@
 package io.crossvenue.router.shard.desk;
 
+import io.crossvenue.core.Time;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.DeskChanges;
 import io.crossvenue.core.desk.DeskVersion;
 import io.crossvenue.core.desk.Revision;
+import io.crossvenue.platform.Loop;
 import io.crossvenue.replication.peer.Link;
 import io.crossvenue.router.Codec;
 import io.crossvenue.router.call.DeskNews;
@@ -20,21 +22,39 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends every router the committed desk, one revision or slice at a time. Any replica of shard 0 may bring a router up to
- * date. Only a leader answers one whose desk it does not know, since a follower may just be behind.
+ * date. Only a leader answers one whose desk it does not know, since a follower may just be behind. The leaders of
+ * other shards stand in after a moment, so that a router can check keys with no replica of shard 0 in reach.
  */
 public final class DeskSource {
+    private static final long STAND_IN_AFTER_NS = 250 * Time.MILLIS;
+
+    private final Loop loop;
+    private final int shard;
     private final Supplier<Desk> desk;
     private final BooleanSupplier leads;
 
     private final Set<Reader> readers = new LinkedHashSet<>();
+    private boolean due;
 
-    public DeskSource(Supplier<Desk> desk, BooleanSupplier leads) {
+    public DeskSource(Loop loop, int shard, Supplier<Desk> desk, BooleanSupplier leads) {
+        this.loop = loop;
+        this.shard = shard;
         this.desk = desk;
         this.leads = leads;
     }
 
     /** Call it when the desk has changed, and when this replica starts to lead. */
     public void publish() {
+        if (shard == 0) {
+            offerToAll();
+        } else if (!due && leads.getAsBoolean()) {
+            due = true;
+            loop.schedule(STAND_IN_AFTER_NS, this::offerToAll);
+        }
+    }
+
+    private void offerToAll() {
+        due = false;
         List.copyOf(readers).forEach(Reader::offer);
     }
 
@@ -81,7 +101,7 @@ public final class DeskSource {
             if (link == null
                     || own.revision() == 0
                     || own.version().equals(has)
-                    || !(own.past().supersedes(has) || leads.getAsBoolean())) {
+                    || !mayAnswer(own.past().supersedes(has))) {
                 return;
             }
             waiting = null;
@@ -92,6 +112,10 @@ public final class DeskSource {
                 slices.addAll(DeskChanges.slices(own.whole()));
                 sendSlice(link);
             }
+        }
+
+        private boolean mayAnswer(boolean newer) {
+            return shard == 0 ? newer || leads.getAsBoolean() : newer && leads.getAsBoolean();
         }
 
         private void sendSlice(Link link) {

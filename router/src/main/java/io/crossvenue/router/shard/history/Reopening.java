@@ -101,7 +101,15 @@ public final class Reopening {
     }
 
     private void ask(int shard) {
-        context.health().ask(shard, health -> term.execute(() -> heard(shard, health)));
+        context.health()
+                .ask(
+                        shard,
+                        health -> term.execute(() -> {
+                            // This shard may have lost changes to the desk that the other still has.
+                            boolean caughtUp =
+                                    health != null && committed.desk().past().supersedes(health.desk());
+                            heard(shard, caughtUp ? health : null);
+                        }));
     }
 
     /** A shard that has found a loss keeps this one closed until its kill switch has arrived here. */

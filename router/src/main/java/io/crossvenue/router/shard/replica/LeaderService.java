@@ -109,10 +109,14 @@ final class LeaderService {
     }
 
     private void serve(Caller caller) {
+        // This shard may be unable to catch up, for the very reason that a stop has come straight to it.
+        boolean urgent = caller.envelope().call() instanceof Call.TakeStop
+                && committed.ids().shard() != 0;
         withDesk(
                 caller,
-                own -> own.revision() > 0
-                        && own.past().supersedes(caller.envelope().desk()),
+                own -> urgent
+                        || (own.revision() > 0
+                                && own.past().supersedes(caller.envelope().desk())),
                 () -> lookup.orRefuse(caller, () -> {
                     caller.checkKey(committed.desk());
                     dispatch(caller, caller.envelope().call());
@@ -153,15 +157,21 @@ final class LeaderService {
             orders.quote(caller, show);
         } else if (call instanceof Call.ShowHealth) {
             int router = context.settings().membership().self();
-            tell(
+            // A leader that has been replaced would show old switches as current.
+            confirmations.whenConfirmed(() -> tell(
                     caller,
-                    new Notice.HealthIs(id, HealthCheck.of(committed, term.leader, market, router, term.wallMicros())));
+                    new Notice.HealthIs(
+                            id, HealthCheck.of(committed, term.leader, market, router, term.wallMicros()))));
         } else if (call instanceof Call.Revise revise) {
             term.hurry(); // It may be a kill switch.
             tell(
                     caller,
                     new Notice.DeskAt(
                             id, desk.revise(revise.token(), caller.by(), revise.change(), context.lastWord(caller))));
+        } else if (call instanceof Call.TakeStop take) {
+            term.hurry();
+            desk.take(take, context.lastWord(caller));
+            tellDesk(caller);
         } else if (call instanceof Call.StageDesk stage) {
             context.lastWord(caller).checkAge();
             desk.stage(stage.token(), stage.index(), stage.slice());

@@ -103,7 +103,7 @@ public final class Shard implements StateMachine {
         ledger = new Ledger(ids, effects);
         market = new Market(ids.shard(), context.settings().membership().shards());
         feeds = routerFeeds.join(loop, market);
-        deskSource = new DeskSource(() -> ledger.desk(), () -> service != null);
+        deskSource = new DeskSource(loop, ids.shard(), () -> ledger.desk(), () -> service != null);
         reach = new VenueReach(
                 loop,
                 context.settings().membership(),
@@ -125,9 +125,7 @@ public final class Shard implements StateMachine {
                         loop,
                         () -> EncodedLink.handler(CallEnvelope.class, fronts.accept()));
         standBy();
-        if (ids.shard() == 0) {
-            replication.peers().serve(DeskNews.SERVICE, loop, deskSource::accept);
-        }
+        replication.peers().serve(DeskNews.service(ids.shard()), loop, deskSource::accept);
     }
 
     public Replica replica() {
@@ -355,7 +353,8 @@ public final class Shard implements StateMachine {
                 replica.status(),
                 reach.own(),
                 ledger.desk().version(),
-                service != null && service.history.reopening().closed());
+                service != null && service.history.reopening().closed(),
+                ledger.desk().stops());
     }
 
     private final class Reach implements VenueReach.Listener {

@@ -57,7 +57,8 @@ class OrderListsTest implements OrderLists.Stored, MessageLink<Notice> {
                 null,
                 List.of(),
                 null,
-                LedgerRules.CURRENT);
+                LedgerRules.CURRENT,
+                List.of());
         Ledger ledger = new Ledger(new OrderIds("K7Q2M9XA", 0), state, order -> {});
         lists = new OrderLists(host, new CommittedLedger(() -> ledger), new StreamFollowers(), this);
     }

@@ -1,0 +1,75 @@
+package io.crossvenue.core.desk;
+
+import io.crossvenue.core.ChangeDate;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * A kill or a revocation that a shard has taken without shard 0. It is in force wherever it is known, until a revision
+ * with its token takes its place. It is stored.
+ *
+ * @param token of its request, which shard 0 may have saved already
+ * @param seenRevision it was checked against the desk through this one, so only later ones can overtake it
+ */
+public record DeskStop(long token, String by, ChangeDate date, int seenRevision, DeskChange change) {
+    /** Whether a shard may take this change by itself: it only ever stops something, whatever else has happened. */
+    public static boolean fits(DeskChange change) {
+        return change instanceof DeskChange.RevokeKey || (change instanceof DeskChange.SetKill set && set.on());
+    }
+
+    /** The stops with one more. Of two for the same thing, the later does all that the earlier would. */
+    public static List<DeskStop> plus(List<DeskStop> stops, DeskStop stop) {
+        return stop.coveredBy(stops)
+                ? stops
+                : Stream.concat(stops.stream().filter(other -> !other.change.equals(stop.change)), Stream.of(stop))
+                        .toList();
+    }
+
+    public boolean coveredBy(List<DeskStop> stops) {
+        return stops.stream()
+                .anyMatch(other -> other.token == token
+                        || (other.change.equals(change) && other.date.latestMicros() > date.latestMicros()));
+    }
+
+    public DeskStop seeing(int revision) {
+        return new DeskStop(token, by, date, Math.max(seenRevision, revision), change);
+    }
+
+    /** The revision with which shard 0 saves it. */
+    public Revision savedAfter(Desk desk, long atMicros) {
+        DeskChange late = new DeskChange.Together(List.of(new DeskChange.Late(date.latestMicros()), effectOn(desk)));
+        return Revision.following(desk.version(), token, by, atMicros, late).with(date);
+    }
+
+    /** What is left of it after the changes that were asked for later. It is nothing while the desk lacks its name. */
+    DeskChange effectOn(Desk desk) {
+        Stream<Revision> later = desk.past().after(seenRevision).stream()
+                .filter(revision -> revision.dated().earliestMicros() > date.latestMicros());
+        DeskChange nothing = new DeskChange.Together(List.of());
+        if (change instanceof DeskChange.SetKill set) {
+            DeskChange lift = new DeskChange.SetKill(set.kill(), false);
+            return !desk.knows(set.kill())
+                    ? nothing
+                    : later.filter(revision -> DeskChanges.each(revision.change(), DeskChange.SetKill.class)
+                                    .anyMatch(lift::equals))
+                            .findFirst()
+                            .<DeskChange>map(lifted -> new DeskChange.MissedKill(set.kill(), lifted.atMicros()))
+                            .orElse(set);
+        }
+        DeskChange.RevokeKey revoke = (DeskChange.RevokeKey) change;
+        Trader trader = desk.trader(revoke.trader());
+        if (trader == null || !revoke.keyHash().isEmpty()) {
+            return trader == null ? nothing : revoke;
+        }
+        Set<String> newer = later.flatMap(revision -> DeskChanges.keysGiven(revision.change()))
+                .collect(Collectors.toSet());
+        return trader.keyHashes().stream().noneMatch(newer::contains)
+                ? revoke
+                : new DeskChange.Together(trader.keyHashes().stream()
+                        .filter(key -> !newer.contains(key))
+                        .<DeskChange>map(key -> new DeskChange.RevokeKey(trader.name(), key))
+                        .toList());
+    }
+}
