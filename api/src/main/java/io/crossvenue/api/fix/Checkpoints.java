@@ -54,6 +54,8 @@ final class Checkpoints {
     private final NavigableSet<Long> refusalsWaiting = new TreeSet<>();
 
     private boolean refusingSaved;
+    /** Another connection has the session, so nothing more of this one is saved. */
+    private boolean displaced;
 
     /** {@code nextExpected} is the first of our numbers that the trader has not read, or 0 if it did not say. */
     Checkpoints(
@@ -211,8 +213,15 @@ final class Checkpoints {
         saver.saveNow(this, saved -> {
             refusalsWaiting.remove(number);
             refusingSaved |= saved && recoversItself;
+            if (displaced && !recoversItself) {
+                session.end("another Logon has taken over this SenderCompID; log on again");
+            }
             tasks.run(saved ? tell : otherwise);
         });
+    }
+
+    void savedUnlessAmong(List<Long> displacedConnections) {
+        displaced |= displacedConnections.contains(connection);
     }
 
     /** The session as it stands, to be saved. */

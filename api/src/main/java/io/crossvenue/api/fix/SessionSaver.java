@@ -74,9 +74,11 @@ final class SessionSaver {
         apiThread
                 .front()
                 .saveSessions(sessions)
-                .whenComplete((unused, failure) -> batch.forEach(each -> {
+                .whenComplete((displaced, failure) -> batch.forEach(each -> {
                     if (failure != null) {
                         saveSoon(each.getKey());
+                    } else {
+                        each.getKey().savedUnlessAmong(displaced);
                     }
                     each.getValue().forEach(waiting -> waiting.accept(failure == null));
                 }));

@@ -389,8 +389,11 @@ final class LedgerFront implements Front {
     }
 
     @Override
-    public CompletableFuture<?> saveSessions(List<FixSession> sessions) {
-        return sessionCall(() -> apply(new Command.SaveSessions(sessions)));
+    public CompletableFuture<List<Long>> saveSessions(List<FixSession> sessions) {
+        return sessionCall(() -> {
+            apply(new Command.SaveSessions(sessions));
+            return ledger.displaced(sessions);
+        });
     }
 
     @Override

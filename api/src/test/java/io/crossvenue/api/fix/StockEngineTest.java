@@ -355,6 +355,18 @@ class StockEngineTest {
     }
 
     @Test
+    void aSessionThatAnAbandonedLogonHasTakenOverTellsNoRefusalThatItCannotSave() {
+        cluster.apply(new Command.OpenSession(new FixSession.Id("alice", "alice"), 2, false));
+        alice.take();
+        bench.failNext(1, Refusal.Kind.NOT_ALLOWED, false);
+
+        alice.send("D", "11=b|" + BUY_100);
+
+        assertThat(alice.heard(35, 58))
+                .containsExactly("35=5 58=another Logon has taken over this SenderCompID; log on again");
+    }
+
+    @Test
     void onlyTheRefusedOrderOfAReplayIsRejected() {
         long first = alice.nextOut;
         bench.failNext(1, Refusal.Kind.OUTCOME_UNKNOWN, false);

@@ -231,7 +231,7 @@ final class ScriptedFront implements Front {
     }
 
     @Override
-    public CompletableFuture<?> saveSessions(List<FixSession> sessions) {
+    public CompletableFuture<List<Long>> saveSessions(List<FixSession> sessions) {
         throw new UnsupportedOperationException();
     }
 

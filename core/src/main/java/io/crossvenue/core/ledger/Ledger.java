@@ -186,6 +186,14 @@ public final class Ledger {
         return sessions.get(id);
     }
 
+    /** The connections among these that no longer hold their sessions. */
+    public List<Long> displaced(List<FixSession> saves) {
+        return saves.stream()
+                .filter(save -> session(save.id()).connection() != save.connection())
+                .map(FixSession::connection)
+                .toList();
+    }
+
     public Desk desk() {
         return revisions.desk();
     }

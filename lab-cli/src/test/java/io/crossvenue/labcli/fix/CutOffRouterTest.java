@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.labcli.TestCluster;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
@@ -50,6 +52,27 @@ class CutOffRouterTest {
         assertThat(cluster.call(cutOff, "GET", "/v1/orders", cluster.key(0), null)
                         .findValuesAsText("clientOrderId"))
                 .containsExactlyInAnyOrder("first", "pending", "stored");
+    }
+
+    @Test
+    void anEngineLeavesARouterThatIsCutOffAndCancelsOnTheNext() throws Exception {
+        int cutOff = cluster.follower();
+        List<Integer> ports = Stream.of(cutOff, cluster.leader())
+                .map(router -> cluster.info().routers().get(router).fixPort())
+                .toList();
+        try (QuickFixClient engine = new QuickFixClient("T1", cluster.key(1), ports.get(0), ports.get(1), "")) {
+            engine.send("35=D|11=a" + TERMS + 5);
+            engine.expect("11=a|150=0");
+            isolate(cutOff, true);
+            engine.await("a Logout", () -> !engine.complaints.isEmpty());
+
+            engine.store("35=F|11=x|41=a|55=C0|54=1");
+
+            engine.expect("11=x|150=4");
+        } finally {
+            isolate(cutOff, false);
+            cluster.awaitReady();
+        }
     }
 
     private QuickFixClient engineAt(int router) throws Exception {

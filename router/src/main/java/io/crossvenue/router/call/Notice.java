@@ -69,6 +69,9 @@ public sealed interface Notice {
     /** The call has committed. */
     record Saved(long id) implements Notice {}
 
+    /** Names the connections whose saves were dropped, since others have taken their sessions over */
+    record SessionsSaved(long id, List<Long> displaced) implements Notice {}
+
     /** The merged book. */
     record BookIs(long id, MergedBook book) implements Notice {}
 

@@ -232,8 +232,10 @@ public final class ClusterFront implements Front {
     }
 
     @Override
-    public CompletableFuture<?> saveSessions(List<FixSession> sessions) {
-        return call(0, "", new Call.SaveSessions(sessions), Notice.Saved.class);
+    public CompletableFuture<List<Long>> saveSessions(List<FixSession> sessions) {
+        return map(
+                call(0, "", new Call.SaveSessions(sessions), Notice.SessionsSaved.class),
+                Notice.SessionsSaved::displaced);
     }
 
     @Override

@@ -126,7 +126,8 @@ public interface Front {
      */
     CompletableFuture<FixSession> openSession(FixSession.Id id, long connection, boolean reset);
 
-    CompletableFuture<?> saveSessions(List<FixSession> sessions);
+    /** Gives the connections whose sessions were not saved, because later Logons have taken them over. */
+    CompletableFuture<List<Long>> saveSessions(List<FixSession> sessions);
 
     CompletableFuture<MergedBook> book(String contract, Outcome outcome);
 

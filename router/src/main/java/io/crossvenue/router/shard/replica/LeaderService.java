@@ -152,7 +152,7 @@ final class LeaderService {
             tell(caller, was);
         } else if (call instanceof Call.SaveSessions save) {
             term.leader.propose(new Command.SaveSessions(save.sessions()));
-            tell(caller, new Notice.Saved(id));
+            tell(caller, new Notice.SessionsSaved(id, term.leader.ahead().displaced(save.sessions())));
         } else if (call instanceof Call.ShowQuote show) {
             orders.quote(caller, show);
         } else if (call instanceof Call.ShowHealth) {
