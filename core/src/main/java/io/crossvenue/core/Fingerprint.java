@@ -6,6 +6,15 @@ import java.util.UUID;
 public final class Fingerprint {
     private Fingerprint() {}
 
+    public static long of(String text) {
+        byte[] bytes = new byte[2 * text.length()];
+        for (int at = 0; at < text.length(); at++) {
+            bytes[2 * at] = (byte) (text.charAt(at) >> 8);
+            bytes[2 * at + 1] = (byte) text.charAt(at);
+        }
+        return of(bytes);
+    }
+
     public static long of(byte[] bytes) {
         UUID digest = UUID.nameUUIDFromBytes(bytes);
         return digest.getMostSignificantBits() ^ digest.getLeastSignificantBits();

@@ -1,7 +1,6 @@
 package io.crossvenue.core.order;
 
 import io.crossvenue.core.Fingerprint;
-import java.nio.charset.StandardCharsets;
 import java.util.AbstractList;
 import java.util.Arrays;
 import java.util.List;
@@ -27,11 +26,11 @@ final class IdHashes extends AbstractList<Long> implements RandomAccess {
     }
 
     boolean has(String id) {
-        return hashes.length > 0 && Arrays.binarySearch(hashes, hashOf(id)) >= 0;
+        return hashes.length > 0 && Arrays.binarySearch(hashes, Fingerprint.of(id)) >= 0;
     }
 
     IdHashes plus(List<String> ids) {
-        long[] added = ids.stream().mapToLong(IdHashes::hashOf).sorted().toArray();
+        long[] added = ids.stream().mapToLong(Fingerprint::of).sorted().toArray();
         long[] all = new long[hashes.length + added.length];
         for (int at = 0, old = 0; at < all.length; at++) {
             int next = at - old;
@@ -50,9 +49,5 @@ final class IdHashes extends AbstractList<Long> implements RandomAccess {
     @Override
     public int size() {
         return hashes.length;
-    }
-
-    private static long hashOf(String id) {
-        return Fingerprint.of(id.getBytes(StandardCharsets.UTF_8));
     }
 }
