@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 final class ChildWatch extends Inquiry {
     static final long NEVER = Long.MIN_VALUE;
 
+    private static final int ASKED_IN_VAIN = 8;
+
     final long order;
     final long orderExpiresMicros;
 
@@ -51,6 +53,9 @@ final class ChildWatch extends Inquiry {
     /** The {@link MessageScheduler} counts it among the children that have yet to be written. */
     boolean unwritten;
 
+    /** Its venue has not found it, and can never rule out that it is on its way. */
+    boolean beyondProof;
+
     long proposedNs;
     long writtenNs = NEVER;
     long cancelSentNs = NEVER;
@@ -60,6 +65,7 @@ final class ChildWatch extends Inquiry {
     /** When a list last showed nothing new of it. */
     long listedNs = NEVER;
 
+    long firstQueryNs = NEVER;
     long lastQueryNs;
     int asked;
 
@@ -83,6 +89,11 @@ final class ChildWatch extends Inquiry {
     /** Resting, as far as we know, with nothing outstanding. It has no alarm then, even if it is waiting. */
     boolean quiet() {
         return acknowledged && !ended && !venueOrder.immediate() && !cancelWanted && !suspect;
+    }
+
+    /** Whether more queries are unlikely to help soon. */
+    boolean stuck(long nowNs) {
+        return waitedNs(nowNs) >= Gateway.STUCK_NS && ((beyondProof && !acknowledged) || asked >= ASKED_IN_VAIN);
     }
 
     long waitedNs(long nowNs) {

@@ -11,7 +11,12 @@ final class FillCursor {
     /** An answer with fewer fills than this was not cut short by its length. */
     private static final int LONG_ANSWER = 256;
 
+    /** The first query that asked from {@link #afterSize}. A slow venue's answer comes after later ones have left. */
+    private long firstQueryId = Long.MAX_VALUE;
+
+    /** The one whose answer is being counted. */
     private long queryId;
+
     private long afterSize;
     private long heardSize;
     private int heardFills;
@@ -21,8 +26,9 @@ final class FillCursor {
     long ask(long newQueryId) {
         if (heardFills > 0) {
             afterSize = more ? afterSize + heardSize : 0;
+            firstQueryId = newQueryId;
         }
-        queryId = newQueryId;
+        firstQueryId = Math.min(firstQueryId, newQueryId);
         heardSize = 0;
         heardFills = 0;
         more = false;
@@ -31,9 +37,10 @@ final class FillCursor {
 
     /** Returns whether this is part of a long answer that has not reached the child's last fill. */
     boolean heard(VenueReport.Found answer) {
-        if (answer.queryId() != queryId || queryId == 0) {
+        if (answer.queryId() < firstQueryId || (heardFills > 0 && answer.queryId() != queryId)) {
             return false;
         }
+        queryId = answer.queryId();
         for (Execution fill : answer.executions()) {
             if (fill.restatement() == null) {
                 heardSize += fill.size();

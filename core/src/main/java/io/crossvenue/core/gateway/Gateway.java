@@ -376,6 +376,14 @@ public final class Gateway {
         corrections.received(page);
     }
 
+    /** Takes a report from elsewhere than the session, such as the list of corrections. It says nothing of the venue's health. */
+    public void learn(VenueReport.Found report) {
+        ChildWatch watch = poller.watch(report.childId());
+        if (watch == null || watch.boundTo == null) {
+            pass(watch, report);
+        }
+    }
+
     /** The same as each in turn. */
     public void received(List<VenueReport> reports) {
         for (int from = 0, end; from < reports.size(); from = end) {
@@ -426,7 +434,7 @@ public final class Gateway {
             }
             trouble(report.trouble(), false);
             if (watch != null && !watch.acknowledged && watch.writtenNs != ChildWatch.NEVER) {
-                timing.roundTrip(time.nowNs() - watch.writtenNs);
+                timing.roundTrip(watch.writtenNs, time.nowNs());
             }
         }
         if (watch != null && expiry.canWait(watch, report)) {
@@ -462,6 +470,7 @@ public final class Gateway {
             listener.count(RoutingEvent.NOT_FOUND_FINAL);
             conclude(watch, ChildState.LOST, answer.asOfMicros(), "not found");
         } else {
+            watch.beyondProof = !watch.acknowledged && !poller.finality.cannotArrive(watch, Long.MAX_VALUE);
             listener.count(RoutingEvent.NOT_FOUND_INCONCLUSIVE);
         }
     }
@@ -483,7 +492,9 @@ public final class Gateway {
         timing.answered(atMicros, asOfMicros);
         poller.health.answered(queryId);
         if (watch != null && queryId == watch.lastQueryId) {
-            timing.roundTrip(time.nowNs() - watch.lastQueryNs);
+            timing.roundTrip(watch.lastQueryNs, time.nowNs());
+        } else if (watch != null && watch.askedFirst(queryId)) {
+            timing.noticeSlowness(watch.firstQueryNs, time.nowNs());
         }
     }
 

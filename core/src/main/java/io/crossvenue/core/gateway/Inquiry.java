@@ -41,6 +41,10 @@ abstract class Inquiry extends WatchList.Link {
         return queryId >= firstQueryId && queryId <= lastQueryId;
     }
 
+    final boolean askedFirst(long queryId) {
+        return queryId == firstQueryId;
+    }
+
     final void cancelAlarm() {
         if (alarm != null) {
             alarm.cancel();

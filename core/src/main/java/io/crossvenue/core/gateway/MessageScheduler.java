@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps one shard's messages to a venue within its share of the venue's limits. Cancels go first, then urgent queries,
- * then new children, then sweeps. A page of a mass status is a query of either kind. A child waits in each queue at most
+ * then those about stuck children, then new children, then sweeps. A page of a mass status is a query of either kind. A child waits in each queue at most
  * once, which bounds them. Whatever the limits, a long queue leaves in turns, and only as fast as the venue answers.
  */
 final class MessageScheduler {
@@ -29,6 +29,9 @@ final class MessageScheduler {
 
     private static final double KEPT_FROM_CHILDREN = 0.2;
     private static final double KEPT_FROM_SWEEPS = 0.3;
+    /** Stuck children are asked about for as long as they last, so together they get only this share of the queries. */
+    private static final double STUCK_SHARE = 0.25;
+
     private static final long RETRY_NS = 5 * Time.MILLIS;
 
     /** Cancels and queries in each {@link #RETRY_NS}, so that the thread reads the replies in between. */
@@ -50,6 +53,7 @@ final class MessageScheduler {
     private final Consumer<ChildWatch> sendQuery;
     private final Set<ChildWatch> cancels = new LinkedHashSet<>();
     private final Set<ChildWatch> urgent = new LinkedHashSet<>();
+    private final Set<ChildWatch> stuck = new LinkedHashSet<>();
     private final Set<ChildWatch> sweeps = new LinkedHashSet<>();
 
     /** By id, for children that have no watch. */
@@ -68,6 +72,7 @@ final class MessageScheduler {
     private double keptFromPage;
     private LearnedLimit messages;
     private LearnedLimit queries;
+    private TokenBucket stuckQueries;
     private boolean retrying;
     private long turnStartNs;
     private int sentInTurn;
@@ -87,11 +92,13 @@ final class MessageScheduler {
         this.sendQuery = sendQuery;
         messages = bucket(venue.messagesPerSec(), shards);
         queries = bucket(queriesPerSec(venue), shards);
+        stuckQueries = stuckShare(queries, time);
     }
 
     void limit(VenueTerms venue, int shards) {
         messages = bucket(venue.messagesPerSec(), shards);
         queries = bucket(queriesPerSec(venue), shards);
+        stuckQueries = stuckShare(queries, time);
     }
 
     /** Any child may need queries, so none is sent while those already waiting would take over a second to ask. */
@@ -166,12 +173,14 @@ final class MessageScheduler {
 
     void ask(ChildWatch watch) {
         sweeps.remove(watch);
-        urgent.add(watch);
+        if (!waitsToAsk(watch)) {
+(watch.stuck(time.nowNs()) ? stuck : urgent).add(watch);
+}
         pump();
     }
 
     boolean waitsToAsk(ChildWatch watch) {
-        return urgent.contains(watch);
+        return urgent.contains(watch) || stuck.contains(watch);
     }
 
     void sweep(ChildWatch watch) {
@@ -184,6 +193,7 @@ final class MessageScheduler {
         cancels.remove(watch);
         cancelsUnanswered.remove(watch);
         urgent.remove(watch);
+        stuck.remove(watch);
         sweeps.remove(watch);
     }
 
@@ -191,6 +201,7 @@ final class MessageScheduler {
         cancels.clear();
         cancelsUnanswered.clear();
         urgent.clear();
+        stuck.clear();
         sweeps.clear();
         strayCancels.clear();
         asides.clear();
@@ -225,6 +236,10 @@ final class MessageScheduler {
         while (!urgent.isEmpty() && takeQuery(0, now)) {
             askFirst(urgent);
         }
+        while (!stuck.isEmpty() && stuckQueries.has(0, now) && takeQuery(0, now)) {
+            stuckQueries.take();
+            askFirst(stuck);
+        }
         while (!sweeps.isEmpty() && takeQuery(KEPT_FROM_SWEEPS, now)) {
             askFirst(sweeps);
         }
@@ -233,7 +248,7 @@ final class MessageScheduler {
                 && page == null
                 && asides.isEmpty()
                 && urgent.isEmpty()
-                && sweeps.isEmpty();
+&& stuck.isEmpty() && sweeps.isEmpty();
         if (!retrying && !idle) {
             retrying = true;
             time.after(RETRY_NS, () -> {
@@ -283,6 +298,10 @@ final class MessageScheduler {
 
     private LearnedLimit bucket(int perSec, int shards) {
         return new LearnedLimit(RATE_SHARE * perSec / shards, time.nowNs());
+    }
+
+    private static TokenBucket stuckShare(LearnedLimit queries, Time time) {
+        return new TokenBucket(STUCK_SHARE * queries.perSec(), 1, 1, time.nowNs());
     }
 
     private static int queriesPerSec(VenueTerms venue) {

@@ -403,6 +403,7 @@ final class StatusPoller {
         Invariant.check(watch.boundTo == null, "a query would overtake its child");
         long queryId = newQueryId();
         watch.lastQueryNs = time.nowNs();
+        watch.firstQueryNs = watch.firstQueryNs == ChildWatch.NEVER ? watch.lastQueryNs : watch.firstQueryNs;
         watch.asked++;
         if (watch.parentAgeNs >= 0) {
             pace.asked();

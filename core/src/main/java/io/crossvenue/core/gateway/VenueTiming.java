@@ -11,7 +11,13 @@ public final class VenueTiming {
     /** Only an answer corrects the lag, so no lag may put the next query off for long. */
     private static final long STATUS_LAG_MAX_MICROS = 5_000_000;
 
-    private final Quantiles roundTrips = new Quantiles(ROUND_TRIP_GUESS_NS);
+    /** So many slow trips, one after the other, show that the venue has changed. One stall delays only one of them. */
+    private static final int SLOW_TRIPS = 3;
+
+    private Quantiles roundTrips = new Quantiles(ROUND_TRIP_GUESS_NS);
+    private int slowTrips;
+    private long leastSlowNs;
+    private long slowTripEndedNs;
     private long statusLagNs;
     private long offsetMicros = Long.MIN_VALUE;
     private long earlierOffsetMicros = Long.MIN_VALUE;
@@ -54,8 +60,28 @@ public final class VenueTiming {
         offsetMicros = Math.max(offsetMicros, venueMicros - nowNs / 1_000);
     }
 
+    void roundTrip(long sentNs, long nowNs) {
+        noticeSlowness(sentNs, nowNs);
+        roundTrip(nowNs - sentNs);
+    }
+
     void roundTrip(long ns) {
         roundTrips.add(ns);
+    }
+
+    /** Old trips are dropped, since a {@code deadline} venue would refuse every child long before new ones outweighed them. */
+    void noticeSlowness(long sentNs, long nowNs) {
+        long ns = nowNs - sentNs;
+        if (ns <= roundTrips.at(0.9) * 5 / 4) {
+            slowTrips = 0;
+        } else if (slowTrips == 0 || sentNs - slowTripEndedNs >= 0) {
+            leastSlowNs = slowTrips == 0 ? ns : Math.min(leastSlowNs, ns);
+            slowTripEndedNs = nowNs;
+            if (++slowTrips == SLOW_TRIPS) {
+                slowTrips = 0;
+                roundTrips = new Quantiles(leastSlowNs);
+            }
+        }
     }
 
     void answered(long atMicros, long asOfMicros) {

@@ -1,5 +1,6 @@
 package io.crossvenue.core.lead;
 
+import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.correction.OrderSlices;
@@ -41,27 +42,25 @@ final class CorrectionHandler {
     private final Function<String, Gateway> gateways;
     private final Time time;
     private final Leader.Listener listener;
-    private final BiConsumer<String, VenueReport.Found> openOrders;
+    private final EarlyPrices earlyPrices;
     private final OrderStaging staging;
     private final PagedAnswers pages = new PagedAnswers();
 
     /** A child and its order. {@code through} is the archive's position, if the order was read from there. */
     private record Located(Order order, Child child, boolean archived, long through) {}
 
-    /** @param openOrders takes a report about a child that can still change */
     CorrectionHandler(
             Proposals proposals,
             ChildEnds ends,
             Function<String, Gateway> gateways,
             Time time,
-            Leader.Listener listener,
-            BiConsumer<String, VenueReport.Found> openOrders) {
+            Leader.Listener listener) {
         this.proposals = proposals;
         this.ends = ends;
         this.gateways = gateways;
         this.time = time;
         this.listener = listener;
-        this.openOrders = openOrders;
+        earlyPrices = new EarlyPrices(time);
         staging = new OrderStaging(proposals, listener::whenCommitted);
     }
 
@@ -69,6 +68,13 @@ final class CorrectionHandler {
     static boolean late(Order order, String childId) {
         Child child = order.child(childId);
         return order.isFinal() || (child != null && child.settledByHand());
+    }
+
+    /** A report about an open child, as it should be booked. A new price waits only if a successor could read it again. */
+    VenueReport.Found inOrder(Order order, Child child, VenueReport.Found report) {
+        return earlyPrices.holds(child.id()) || gateways.apply(child.venue()).listsCorrections()
+                ? earlyPrices.inOrder(order, child, report)
+                : report;
     }
 
     void settleByHand(Command.SettleByHand command, Consumer<@Nullable Refusal> outcome) {
@@ -95,6 +101,7 @@ final class CorrectionHandler {
             };
             if (refusal == null) {
                 gateway.forget(child.id());
+                earlyPrices.forget(child.id());
                 ends.ended(
                         order.number(),
                         Objects.requireNonNull(proposals.order(order.number()).child(child.id())),
@@ -110,14 +117,14 @@ final class CorrectionHandler {
             @Override
             public boolean stillWanted() {
                 if (time.wallMicros() - stray.sinceMicros() > STRAY_LIFE_MICROS) {
-                    neverArrived();
+                    proposals.propose(new Command.ForgetStray(childId));
                 }
                 return ledger().followUps().strays().containsKey(childId);
             }
 
             @Override
             public void neverArrived() {
-                proposals.propose(new Command.ForgetStray(childId));
+                takeBack(stray);
             }
 
             @Override
@@ -125,6 +132,20 @@ final class CorrectionHandler {
                 proposals.propose(new Command.StrayNotFound(childId));
             }
         });
+    }
+
+    /** The venue has proved that it never had the child, so what an operator booked on it did not trade. */
+    private void takeBack(Stray stray) {
+        Child child = stray.child();
+        Stray latest = ledger().followUps().strays().get(child.id());
+        // A venue that once had a child may since have forgotten it.
+        boolean neverSeen = latest != null && !latest.alerted() && child.acknowledgedAtMicros() == 0;
+        if (neverSeen && child.settledByHand() && child.filled() > 0) {
+            report(child.venue(), new VenueReport.Found(
+                    child.id(), 0, 0, 0, ChildState.REJECTED, 0, List.of(), VenueReport.Trouble.NONE, "not found"));
+        } else {
+            proposals.propose(new Command.ForgetStray(child.id()));
+        }
     }
 
     void strayEnded(String childId) {
@@ -156,8 +177,10 @@ final class CorrectionHandler {
             @Override
             public void read(CorrectionPage page, Runnable done) {
                 bookAll(venue, oneForEachChild(page.reports()), () -> {
-                    proposals.propose(new Command.CorrectionsRead(venue, page.cursor()));
-                    done.run();
+                    if (page.reports().stream().noneMatch(report -> earlyPrices.holds(report.childId()))) {
+                        proposals.propose(new Command.CorrectionsRead(venue, page.cursor()));
+                        done.run();
+                    }
                 });
             }
         };
@@ -224,8 +247,12 @@ final class CorrectionHandler {
         Order order = found.order;
         String venue = found.child.venue();
         Command.Report command = Leader.command(order, found.child, report, 0);
-        if (!late(order, report.childId())) {
-            openOrders.accept(venue, report);
+        boolean late = late(order, report.childId());
+        if (late) {
+            earlyPrices.forget(report.childId());
+        }
+        if (!late) {
+            gateways.apply(venue).learn(report);
         } else if (!found.archived || OrderSlices.fitsOneEntry(order)) {
             proposals.propose(new Command.Correct(command, found.archived ? order : null, found.through, true, venue));
         } else if (staging.staged(order)) {

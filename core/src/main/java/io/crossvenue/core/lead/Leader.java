@@ -138,8 +138,7 @@ public final class Leader {
                 routing.ends,
                 this::gateway,
                 time,
-                listener,
-                (venue, report) -> new Reports().report(venue, report, 0));
+listener);
         admission = new Admission(proposals, liquidity, routing::waiting, time);
         restingOrders = new RestingOrders(proposals, liquidity, routing.recalls, decisions, time);
         strayPrices = new StrayPrices(liquidity::own);
@@ -453,7 +452,7 @@ public final class Leader {
             } else if (report.state() == ChildState.FILLED) {
                 sizeAtVenue(order, before, report.filled());
             }
-            propose(command(order, before, report, queries));
+            propose(command(order, before, corrections.inOrder(order, before, report), queries));
             if (proposals.order(number).fills().size() >= Order.FILLS_CAP) {
                 propose(new Command.StopOrder(number, Stop.FILL_CAP, ""));
             }

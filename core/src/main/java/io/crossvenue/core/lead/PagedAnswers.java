@@ -42,16 +42,7 @@ final class PagedAnswers {
     }
 
     static VenueReport.Found with(VenueReport.Found report, List<Execution> executions) {
-        return new VenueReport.Found(
-                report.childId(),
-                report.atMicros(),
-                report.queryId(),
-                report.asOfMicros(),
-                report.state(),
-                report.filled(),
-                List.copyOf(executions),
-                report.trouble(),
-                report.reason());
+        return report.with(report.filled(), executions);
     }
 
     /** Returns nothing until the answer is whole. Then it returns its fills, the last ones first, and its corrections. */

@@ -61,8 +61,9 @@ public final class LateNews {
             // The remainder was being routed on an operator's word, which has proved wrong.
             draft.stop = Stop.SETTLED;
         }
-        if (!late.contradiction.isEmpty()) {
-            ledger.quarantine(child.venue(), child.id(), late.contradiction, atMicros);
+        String how = late.contradiction.isEmpty() ? ReportMerge.repricedPastLimit(ledger, draft, report) : late.contradiction;
+        if (!how.isEmpty()) {
+            ledger.quarantine(child.venue(), child.id(), how, atMicros);
         } else if (late.foundLive) {
             ledger.alert(new Note(
                     atMicros, child.venue(), child.id() + ": was settled by hand, but is live; it is being cancelled"));

@@ -478,9 +478,8 @@ public final class Ledger {
         ReportMerge merge = new ReportMerge(draft, child, report);
         // Only older logs have reports about final orders, and there the alert alone holds the truth.
         boolean changed = merge.apply() && !draft.old.isFinal() && save(draft);
-        return merge.contradiction().isEmpty()
-                ? changed
-                : quarantine(child.venue(), child.id(), merge.contradiction(), draft.atMicros);
+        String how = merge.contradiction().isEmpty() ? ReportMerge.repricedPastLimit(this, draft, report) : merge.contradiction();
+        return how.isEmpty() ? changed : quarantine(child.venue(), child.id(), how, draft.atMicros);
     }
 
     boolean quarantine(String venue, String childId, String how, long atMicros) {

@@ -35,6 +35,20 @@ final class ReportMerge {
         return merge.contradiction();
     }
 
+    /** How a new price in the report breaks the order's limit. Empty if none does, or under rules that did not look. */
+    static String repricedPastLimit(Ledger ledger, OrderDraft draft, Command.Report report) {
+        if (!draft.corrected() || !ledger.rules().atLeast(LedgerRules.FROM_0_4)) {
+            return "";
+        }
+        return report.executions().stream()
+                .filter(each -> each.restatement() != null && !each.restatement().bust())
+                .filter(each -> draft.old.terms().surplusMicros(each.price(), each.size(), each.feeMicros()) < 0)
+                .map(each -> "corrected " + each.execId() + " to " + Dollars.priceText(each.price()) + " with a fee of "
+                        + Dollars.moneyText(each.feeMicros()) + ", which breaks the limit")
+                .findFirst()
+                .orElse("");
+    }
+
     /** Returns whether the report told us anything new. */
     boolean apply() {
         List<Execution> executions = report.executions();

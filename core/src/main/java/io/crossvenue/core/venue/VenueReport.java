@@ -40,6 +40,10 @@ public sealed interface VenueReport {
             reason = Objects.requireNonNullElse(reason, "");
         }
 
+        public Found with(long cumulative, List<Execution> others) {
+            return new Found(childId, atMicros, queryId, asOfMicros, state, cumulative, List.copyOf(others), trouble, reason);
+        }
+
         public boolean tellsOfTrade() {
             return filled > 0 || !executions.isEmpty();
         }

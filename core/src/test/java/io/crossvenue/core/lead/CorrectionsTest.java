@@ -1,5 +1,6 @@
 package io.crossvenue.core.lead;
 
+import io.crossvenue.core.venue.Guarantees;
 import static io.crossvenue.core.lead.ScriptedVenue.fill;
 import static io.crossvenue.core.lead.ScriptedVenue.restated;
 import static io.crossvenue.core.order.ChildState.CANCELLED;
@@ -69,8 +70,9 @@ class CorrectionsTest {
         assertThat(shard.ledger.quarantine("A")).isEmpty();
     }
 
-    @Test
-    void reportsInAnyOrderAndAnyNumberOfTimesGiveOneResult() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void reportsInAnyOrderAndAnyNumberOfTimesGiveOneResult(boolean listed) {
         Execution sixty = fill("e2", 60);
         List<Execution> words = List.of(
                 FORTY,
@@ -81,6 +83,7 @@ class CorrectionsTest {
         for (int seed = 0; seed < 200; seed++) {
             Random random = new Random(seed);
             TestShard other = new TestShard(Finality.ORDERED);
+            other.a.guarantees = listed ? Guarantees.ALL : Guarantees.ALL.withoutLists();
             long order = other.restOnA();
             List<Execution> heard = new ArrayList<>(words);
             heard.addAll(words);
@@ -92,6 +95,12 @@ class CorrectionsTest {
                     other.archive();
                     other.newLeader();
                 }
+            }
+
+            if (listed) {
+                other.waitMillis(2_100);
+                other.a.listsCorrections(words.stream().filter(word -> word.restatement() != null).toList());
+                assertThat(other.order(order).fills()).as("seed %d", seed).allMatch(fill -> fill.price() == 5_000);
             }
 
             assertThat(other.order(order).netFills())

@@ -1,5 +1,7 @@
 package io.crossvenue.core.lead;
 
+import io.crossvenue.core.venue.CorrectionPage;
+import java.util.function.BiConsumer;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.Restatement;
@@ -22,6 +24,10 @@ final class ScriptedVenue {
     Guarantees guarantees = Guarantees.ALL;
     String fence = "";
     long clockOffsetMicros;
+
+    /** Hears each query's id, and the size after which it wants fills. */
+    BiConsumer<Long, Long> onQuery = (queryId, afterSize) -> {};
+
     final List<VenueOrder> orders = new ArrayList<>();
     final List<VenueOrder> cancels = new ArrayList<>();
     final List<Long> reductions = new ArrayList<>();
@@ -95,6 +101,7 @@ final class ScriptedVenue {
                             public void query(VenueOrder child, long queryId, long afterSize) {
                                 queries.add(queryId);
                                 queried.add(child.childId());
+onQuery.accept(queryId, afterSize);
                             }
                         },
                         now());
@@ -164,6 +171,18 @@ final class ScriptedVenue {
         shard.leader
                 .gateway(name)
                 .received(new StatusPage(requestId, now(), now() - lagMillis * 1_000, children, nextCursor));
+        shard.commit();
+    }
+
+    /** Answers the last request as a venue whose only corrections are these, of its newest child, which has filled. */
+    void listsCorrections(List<Execution> corrections) {
+        Map.Entry<String, Long> poll = polls.get(polls.size() - 1);
+        List<VenueReport.Found> reports = corrections.stream()
+                .skip(poll.getValue())
+                .map(each -> new VenueReport.Found(
+                        child().childId(), now(), 0, now(), ChildState.PENDING, child().size(), List.of(each), Trouble.NONE, ""))
+                .toList();
+        shard.leader.gateway(name).received(new CorrectionPage(poll.getKey(), now(), reports, corrections.size()));
         shard.commit();
     }
 

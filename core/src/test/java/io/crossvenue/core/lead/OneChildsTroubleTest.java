@@ -1,0 +1,95 @@
+package io.crossvenue.core.lead;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossvenue.core.Fees;
+import io.crossvenue.core.desk.Finality;
+import io.crossvenue.core.desk.VenueTerms;
+import io.crossvenue.core.gateway.Availability;
+import io.crossvenue.core.order.ChildState;
+import io.crossvenue.core.order.Execution;
+import io.crossvenue.core.order.Outcome;
+import io.crossvenue.core.order.Side;
+import io.crossvenue.core.order.Status;
+import io.crossvenue.core.order.TimeInForce;
+import io.crossvenue.core.venue.VenueOrder;
+import io.crossvenue.core.venue.VenueReport;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Stuck children and slow venues cost time, and stop nothing for good. */
+class OneChildsTroubleTest {
+    @Test
+    void stuckChildrenLeaveTheirVenueOpenAndAreAllStillAskedAbout() {
+        TestShard shard = new TestShard(new VenueTerms("A", Finality.NONE, 100, 3_000, 20, Fees.FREE), Outcome.YES);
+        shard.a.asks(5_000, 100_000);
+        for (int tick = 0, answered = 0; tick < 6_000; tick++) {
+            if (tick % 50 == 0 && tick < 3_000) {
+                shard.buy(TimeInForce.IOC);
+            }
+            shard.waitMillis(10);
+            for (; answered < shard.a.queries.size(); answered++) {
+                shard.a.doesNotFind(shard.a.queried.get(answered), shard.a.queries.get(answered), 0);
+            }
+        }
+
+        assertThat(shard.a.orders).hasSizeGreaterThan(40);
+        assertThat(shard.leader.gateway("A").availability()).isEqualTo(Availability.READY);
+        assertThat(shard.a.queried.subList(shard.a.queried.size() - 70, shard.a.queried.size()))
+                .containsAll(shard.a.orders.stream().map(VenueOrder::childId).toList());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {100, 600, 3_000})
+    void manyFillsAreReadToTheirEndHoweverLateTheAnswersCome(int roundTripMs) {
+        TestShard shard = new TestShard(Finality.ORDERED);
+        shard.b.drop();
+        long order = shard.submit(TestOrders.terms(Side.BUY, 1_500, 5_200, TimeInForce.GTC));
+        String child = shard.a.child().childId();
+        shard.a.onQuery = (queryId, afterSize) -> shard.time.after(roundTripMs * 1_000_000L, () -> {
+            List<Execution> page = LongStream.range(afterSize, Math.min(1_500, afterSize + 1_024))
+                    .mapToObj(n -> ScriptedVenue.fill("x" + n, 1))
+                    .toList();
+            long now = shard.a.now();
+            shard.a.says(new VenueReport.Found(
+                    child, now, queryId, now, ChildState.FILLED, 1_500, page, VenueReport.Trouble.NONE, ""));
+        });
+
+        shard.waitMillis(15_000);
+
+        assertThat(shard.order(order).status()).isEqualTo(Status.FILLED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aDeadlineVenueThatTurnsSlowIsLearnedAgain(boolean rejectsAloud) {
+        TestShard shard = new TestShard(Finality.DEADLINE);
+        shard.b.drop();
+        shard.a.asks(5_000, 1_000_000);
+        for (int i = 0; i < 300; i++) {
+            shard.buy(TimeInForce.IOC);
+            shard.waitMillis(5);
+            shard.a.reports(ChildState.FILLED, 100, ScriptedVenue.fill("x" + i, 100));
+        }
+        shard.submit(TestOrders.terms(Side.BUY, 100, 4_000, TimeInForce.GTC));
+
+        for (int tries = 0; tries < 3; tries++) {
+            int sent = shard.a.orders.size();
+            int asked = shard.a.queries.size();
+            shard.waitMillis(800);
+            if (rejectsAloud) {
+                shard.a.reports(ChildState.REJECTED, 0);
+            } else {
+                shard.a.doesNotFind(shard.a.child().childId(), shard.a.queries.get(asked), 0);
+            }
+            for (int waited = 0; shard.a.orders.size() == sent && waited < 10_000; waited++) {
+                shard.waitMillis(1);
+            }
+        }
+
+        assertThat(shard.a.child().lastEntryMicros() - shard.a.now()).isGreaterThan(800_000);
+    }
+}
