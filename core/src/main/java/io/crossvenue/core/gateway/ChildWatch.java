@@ -82,6 +82,7 @@ final class ChildWatch extends Inquiry {
 
     void follow(Child child) {
         filled = child.filled();
+        bookedThrough = child.itemised() == filled ? filled : bookedThrough;
         acknowledged = child.state() != ChildState.PENDING;
         ended = child.state().ended();
     }

@@ -5,7 +5,7 @@ import io.crossvenue.core.venue.VenueReport;
 
 /**
  * Where the next query about a child takes up its fills. A venue gives only so many in one answer, so a child with more
- * is read in passes, each from its first fill to its last. What one pass misses, the next one brings.
+ * is read in passes, each up to its last fill. What one pass misses, the next one brings.
  */
 final class FillCursor {
     /** An answer with fewer fills than this was not cut short by its length. */
@@ -21,14 +21,14 @@ final class FillCursor {
     private long heardSize;
     private int heardFills;
     private boolean more;
+    private boolean midPass;
 
-    /** A new query is about to leave. Returns the cumulative size after which it wants fills. */
-    long ask(long newQueryId) {
-        if (heardFills > 0) {
-            afterSize = more ? afterSize + heardSize : 0;
-            firstQueryId = newQueryId;
-        }
-        firstQueryId = Math.min(firstQueryId, newQueryId);
+    /** A new query is about to leave. Returns the cumulative size after which it wants fills. A pass begins at {@code from}. */
+    long ask(long newQueryId, long from) {
+        midPass = heardFills > 0 ? more : midPass;
+        long next = midPass ? afterSize + heardSize : from;
+        firstQueryId = heardFills > 0 || next != afterSize ? newQueryId : Math.min(firstQueryId, newQueryId);
+        afterSize = next;
         heardSize = 0;
         heardFills = 0;
         more = false;

@@ -202,7 +202,7 @@ public final class Gateway {
         return expiry;
     }
 
-    /** This shard's share of the venue's limit, as lowered by its refusals. */
+    /** This shard's share of the venue's limit, as configured: refusals lower it for too short a time to plan by. */
     public double messagesPerSec() {
         return poller.scheduler.messagesPerSec();
     }

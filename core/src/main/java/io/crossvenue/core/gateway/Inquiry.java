@@ -18,6 +18,12 @@ abstract class Inquiry extends WatchList.Link {
     final FillCursor fills = new FillCursor();
     long lastQueryId;
 
+    /**
+     * The ledger has every fill within this cumulative size, so an answer need not repeat them. A venue with no list of
+     * corrections is asked for them all the same, since only an answer would show a bust whose report was lost.
+     */
+    long bookedThrough;
+
     /** For its next query, if one is due. */
     Time.@Nullable Alarm alarm;
 
@@ -33,7 +39,8 @@ abstract class Inquiry extends WatchList.Link {
     final void query(VenueConnection session, long queryId) {
         lastQueryId = queryId;
         firstQueryId = Math.min(firstQueryId, queryId);
-        session.query(venueOrder, queryId, fills.ask(queryId));
+        session.query(
+                venueOrder, queryId, fills.ask(queryId, session.guarantees().reportsBusts() ? bookedThrough : 0));
     }
 
     /** Whether the query left since this inquiry's first. An earlier one's "not found" proves nothing. */

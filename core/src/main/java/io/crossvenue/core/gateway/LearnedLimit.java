@@ -21,7 +21,8 @@ final class LearnedLimit {
     /** The rate doubles in a second. */
     private static final double STEP_GROWTH = 1.19;
 
-    private final double configuredPerSec;
+    final double configuredPerSec;
+
     private final TokenBucket bucket;
     private double perSec;
     private long changedNs;

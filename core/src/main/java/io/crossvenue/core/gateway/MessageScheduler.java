@@ -110,7 +110,7 @@ final class MessageScheduler {
     }
 
     double messagesPerSec() {
-        return messages.perSec();
+        return messages.configuredPerSec;
     }
 
     /** Whether queries are so plentiful that some may be spent on a hunch. */
@@ -174,8 +174,8 @@ final class MessageScheduler {
     void ask(ChildWatch watch) {
         sweeps.remove(watch);
         if (!waitsToAsk(watch)) {
-(watch.stuck(time.nowNs()) ? stuck : urgent).add(watch);
-}
+            (watch.stuck(time.nowNs()) ? stuck : urgent).add(watch);
+        }
         pump();
     }
 
@@ -248,7 +248,8 @@ final class MessageScheduler {
                 && page == null
                 && asides.isEmpty()
                 && urgent.isEmpty()
-&& stuck.isEmpty() && sweeps.isEmpty();
+                && stuck.isEmpty()
+                && sweeps.isEmpty();
         if (!retrying && !idle) {
             retrying = true;
             time.after(RETRY_NS, () -> {

@@ -164,6 +164,9 @@ final class StatusPoller {
         watch.follow(child);
         watch.heardNs = time.nowNs();
         watch.suspect = child.itemised() < child.filled();
+        if (answer && watch.suspect) {
+            watch.bookedThrough = 0; // Reports with no cumulative size can hide a gap.
+        }
         if (child.settled()) {
             forget(child.id());
         } else if (watch.quiet()) {

@@ -62,10 +62,12 @@ public final class VenueExpiry {
                 : new ChildEnd(lastEntry, expiry, sendForNs);
     }
 
-    /** Whether a resting child that is proposed now would reach the venue before its expiry there. */
-    public boolean hasTimeToRest(Order order) {
+    /** Whether a resting child that is proposed now would reach the venue before its expiry there, or else may have none. */
+    public boolean mayRest(Order order, boolean needsExpiry) {
         long expiry = order.terms().expireAtMicros() == 0 ? 0 : expiry(onVenueClock(order), true);
-        return expiry == 0 || expiry - timing.venueMicros(time.nowNs()) > timing.measuredRoundTripNs() / 1_000;
+        return expiry == 0
+                ? !needsExpiry
+                : expiry - timing.venueMicros(time.nowNs()) > timing.measuredRoundTripNs() / 1_000;
     }
 
     /** A commit can take any time, as when routers are paused. */

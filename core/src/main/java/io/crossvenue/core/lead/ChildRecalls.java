@@ -138,7 +138,7 @@ final class ChildRecalls {
             if (rests(child) && !comingBack(child)) {
                 if (order.stop() == Stop.EXPIRY && child.intent().expiresInTime()) {
                     liquidity.gateway(child).expire(child.id());
-                } else if (order.stop() != null || Hold.withdraws(order.hold())) {
+                } else if (order.stop() != null || Hold.withdraws(order.hold(), child.intent())) {
                     liquidity.gateway(child).cancel(child.id());
                 } else if (child.intent().askedSize() != 0
                         && sizeToBe(child) == child.intent().size()) {
@@ -196,7 +196,7 @@ final class ChildRecalls {
         }
         if (order.stop() != null
                 || order.amending() != null
-                || Hold.withdraws(order.hold())
+                || order.hold() == Hold.CLOCKS_DISAGREE
                 || order.atChildCap()
                 || held(order)
                 || terms.options().postOnly()) {

@@ -1,6 +1,5 @@
 package io.crossvenue.core.lead;
 
-import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.correction.OrderSlices;
@@ -14,6 +13,7 @@ import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.ledger.Trimming;
 import io.crossvenue.core.market.Moment;
 import io.crossvenue.core.order.Child;
+import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.core.venue.CorrectionPage;
@@ -141,8 +141,18 @@ final class CorrectionHandler {
         // A venue that once had a child may since have forgotten it.
         boolean neverSeen = latest != null && !latest.alerted() && child.acknowledgedAtMicros() == 0;
         if (neverSeen && child.settledByHand() && child.filled() > 0) {
-            report(child.venue(), new VenueReport.Found(
-                    child.id(), 0, 0, 0, ChildState.REJECTED, 0, List.of(), VenueReport.Trouble.NONE, "not found"));
+            report(
+                    child.venue(),
+                    new VenueReport.Found(
+                            child.id(),
+                            0,
+                            0,
+                            0,
+                            ChildState.REJECTED,
+                            0,
+                            List.of(),
+                            VenueReport.Trouble.NONE,
+                            "not found"));
         } else {
             proposals.propose(new Command.ForgetStray(child.id()));
         }

@@ -51,12 +51,15 @@ final class EarlyPrices {
         List<Execution> ready = new ArrayList<>();
         report.executions().forEach(each -> (reprices(each) ? held.prices : ready).add(each));
         // An answer that accounts for the whole child is all that the venue has to say.
-        boolean lastWord = (report.queryId() != 0 && report.filled() > 0 && sizeOf(report.executions()) >= report.filled())
-                || time.nowNs() - held.sinceNs >= PATIENCE_NS;
+        boolean lastWord =
+                (report.queryId() != 0 && report.filled() > 0 && sizeOf(report.executions()) >= report.filled())
+                        || time.nowNs() - held.sinceNs >= PATIENCE_NS;
         Set<String> told = new HashSet<>();
         ready.forEach(each -> told.add(each.execId()));
         for (Execution price : List.copyOf(held.prices)) {
-            if (lastWord || told.contains(price.execId()) || TradeList.find(order.fills(), child.id(), price.execId()) != null) {
+            if (lastWord
+                    || told.contains(price.execId())
+                    || TradeList.find(order.fills(), child.id(), price.execId()) != null) {
                 held.prices.remove(price);
                 ready.add(price);
             }
@@ -78,6 +81,9 @@ final class EarlyPrices {
 
     private static long sizeOf(Collection<Execution> executions) {
         Set<String> counted = new HashSet<>();
-        return executions.stream().filter(each -> counted.add(each.execId())).mapToLong(Execution::size).sum();
+        return executions.stream()
+                .filter(each -> counted.add(each.execId()))
+                .mapToLong(Execution::size)
+                .sum();
     }
 }

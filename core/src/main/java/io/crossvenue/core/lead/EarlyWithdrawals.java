@@ -5,34 +5,34 @@ import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.lead.CancelQueue.Crowd;
 import io.crossvenue.core.lead.Expiries.Due;
 import io.crossvenue.core.ledger.Command;
+import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.Hold;
 import io.crossvenue.core.order.Order;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.TreeSet;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * On venues that take no expiry, withdraws orders ahead of time if more fall due together than the leader, or their venue,
- * could cancel at once. It begins as late as it can, with those farthest from the market. The hold in the ledger
- * is all that a successor needs.
+ * could cancel at once. It begins as late as it can, with those farthest from the market. They go on taking,
+ * and rest again if room returns. The hold in the ledger is all that a successor needs.
  */
 final class EarlyWithdrawals {
     private static final long LOOK_MICROS = 250_000;
 
-    /** A child can fill for this long after its expiry, while it waits for the leader. */
-    private static final long LEADER_GRACE_MICROS = 250_000;
+    /** Orders return only if they could stay for this long at that share of each rate, so that none goes to and fro. */
+    private static final long RETURN_FOR_MICROS = 2_000_000;
 
-    /** A venue's limit lets about this much of its rate through at once. */
-    private static final long VENUE_BURST_MICROS = 1_000_000;
-
-    /** Other orders need messages too. */
-    private static final double VENUE_SHARE = 0.5;
+    private static final double RETURN_SHARE = 0.5;
+    private static final int LOOKS_PER_RETURN = 4;
 
     private final Proposals proposals;
     private final Liquidity liquidity;
@@ -42,6 +42,9 @@ final class EarlyWithdrawals {
     private final NavigableSet<Due> queue;
     private final CancelRate rate;
     private final Map<String, AtVenue> venues = new LinkedHashMap<>();
+    /** Each has the venue that it left. */
+    private final NavigableSet<Due> withdrawn = new TreeSet<>();
+
     private @Nullable Due rankedThrough;
     private @Nullable Crowd crowd;
 
@@ -50,6 +53,8 @@ final class EarlyWithdrawals {
 
     private boolean looking;
     private boolean withdrawing;
+    private boolean returning;
+    private long looks;
 
     private record Ranked(Due due, int distance) {}
 
@@ -83,9 +88,23 @@ final class EarlyWithdrawals {
         rate = new CancelRate(time);
     }
 
-    /** Looks ahead from now on, for as long as the queue has orders. */
+    void follow(Order order) {
+        Due due = new Due(order.terms().expireAtMicros(), order.number(), null);
+        if (order.hold() != Hold.EXPIRING || order.stop() != null || order.isFinal()) {
+            withdrawn.remove(due);
+        } else if (!withdrawn.contains(due)) {
+            String left = order.children().stream()
+                    .filter(child -> child.intent().resting())
+                    .reduce((earlier, later) -> later)
+                    .map(Child::venue)
+                    .orElse(null);
+            withdrawn.add(new Due(due.atMicros(), due.order(), left));
+        }
+    }
+
+    /** Looks ahead from now on, for as long as any order needs a cancel or is withdrawn. */
     void watch() {
-        if (!looking && !queue.isEmpty()) {
+        if (!looking && !(queue.isEmpty() && withdrawn.isEmpty())) {
             looking = true;
             time.after(LOOK_MICROS * 1_000, this::look);
         }
@@ -108,41 +127,74 @@ final class EarlyWithdrawals {
                 }
                 return withdrawing;
             });
+        } else if (crowd == null && !returning && ++looks % LOOKS_PER_RETURN == 0 && roomForAll()) {
+            returning = true;
+            decisions.sweeps.run(() -> returning = returnNext());
         }
+    }
+
+    /** Whether some withdrawn orders have time left, and none would have to go again soon if they all rested. */
+    private boolean roomForAll() {
+        Due from = returnableAfter();
+        Iterator<Due> resting = queue.tailSet(from, false).iterator();
+        Iterator<Due> away = withdrawn.tailSet(from, false).iterator();
+        if (!away.hasNext()) {
+            return false;
+        }
+        CancelForecast forecast = forecast(queue.size() + withdrawn.size(), RETURN_SHARE, from.atMicros());
+        Due one = nextOf(resting);
+        Due other = nextOf(away);
+        while ((one != null || other != null) && forecast.worst() == null) {
+            if (one != null && (other == null || one.compareTo(other) < 0)) {
+                forecast.add(one);
+                one = nextOf(resting);
+            } else {
+                forecast.add(Objects.requireNonNull(other));
+                other = nextOf(away);
+            }
+        }
+        return forecast.worst() == null;
+    }
+
+    private boolean returnNext() {
+        Due due = crowd == null ? withdrawn.higher(returnableAfter()) : null;
+        if (due != null) {
+            decisions.sweeps.attend(due.order());
+            proposals.propose(new Command.MarkHeld(due.order(), null));
+        }
+        return due != null;
+    }
+
+    private Due returnableAfter() {
+        return new Due(time.wallMicros() + RETURN_FOR_MICROS, Long.MAX_VALUE, null);
+    }
+
+    private static @Nullable Due nextOf(Iterator<Due> dues) {
+        return dues.hasNext() ? dues.next() : null;
+    }
+
+    private CancelForecast forecast(int orders, double share, long soonMicros) {
+        Map<String, Double> venuesPerSec = new LinkedHashMap<>();
+        for (VenueTerms venue : proposals.ledger().desk().venues()) {
+            venuesPerSec.put(venue.name(), liquidity.gateway(venue.name()).messagesPerSec());
+        }
+        return new CancelForecast(orders, rate.measure(), venuesPerSec, share, soonMicros);
     }
 
     /** Finds the most pressing crowd, and how many of it must go before the next look. */
     private void plan() {
         long now = time.wallMicros();
         // Withdrawals end a look ahead of the expiry, so that none is left to compete with it.
-        long soon = now + 2 * LOOK_MICROS;
-        CancelQueue atLeader = new CancelQueue(rate.measure(), LEADER_GRACE_MICROS, soon);
-        long horizon = atLeader.horizonMicros(queue.size());
-        Map<String, CancelQueue> atVenues = new LinkedHashMap<>();
-        for (VenueTerms venue : proposals.ledger().desk().venues()) {
-            CancelQueue cancels = new CancelQueue(
-                    VENUE_SHARE * liquidity.gateway(venue.name()).messagesPerSec(), VENUE_BURST_MICROS, soon);
-            atVenues.put(venue.name(), cancels);
-            horizon = Math.max(horizon, cancels.horizonMicros(queue.size()));
-        }
+        CancelForecast forecast = forecast(queue.size(), 1, now + 2 * LOOK_MICROS);
         for (Due due : queue.tailSet(new Due(now, Long.MAX_VALUE, null), false)) {
-            if (due.atMicros() > horizon) {
+            if (due.atMicros() > forecast.horizonMicros) {
                 break;
             }
-            atLeader.add(due);
-            CancelQueue atVenue = atVenues.get(due.venue());
-            if (atVenue != null) {
-                atVenue.add(due);
-            }
+            forecast.add(due);
         }
-
-        crowd = atLeader.worst();
-        for (CancelQueue cancels : atVenues.values()) {
-            Crowd there = cancels.worst();
-            crowd = there != null && (crowd == null || there.surplus() > crowd.surplus()) ? there : crowd;
-        }
-        toWithdraw = surplus(atLeader);
-        atVenues.forEach((name, cancels) -> at(name).toWithdraw = surplus(cancels));
+        crowd = forecast.worst();
+        toWithdraw = surplus(forecast.atLeader);
+        forecast.atVenues.forEach((name, cancels) -> at(name).toWithdraw = surplus(cancels));
     }
 
     private AtVenue at(String venue) {

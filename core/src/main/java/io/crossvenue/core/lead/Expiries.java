@@ -66,6 +66,7 @@ final class Expiries {
         if (atMicros == 0) {
             return;
         }
+        early.follow(order);
         Due old = byOrder.get(order.number());
         String venue = venueToCancelAt(order);
         if (order.isFinal()) {
@@ -76,10 +77,11 @@ final class Expiries {
     }
 
     private static @Nullable String venueToCancelAt(Order order) {
-        if (order.stop() == null && !Hold.withdraws(order.hold())) {
+        if (order.stop() == null) {
             for (Child child : order.unsettledChildren()) {
                 if (child.intent().resting()
                         && !child.intent().expiresInTime()
+                        && !Hold.withdraws(order.hold(), child.intent())
                         && !child.state().ended()) {
                     return child.venue();
                 }

@@ -54,6 +54,13 @@ final class Holds {
         show(order, halt(order));
     }
 
+    /** The order has sent a child to rest. If it was withdrawn ahead of its expiry, this child's venue will end it. */
+    void rested(Order order) {
+        if (order.hold() == Hold.EXPIRING) {
+            proposals.propose(new Command.MarkHeld(order.number(), null));
+        }
+    }
+
     /** Shows that a child rests on a halted venue, unless the order shows why some of it rests nowhere. */
     void followHalts(Order order) {
         Hold shown = order.hold();
@@ -92,7 +99,9 @@ final class Holds {
 
     private boolean show(Order order, @Nullable Hold why) {
         Order latest = proposals.order(order.number());
-        boolean staysWithdrawn = Hold.withdraws(latest.hold()) && latest.stop() == null;
+        boolean staysWithdrawn = latest.stop() == null
+                && (latest.hold() == Hold.CLOCKS_DISAGREE
+                        || (latest.hold() == Hold.EXPIRING && why != Hold.CLOCKS_DISAGREE));
         return !staysWithdrawn && latest.hold() != why && proposals.propose(new Command.MarkHeld(order.number(), why));
     }
 }

@@ -133,12 +133,7 @@ public final class Leader {
         routing = new Routing(proposals, liquidity, tactics, time, listener::count, decisions);
         killSwitches =
                 new KillSwitches(proposals, decisions.endings, new NearestFirst(proposals, routing.recalls::distance));
-        corrections = new CorrectionHandler(
-                proposals,
-                routing.ends,
-                this::gateway,
-                time,
-listener);
+        corrections = new CorrectionHandler(proposals, routing.ends, this::gateway, time, listener);
         admission = new Admission(proposals, liquidity, routing::waiting, time);
         restingOrders = new RestingOrders(proposals, liquidity, routing.recalls, decisions, time);
         strayPrices = new StrayPrices(liquidity::own);

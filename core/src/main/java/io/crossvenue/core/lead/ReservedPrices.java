@@ -41,7 +41,7 @@ final class ReservedPrices {
     /** Keeps the price of a child that has just left, unless its order already keeps a bolder one. */
     void reserve(Order order, OrderWork work, Child child) {
         if (order.hold() == Hold.EXPIRING) {
-            return; // It will not be back.
+            return; // It is unlikely to be back soon.
         }
         if (!shortOfReserved(order, work, child)) {
             release(order, work);

@@ -173,8 +173,10 @@ final class Routing {
 
     private void tend(Order order, OrderWork work) {
         markUnanswered(order, work);
-        boolean routes =
-                order.stop() == null && order.amending() == null && !Hold.withdraws(order.hold()) && order.free() > 0;
+        boolean routes = order.stop() == null
+                && order.amending() == null
+                && order.hold() != Hold.CLOCKS_DISAGREE
+                && order.free() > 0;
         boolean inTime = work.arrival != null || work.timeLeftNs(order.terms(), time.nowNs()) > 0;
         aside.endWaits(order, work, !routes || !inTime);
         if (!order.terms().immediate()) {
@@ -286,14 +288,19 @@ final class Routing {
 
     private void rest(Order order, OrderWork work, long size) {
         Predicate<Book> usable = book -> scheduler.usable(order, work, book);
+        boolean withdrawn = order.hold() == Hold.EXPIRING;
         RestingPlacement.Place place = resting.place(
-                order, size, usable.and(book -> liquidity.gateway(book).expiry().hasTimeToRest(order)));
+                order, size, usable.and(book -> liquidity.gateway(book).expiry().mayRest(order, withdrawn)));
         if (place == null) {
-            holds.unplaced(order, work, resting.whyUnplaced(order, usable));
+            // With only its last moments left, it has no trouble to show.
+            if (!withdrawn && resting.place(order, size, usable) == null) {
+                holds.unplaced(order, work, resting.whyUnplaced(order, usable));
+            }
             return;
         }
         Child child = send(order, work, place.book(), place.price(), size, true);
         if (child != null) {
+            holds.rested(order);
             reserved.rested(order, work, child);
             if (recalls.noneComingBack(order)) {
                 work.amendmentChildren = 0;

@@ -61,7 +61,9 @@ public final class LateNews {
             // The remainder was being routed on an operator's word, which has proved wrong.
             draft.stop = Stop.SETTLED;
         }
-        String how = late.contradiction.isEmpty() ? ReportMerge.repricedPastLimit(ledger, draft, report) : late.contradiction;
+        String how = late.contradiction.isEmpty()
+                ? ReportMerge.repricedPastLimit(ledger, draft, report)
+                : late.contradiction;
         if (!how.isEmpty()) {
             ledger.quarantine(child.venue(), child.id(), how, atMicros);
         } else if (late.foundLive) {

@@ -478,7 +478,9 @@ public final class Ledger {
         ReportMerge merge = new ReportMerge(draft, child, report);
         // Only older logs have reports about final orders, and there the alert alone holds the truth.
         boolean changed = merge.apply() && !draft.old.isFinal() && save(draft);
-        String how = merge.contradiction().isEmpty() ? ReportMerge.repricedPastLimit(this, draft, report) : merge.contradiction();
+        String how = merge.contradiction().isEmpty()
+                ? ReportMerge.repricedPastLimit(this, draft, report)
+                : merge.contradiction();
         return how.isEmpty() ? changed : quarantine(child.venue(), child.id(), how, draft.atMicros);
     }
 

@@ -41,7 +41,8 @@ final class ReportMerge {
             return "";
         }
         return report.executions().stream()
-                .filter(each -> each.restatement() != null && !each.restatement().bust())
+                .filter(each ->
+                        each.restatement() != null && !each.restatement().bust())
                 .filter(each -> draft.old.terms().surplusMicros(each.price(), each.size(), each.feeMicros()) < 0)
                 .map(each -> "corrected " + each.execId() + " to " + Dollars.priceText(each.price()) + " with a fee of "
                         + Dollars.moneyText(each.feeMicros()) + ", which breaks the limit")

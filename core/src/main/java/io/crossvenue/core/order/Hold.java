@@ -2,7 +2,7 @@ package io.crossvenue.core.order;
 
 import org.jspecify.annotations.Nullable;
 
-/** Why an open order cannot work. It goes on by itself when the cause ends, unless that is {@link #CHILD_CAP} or {@link #EXPIRING}. */
+/** Why an open order cannot work. It goes on by itself when the cause ends, unless that is {@link #CHILD_CAP}. */
 public enum Hold {
     /** No venue that the order may use knows the contract's symbol. */
     NOT_LISTED,
@@ -23,13 +23,13 @@ public enum Hold {
     ON_HALTED_VENUE,
     /** As {@link #ON_HALTED_VENUE}, for an order that has been stopped. */
     CANCEL_AWAITS_HALTED_VENUE,
-    /** It is withdrawn until it expires, because more orders expire then than could be cancelled in time. */
+    /** More orders expire with it than could be cancelled in time, so it only takes, or rests where its venue will end it. */
     EXPIRING,
     /** It is withdrawn while the routers' clocks disagree on whether it has expired. */
     CLOCKS_DISAGREE;
 
-    /** Whether an order with this hold may have no child at a venue. */
-    public static boolean withdraws(@Nullable Hold hold) {
-        return hold == EXPIRING || hold == CLOCKS_DISAGREE;
+    /** Whether an order with this hold may not leave the child resting. */
+    public static boolean withdraws(@Nullable Hold hold, Intent child) {
+        return hold == CLOCKS_DISAGREE || (hold == EXPIRING && !child.expiresInTime());
     }
 }

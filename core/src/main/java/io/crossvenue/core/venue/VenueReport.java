@@ -41,7 +41,8 @@ public sealed interface VenueReport {
         }
 
         public Found with(long cumulative, List<Execution> others) {
-            return new Found(childId, atMicros, queryId, asOfMicros, state, cumulative, List.copyOf(others), trouble, reason);
+            return new Found(
+                    childId, atMicros, queryId, asOfMicros, state, cumulative, List.copyOf(others), trouble, reason);
         }
 
         public boolean tellsOfTrade() {

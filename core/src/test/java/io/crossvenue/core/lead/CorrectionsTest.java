@@ -1,6 +1,5 @@
 package io.crossvenue.core.lead;
 
-import io.crossvenue.core.venue.Guarantees;
 import static io.crossvenue.core.lead.ScriptedVenue.fill;
 import static io.crossvenue.core.lead.ScriptedVenue.restated;
 import static io.crossvenue.core.order.ChildState.CANCELLED;
@@ -35,6 +34,7 @@ import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TimeInForce;
 import io.crossvenue.core.venue.CorrectionPage;
+import io.crossvenue.core.venue.Guarantees;
 import io.crossvenue.core.venue.VenueReport;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -99,7 +99,9 @@ class CorrectionsTest {
 
             if (listed) {
                 other.waitMillis(2_100);
-                other.a.listsCorrections(words.stream().filter(word -> word.restatement() != null).toList());
+                other.a.listsCorrections(words.stream()
+                        .filter(word -> word.restatement() != null)
+                        .toList());
                 assertThat(other.order(order).fills()).as("seed %d", seed).allMatch(fill -> fill.price() == 5_000);
             }
 

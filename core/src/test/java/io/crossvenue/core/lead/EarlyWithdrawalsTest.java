@@ -3,6 +3,7 @@ package io.crossvenue.core.lead;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.core.Fees;
+import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.ledger.Command;
@@ -17,6 +18,7 @@ import io.crossvenue.core.order.Status;
 import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TimeInForce;
+import io.crossvenue.core.venue.Guarantees;
 import io.crossvenue.core.venue.VenueReport;
 import java.util.ArrayList;
 import java.util.List;
@@ -106,18 +108,79 @@ class EarlyWithdrawalsTest {
     }
 
     @Test
-    void aWithdrawnOrderIsNotDecidedForAgainBeforeItsExpiry() {
-        List<Long> orders = rest(10, 3_000, expiry);
+    void aWithdrawnOrderIsNotDecidedForAgainWhileNothingChanges() {
+        List<Long> orders = crowdOnATightVenue();
         orders.forEach(number -> shard.leader.propose(new Command.MarkHeld(number, Hold.EXPIRING)));
         runUntil(expiry - 15 * SECOND);
         assertThat(orders).allMatch(number -> shard.order(number).free() == 100);
 
         shard.entriesWanted = 0;
         runUntil(expiry - SECOND);
-        assertThat(shard.entriesWanted).isZero();
 
-        runUntil(expiry + SECOND);
+        assertThat(shard.entriesWanted).isZero();
+        runUntil(expiry + 5 * SECOND);
         assertThat(orders).allMatch(number -> shard.order(number).status() == Status.EXPIRED);
+    }
+
+    @Test
+    void aWithdrawnOrderGoesOnTaking() {
+        crowdOnATightVenue();
+        runUntil(expiry - 3 * SECOND);
+        List<Long> withdrawn = withdrawn();
+
+        shard.a.asks(3_000, 100);
+        runUntil(expiry - 2 * SECOND);
+
+        assertThat(withdrawn.stream().flatMap(number -> shard.order(number).unsettledChildren().stream()))
+                .singleElement()
+                .matches(child -> !child.intent().resting());
+    }
+
+    @Test
+    void aWithdrawnOrderMovesToAVenueThatKeepsExpiries() {
+        List<Long> orders = crowdOnATightVenue();
+        shard.b.guarantees = Guarantees.ALL.withExpiry(1);
+        shard.b.logOn();
+
+        runUntil(expiry - SECOND / 50);
+
+        assertThat(withdrawn()).isEmpty();
+        assertThat(shard.b.orders).hasSizeGreaterThan(900).allMatch(child -> child.expireMicros() == expiry);
+        assertThat(orders).allMatch(number -> shard.order(number).free() == 0);
+    }
+
+    @Test
+    void withdrawnOrdersRestAgainWhenTheCrowdHasGoneEvenUnderANewLeader() {
+        List<Long> orders = crowdOnATightVenue();
+        runUntil(expiry - 9 * SECOND);
+        List<Long> kept = withdrawn().subList(0, 20);
+        shard.newLeader();
+        shard.b.drop();
+
+        orders.stream().filter(number -> !kept.contains(number)).forEach(shard::cancel);
+        runUntil(expiry - SECOND / 50);
+
+        assertThat(kept.stream().map(shard::order)).allMatch(order -> order.hold() == null && order.free() == 0);
+    }
+
+    @Test
+    void aMomentsRateLimitWithdrawsNothing() {
+        shard = withLimit(3_000);
+        rest(1_000, 3_000, expiry + 100 * SECOND);
+
+        for (int i = 0; i < 40; i++) {
+            shard.a.says(new VenueReport.Unclear(
+                    "other", shard.a.now(), VenueReport.About.ORDER, VenueReport.Trouble.RATE_LIMIT));
+            shard.waitMillis(100);
+            assertThat(withdrawn()).isEmpty();
+        }
+    }
+
+    /** A's limit lets about 100 cancels a second be planned for. */
+    private List<Long> crowdOnATightVenue() {
+        List<Long> orders = rest(1_100, 3_000, expiry);
+        shard.change(new DeskChange.PutVenues(List.of(new VenueTerms("A", Finality.ORDERED, 100, 200, 0, Fees.FREE))));
+        return orders;
     }
 
     private static TestShard withLimit(int messagesPerSec) {
@@ -138,13 +201,22 @@ class EarlyWithdrawalsTest {
         return numbers;
     }
 
-    /** The venues confirm each cancel meanwhile. */
+    /** The venues confirm each child and each cancel meanwhile. */
     private void runUntil(long wallMicros) {
         while (shard.time.wallMicros() < wallMicros) {
             shard.waitMillis(10);
-            shard.ledger.orders().open().flatMap(order -> order.unsettledChildren().stream()).toList().stream()
-                    .filter(child -> shard.leader.gateway(child.venue()).cancelling(child.id()))
-                    .forEach(child -> report(child, ChildState.CANCELLED));
+            shard.b.answersEveryQuery();
+            for (Child child : shard.ledger
+                    .orders()
+                    .open()
+                    .flatMap(order -> order.unsettledChildren().stream())
+                    .toList()) {
+                if (shard.leader.gateway(child.venue()).cancelling(child.id())) {
+                    report(child, ChildState.CANCELLED);
+                } else if (child.state() == ChildState.PENDING) {
+                    report(child, ChildState.WORKING);
+                }
+            }
         }
     }
 

@@ -12,8 +12,10 @@ import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Status;
 import io.crossvenue.core.order.TimeInForce;
+import io.crossvenue.core.venue.Guarantees;
 import io.crossvenue.core.venue.VenueOrder;
 import io.crossvenue.core.venue.VenueReport;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -40,6 +42,25 @@ class OneChildsTroubleTest {
         assertThat(shard.leader.gateway("A").availability()).isEqualTo(Availability.READY);
         assertThat(shard.a.queried.subList(shard.a.queried.size() - 70, shard.a.queried.size()))
                 .containsAll(shard.a.orders.stream().map(VenueOrder::childId).toList());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void anAnswerRepeatsBookedFillsOnlyIfThatCanShowSomething(boolean listsCorrections) {
+        TestShard shard = new TestShard(Finality.ORDERED);
+        shard.a.guarantees = listsCorrections ? Guarantees.ALL : Guarantees.ALL.withoutLists();
+        long order = shard.restOnA();
+        shard.a.reports(ChildState.WORKING, 0, ScriptedVenue.fill("second", 30));
+        List<Long> asked = new ArrayList<>();
+        shard.a.onQuery = (queryId, afterSize) -> asked.add(afterSize);
+
+        shard.cancel(order);
+        shard.waitMillis(1_000);
+        assertThat(asked).containsOnly(listsCorrections ? 30L : 0L);
+
+        shard.a.answers(ChildState.CANCELLED, 40);
+        shard.waitMillis(1_000);
+        assertThat(asked).endsWith(0L);
     }
 
     @ParameterizedTest

@@ -12,8 +12,6 @@ import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Restatement;
 import io.crossvenue.core.order.Status;
 import io.crossvenue.core.order.TimeInForce;
-import io.crossvenue.core.venue.CorrectionPage;
-import io.crossvenue.core.venue.VenueReport;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,8 +29,15 @@ class ReportOrderTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "fill price", "price fill", "price answer", "list fill list", "list answer", "price price list fill",
-                "price takeover answer", "list takeover fill list", "lastPage answer"
+                "fill price",
+                "price fill",
+                "price answer",
+                "list fill list",
+                "list answer",
+                "price price list fill",
+                "price takeover answer",
+                "list takeover fill list",
+                "lastPage answer"
             })
     void aFillKeepsItsOwnPriceAndTheNewOneIsACorrection(String news) {
         long number = shard.restOnA();
@@ -99,7 +104,8 @@ class ReportOrderTest {
         shard.restOnA();
         shard.a.reports(ChildState.WORKING, size, fill("x", size));
 
-        shard.a.reports(ChildState.PENDING, size, ScriptedVenue.restated(fill("x", size).withPrice(5_300), NEW_PRICE));
+        shard.a.reports(
+                ChildState.PENDING, size, ScriptedVenue.restated(fill("x", size).withPrice(5_300), NEW_PRICE));
 
         assertThat(shard.ledger.quarantine("A")).contains("corrected x to 0.53", "breaks the limit");
     }

@@ -1,11 +1,10 @@
 package io.crossvenue.core.lead;
 
-import io.crossvenue.core.venue.CorrectionPage;
-import java.util.function.BiConsumer;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.Restatement;
 import io.crossvenue.core.order.Side;
+import io.crossvenue.core.venue.CorrectionPage;
 import io.crossvenue.core.venue.Guarantees;
 import io.crossvenue.core.venue.ListedChild;
 import io.crossvenue.core.venue.StatusPage;
@@ -17,6 +16,7 @@ import io.crossvenue.core.venue.VenueReport.Trouble;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 
 /** A venue that notes what it is sent, and says only what a test tells it to. */
 final class ScriptedVenue {
@@ -101,7 +101,7 @@ final class ScriptedVenue {
                             public void query(VenueOrder child, long queryId, long afterSize) {
                                 queries.add(queryId);
                                 queried.add(child.childId());
-onQuery.accept(queryId, afterSize);
+                                onQuery.accept(queryId, afterSize);
                             }
                         },
                         now());
@@ -180,7 +180,15 @@ onQuery.accept(queryId, afterSize);
         List<VenueReport.Found> reports = corrections.stream()
                 .skip(poll.getValue())
                 .map(each -> new VenueReport.Found(
-                        child().childId(), now(), 0, now(), ChildState.PENDING, child().size(), List.of(each), Trouble.NONE, ""))
+                        child().childId(),
+                        now(),
+                        0,
+                        now(),
+                        ChildState.PENDING,
+                        child().size(),
+                        List.of(each),
+                        Trouble.NONE,
+                        ""))
                 .toList();
         shard.leader.gateway(name).received(new CorrectionPage(poll.getKey(), now(), reports, corrections.size()));
         shard.commit();

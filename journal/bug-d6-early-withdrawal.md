@@ -1,0 +1,18 @@
+# Early withdrawal ended an order's work
+
+**Found by** a model-run tester of the documents, and in the first pass.
+
+**How it showed.** An order in a crowd took nothing in its last 12 s. Four seconds of a venue's rate limit withdrew 1,488 orders 200 s early, for good.
+
+**Cause.** The hold `expiring` stopped all routing, and nothing lifted it. It was planned by the limit as the venue's last refusals had lowered it.
+
+**Fix.** It is planned by the configured limit. The hold only keeps a child from resting where it would need a cancel, so the order takes, and moves to a venue that keeps expiries if one has room just then.
+It is woken only by an offer within its limit, since looking at tens of thousands four times a second once [took the thread from the cancels](venue-expiry.md#venues-that-take-none).
+Once a second, the leader asks whether all withdrawn orders could rest for two more seconds at half the rates, and lets them if so.
+
+**Cost.** A venue that really allows less than its configured limit gets its cancels late. Orders return all together or not at all.
+
+**Left open.** On a venue with no expiries, the children that stay to the end are cancelled at the expiry, not before it. They can fill until the cancel arrives, which in a crowd is up to 250 ms at the leader and a second at the venue's limit.
+`mass-expiry` was not run again, since it needs eight quiet cores.
+
+**Tests.** `EarlyWithdrawalsTest`.
