@@ -48,7 +48,7 @@ class ClusterInitTest {
                 new Revision(1, 0, "", 0, config.settings(2).firstDesk().get()));
         assertThat(desk.contracts()).extracting(Contract::name).containsExactly("007", "RAIN", "SNOW");
         assertThat(desk.contract("RAIN").on("alder")).isEqualTo(new Listing("alder", "DRY", Outcome.NO));
-        assertThat(desk.limitsOf("no")).isEqualTo(new Limits(0, 2_500_500_000L, 500, 0, 2_000, 500));
+        assertThat(desk.limitsOf("no")).isEqualTo(new Limits(0, 2_500_500_000L, 500, 0, 2_000, 0));
         assertThat(desk.traderWithKeyHash(Keys.hash(key)).operator()).isTrue();
         for (Path file : files()) {
             assertThat(Files.readString(file, StandardCharsets.ISO_8859_1)).doesNotContain(key);

@@ -189,7 +189,7 @@ class RouterConfigTest {
                 .file();
 
         assertThat(file.contracts().get(1).symbols()).isEqualTo(Map.of("alder", "0042"));
-        assertThat(file.deskLimits()).isEqualTo(new Limits(100_000, 2_500_500_000L, 500, 250_000, 2_000, 500));
+        assertThat(file.deskLimits()).isEqualTo(new Limits(100_000, 2_500_500_000L, 500, 250_000, 2_000, 0));
     }
 
     @Test

@@ -266,7 +266,7 @@ class DeskModelTest {
                 .toList();
         for (int day = 0; day <= DAYS; day++) {
             ListingRules rules = ListingRules.of(venue, terms, todayMicros + day * DAY_MICROS + DAY_MICROS / 2);
-            assertThat(rules.currentFees()).as("%s on day %d", listing, day).containsExactly(expected.get(day));
+            assertThat(rules.expectedFee()).as("%s on day %d", listing, day).isEqualTo(expected.get(day));
             assertThat(rules.possibleFees()).hasSameElementsAs(expected.subList(day, DAYS + 1));
         }
     }

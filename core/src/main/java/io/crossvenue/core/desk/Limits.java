@@ -14,9 +14,9 @@ import io.crossvenue.core.Refusal;
 public record Limits(
         long orderSize, long orderValueMicros, int distance, long position, int messagesPerSec, int children) {
     public static final Limits UNSET = new Limits(0, 0, 0, 0, 0, 0);
-    public static final Limits DEFAULT = new Limits(0, 0, 0, 0, 2_000, 500);
+    public static final Limits DEFAULT = new Limits(0, 0, 0, 0, 2_000, 0);
 
-    /** The cap when none is set, and the highest that can be: it bounds an order's size in memory and on the wire. */
+    /** The most that an order can hold, and the highest cap: it bounds an order's size in memory and on the wire. */
     public static final int CHILDREN_MAX = 5_000;
 
     /** Throws a {@link Refusal} unless it is valid as input. Stored data is never checked. */

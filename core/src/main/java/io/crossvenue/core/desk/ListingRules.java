@@ -9,15 +9,11 @@ import java.util.stream.Stream;
 /**
  * What a child on one listing must obey now: the venue's terms in the desk, under the listing's own.
  *
- * @param currentFees the schedules that are said to be in force. The dearest ranks the venue.
+ * @param expectedFee the schedule that ranks the venue
  * @param possibleFees every schedule under which a child that is open now could fill
  */
 public record ListingRules(
-        int tick,
-        long minRestingSize,
-        long minTakingSize,
-        List<FeeSchedule> currentFees,
-        List<FeeSchedule> possibleFees) {
+        int tick, long minRestingSize, long minTakingSize, FeeSchedule expectedFee, List<FeeSchedule> possibleFees) {
 
     /** What an operator has set for the listing replaces what the desk has for its venue. */
     public static ListingRules of(VenueTerms venue, ListingTerms set, long wallMicros) {
@@ -26,44 +22,32 @@ public record ListingRules(
                 set.tick() != 0 ? set.tick() : venue.tick(),
                 set.minSize(),
                 0,
-                List.of(set.feeAt(venue, wallMicros)),
+                set.feeAt(venue, wallMicros),
                 set.feeParts().equals(FeeParts.NONE)
                         ? venues
                         : venues.stream().map(set.feeParts()::over).distinct().toList());
     }
 
-    /** A venue's word sets the tick. It may raise the least size and the fee that we assume, and never lowers them. */
+    /** A venue's word sets the tick. Its fee is the one to expect, but a child must meet the desk's fee and least size too. */
     public ListingRules under(ListingTerms published) {
         FeeSchedule fee = published.fee();
         return new ListingRules(
                 published.tick() != 0 ? published.tick() : tick,
                 Math.max(minRestingSize, published.minSize()),
                 minTakingSize,
-                fee == null ? currentFees : plus(currentFees, fee),
+                fee == null ? expectedFee : fee,
                 fee == null ? possibleFees : plus(possibleFees, fee));
     }
 
     public ListingRules withTick(int newTick) {
         return newTick == tick
                 ? this
-                : new ListingRules(newTick, minRestingSize, minTakingSize, currentFees, possibleFees);
+                : new ListingRules(newTick, minRestingSize, minTakingSize, expectedFee, possibleFees);
     }
 
     public ListingRules withSizesAtLeast(long resting, long taking) {
         return new ListingRules(
-                tick, Math.max(minRestingSize, resting), Math.max(minTakingSize, taking), currentFees, possibleFees);
-    }
-
-    /** The schedule that a taker should expect at this price of the venue's. */
-    public FeeSchedule takerFeeAt(int price) {
-        FeeSchedule dearest = currentFees.get(0);
-        for (int i = 1; i < currentFees.size(); i++) {
-            FeeSchedule fee = currentFees.get(i);
-            if (fee.expectedMicros(fee.taker(), price) > dearest.expectedMicros(dearest.taker(), price)) {
-                dearest = fee;
-            }
-        }
-        return dearest;
+                tick, Math.max(minRestingSize, resting), Math.max(minTakingSize, taking), expectedFee, possibleFees);
     }
 
     /** Whether a taker may get a rebate, so that a price past its limit may be within it after fees. */

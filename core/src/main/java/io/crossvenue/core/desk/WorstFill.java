@@ -92,7 +92,9 @@ public final class WorstFill {
     /** The price nearest to {@code from}, and no worse for the trader, at which the whole size is admitted; else 0. */
     public int boldestPrice(int from, boolean resting, long size) {
         int start = ordered.price(from, listed);
-        int onTick = (int) side.cost(Math.floorDiv(side.cost(start), tick) * (long) tick);
+        // A limit may be 1 or 0, at which nothing trades.
+        long cost = Math.min(side.cost(start), side.cost(side == Side.BUY ? Dollars.ONE - 1 : 1));
+        int onTick = (int) side.cost(Math.floorDiv(cost, tick) * tick);
         for (int at = onTick; tradable(at); at = better(at, tick)) {
             if (sizeAt(listed.price(at, ordered), resting, size) == size) {
                 return listed.price(at, ordered);

@@ -16,7 +16,7 @@ final class ChildEnds {
     private static final String INVALID = "invalid";
     /** A resting child that its venue drops sooner than this has failed, as if it had been rejected. */
     private static final long SHORT_LIFE_MICROS = 1_000_000;
-    /** Half the default cap, so that a tighter one stays exact and the usual order logs nothing more. */
+    /** Up to here a cap stays exact, and the usual order logs nothing more. */
     private static final int FILLED_CHILDREN_COUNTED = 250;
 
     private final Proposals proposals;
@@ -80,12 +80,17 @@ final class ChildEnds {
         if (order.stop() != null) {
             return;
         }
+        if (child.filled() > 0) {
+            work.backoff.filled();
+        } else if (!child.intent().resting() && child.state() == ChildState.CANCELLED) {
+            work.backoff.missed(time.nowNs());
+        }
         if (!child.intent().resting() && child.state() == ChildState.CANCELLED) {
             work.turn = null; // A later child may have overtaken this one, and left the size that it had claimed.
         }
         // A venue's trouble must not use up an order's children.
         boolean trouble = refused || dropped || child.state() == ChildState.ABANDONED;
-        if ((OrderWork.patient(order.terms()) && trouble) || isProgress(order, child)) {
+        if (trouble || isProgress(order, child)) {
             proposals.propose(new Command.Spare(order.number(), ""));
         }
         if (withdrawn || (asked && child.intent().resting() && child.state() == ChildState.ABANDONED)) {

@@ -1,7 +1,6 @@
 package io.crossvenue.core.lead;
 
 import io.crossvenue.core.RoutingEvent;
-import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.gateway.Availability;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.market.Book;
@@ -33,6 +32,7 @@ final class ChildRecalls {
     private static final long DWELL_MICROS = 500_000;
 
     private static final int CHILDREN_PER_DWELL = 20;
+    private static final long DWELL_MICROS_MAX = 5_000_000;
     /** How long free size waits for a child that an amendment has recalled. */
     static final long REGROUP_MICROS = 100_000;
 
@@ -206,7 +206,7 @@ final class ChildRecalls {
             return terms.options().venues().isEmpty() ? Review.NOTHING_OFFERED : Review.NOT_ASKED;
         } else if (order.free() > 0) {
             return Review.HAS_FREE_SIZE;
-        } else if (!noneComingBack(order)) {
+        } else if (!noneComingBack(order) || scheduler.pausesTaking(order, scheduler.workOf(order))) {
             return Review.NOT_ASKED;
         }
         return move(order, scheduler.workOf(order)) ? Review.MOVED : Review.PASSED_OVER;
@@ -313,13 +313,11 @@ final class ChildRecalls {
 
         boolean amended = child.createdAtMicros() <= work.amendedAtMicros && work.amendmentChildren > 0;
         int ownDoing = Math.max(0, order.childCount() - order.amendmentCount());
-        if (price == RestingPlacement.Price.AT_LIMIT
-                || !RestingPlacement.hasChildToSpare(order)
-                || (!amended && ownDoing >= Limits.CHILDREN_MAX / 2)) {
+        if (price == RestingPlacement.Price.AT_LIMIT || !RestingPlacement.hasChildToSpare(order)) {
             return;
         }
         long ageMicros = Math.abs(proposals.atMicros() - child.createdAtMicros());
-        long dwellMicros = DWELL_MICROS * (1 + ownDoing / CHILDREN_PER_DWELL);
+        long dwellMicros = Math.min(DWELL_MICROS_MAX, DWELL_MICROS * (1 + ownDoing / CHILDREN_PER_DWELL));
         if (price == RestingPlacement.Price.BEHIND_DESK) {
             heldBack.add(order);
         } else if (price == RestingPlacement.Price.HELD_BACK) {

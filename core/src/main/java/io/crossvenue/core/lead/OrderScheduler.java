@@ -41,7 +41,14 @@ final class OrderScheduler {
 
     /** Whether the book's size counts in the order's split: it is usable, or the order has time to wait until it is. */
     boolean counts(Order order, OrderWork work, Book book) {
-        return liquidity.counts(book, work.waitLeftNs(order, time)) && welcome(order, work, book);
+        return liquidity.counts(book, work.waitLeftNs(order, time))
+                && welcome(order, work, book)
+                && !pausesTaking(order, work);
+    }
+
+    /** An order that does not wait for size is soon over in any case. */
+    boolean pausesTaking(Order order, OrderWork work) {
+        return OrderWork.patient(order.terms()) && work.backoff.pausesTaking(time.nowNs());
     }
 
     private boolean welcome(Order order, OrderWork work, Book book) {

@@ -47,6 +47,7 @@ final class Routing {
     private final RestingPlacement resting;
     private final ReservedPrices reserved;
     private final Holds holds;
+    private final ChildAllowance allowance;
     private final ChildPlanner childPlanner;
     private final WaitingShares shares;
     private final SteppingAside aside;
@@ -72,6 +73,7 @@ final class Routing {
         resting = new RestingPlacement(liquidity, proposals);
         reserved = new ReservedPrices(liquidity, scheduler, time);
         holds = new Holds(proposals, liquidity, time);
+        allowance = new ChildAllowance(proposals, tactics, events);
         childPlanner = new ChildPlanner(tactics);
         effects = new ChildEffects(liquidity);
         shares = new WaitingShares(liquidity, scheduler, time);
@@ -115,10 +117,8 @@ final class Routing {
             if (order.atChildCap()) {
                 proposals.propose(new Command.Spare(order.number(), ""));
             }
-            if (order.amendmentCount() % tactics.childrenKept() == 0
-                    && proposals.propose(
-                            new Command.Trim(order.number(), tactics.childrenKept(), tactics.amendmentsKept()))) {
-                events.accept(RoutingEvent.ORDER_TRIMMED);
+            if (order.amendmentCount() % tactics.childrenKept() == 0) {
+                allowance.trim(order);
             }
         }
     }
@@ -157,8 +157,9 @@ final class Routing {
         }
         if (!order.isFinal()) {
             OrderWork work = scheduler.workOf(order);
+            allowance.renew(order);
             shares.suspend(order, work);
-            tend(order, work);
+            tend(proposals.order(number), work);
             shares.endUnlessRenewed(work);
         }
         OrderWork finished = proposals.order(number).isFinal() ? scheduler.remove(number) : null;
@@ -408,6 +409,7 @@ final class Routing {
         Child child = routed.children().get(routed.children().size() - 1);
         gateway.proposed(routed, child, end);
         effects.proposed(routed, child);
+        allowance.routed(routed);
         work.backoff.sending(book.venue(), time.nowNs());
         if (work.amendmentChildren > 0) {
             work.amendmentChildren--;

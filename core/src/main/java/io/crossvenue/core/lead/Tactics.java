@@ -13,7 +13,7 @@ public interface Tactics extends QueryTiming {
 
     /** Which parts of the offers to take in one round. */
     default List<Offer> split(List<Offer> offers, Terms terms, long size) {
-        return Planner.split(offers, terms.side(), size);
+        return Planner.splitWithRounding(offers, terms, size);
     }
 
     /** Whether a parent may send children to a venue at all. */

@@ -8,9 +8,6 @@ import java.util.Arrays;
  * one array, which {@link VenueBooks} reaches without going through the book or this object.
  */
 public final class Ladder {
-    /** A feed that sends more has its worst levels dropped. */
-    private static final int DEPTH_MAX = 1_024;
-
     private static final int SIZE_BITS = 48;
     private static final long SIZE_MASK = (1L << SIZE_BITS) - 1;
 
@@ -128,7 +125,7 @@ public final class Ladder {
         } else if (size > 0) {
             System.arraycopy(cells, at, cells, at + 1, end - at);
             cells[at] = empty | size;
-            cells[HEADER] += depth(cells) < DEPTH_MAX ? 1 : 0;
+            cells[HEADER]++;
         }
     }
 

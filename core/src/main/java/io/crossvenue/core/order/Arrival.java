@@ -10,7 +10,7 @@ import java.util.Objects;
  * @param bestVenue the one venue that would have saved most against the limit; empty if none had size within it
  * @param bestSize what that venue alone would have filled
  * @param bestSurplusMicros what that would have saved against the limit, net of fees
- * @param passedOver at most one level for each venue
+ * @param passedOver at most one level for each venue and cause
  * @param steppingAsideMicros what it saves that the desk's resting orders get out of the way
  */
 public record Arrival(

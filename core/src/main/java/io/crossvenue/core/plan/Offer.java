@@ -59,7 +59,7 @@ public record Offer(Book book, ListingRules rules, List<Level> levels) {
     public static Level level(Book book, ListingRules rules, Outcome outcome, Side taker, int yesPrice, long size) {
         int price = Outcome.YES.price(yesPrice, outcome);
         int listedPrice = Outcome.YES.price(yesPrice, book.listing().outcome());
-        FeeSchedule fee = rules.takerFeeAt(listedPrice);
+        FeeSchedule fee = rules.expectedFee();
         long feeMicros = fee.expectedMicros(fee.taker(), listedPrice);
         return new Level(book.venue(), price, price * Dollars.MICROS_PER_PRICE_UNIT + taker.cost(feeMicros), size);
     }
@@ -139,14 +139,18 @@ public record Offer(Book book, ListingRules rules, List<Level> levels) {
         long surplus = 0;
         for (int i = 0; i < levels.size(); i++) {
             Level level = levels.get(i);
-            int listedPrice =
-                    terms.outcome().price(level.price(), book.listing().outcome());
-            FeeSchedule fee = rules.takerFeeAt(listedPrice);
-            long levelFee = fee.feeMicros(fee.taker(), listedPrice, level.size());
+            long levelFee = feeMicros(terms, level.price(), level.size());
             gross += level.price() * Dollars.MICROS_PER_PRICE_UNIT * level.size();
             fees += levelFee;
             surplus += terms.surplusMicros(level.price(), level.size(), levelFee);
         }
         return new Quote.Leg(venue(), childPrice(terms), size(), gross, fees, surplus);
+    }
+
+    /** The fee of one fill at this price of the order's outcome. */
+    long feeMicros(Terms terms, int price, long size) {
+        FeeSchedule fee = rules.expectedFee();
+        return fee.feeMicros(
+                fee.taker(), terms.outcome().price(price, book.listing().outcome()), size);
     }
 }

@@ -1,5 +1,6 @@
 package io.crossvenue.core.plan;
 
+import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.order.Level;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Terms;
@@ -11,11 +12,38 @@ import org.jspecify.annotations.Nullable;
 public final class Planner {
     private Planner() {}
 
+    /** What each contract of a part of a level costs the order, in millionths. */
+    private interface CostEach {
+        long of(Offer offer, Level level, long part);
+    }
+
     /**
      * The part of each offer to take, cheapest first. Each venue's levels only get dearer, so taking the cheapest level
      * left, again and again, gives the most size at the least cost. A tie goes to the earlier offer.
      */
     public static List<Offer> split(List<Offer> offers, Side side, long size) {
+        return split(offers, size, (offer, level, part) -> side.cost(level.netMicros()));
+    }
+
+    /**
+     * The same, unless the rounding of fees makes another split cheaper. That matters for a few contracts, so the other
+     * split ranks each level by what the part that it would take really costs.
+     */
+    public static List<Offer> splitWithRounding(List<Offer> offers, Terms terms, long size) {
+        List<Offer> plain = split(offers, terms.side(), size);
+        if (offers.size() < 2) {
+            return plain;
+        }
+        List<Offer> rounded = split(
+                offers,
+                size,
+                (offer, level, part) -> terms.side()
+                        .cost(level.price() * Dollars.MICROS_PER_PRICE_UNIT
+                                + terms.side().cost(offer.feeMicros(terms, level.price(), part) / part)));
+        return Offer.surplusMicros(rounded, terms) > Offer.surplusMicros(plain, terms) ? rounded : plain;
+    }
+
+    private static List<Offer> split(List<Offer> offers, long size, CostEach costEach) {
         int[] next = new int[offers.size()];
         int[] legOf = new int[offers.size()];
         List<Offer> legs = new ArrayList<>(2);
@@ -24,8 +52,10 @@ public final class Planner {
             long bestCost = Long.MAX_VALUE;
             for (int i = 0; i < next.length; i++) {
                 List<Level> levels = offers.get(i).levels();
-                long cost =
-                        next[i] < levels.size() ? side.cost(levels.get(next[i]).netMicros()) : Long.MAX_VALUE;
+                Level level = next[i] < levels.size() ? levels.get(next[i]) : null;
+                long cost = level == null
+                        ? Long.MAX_VALUE
+                        : costEach.of(offers.get(i), level, Math.min(left, level.size()));
                 if (cost < bestCost) {
                     best = i;
                     bestCost = cost;

@@ -14,12 +14,17 @@ import io.crossvenue.core.Fees;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.desk.ListingTerms;
+import io.crossvenue.core.order.Amendment;
+import io.crossvenue.core.order.Child;
+import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Hold;
 import io.crossvenue.core.order.Note;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.venue.VenueOrder;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The tick, the least size and the fee belong to a listing, and change while it trades. */
 class ListingTermsTest {
@@ -142,5 +147,42 @@ class ListingTermsTest {
 
         assertThat(shard.a.orders).extracting(VenueOrder::price).containsExactly(4_600, 3_000);
         assertThat(shard.b.orders).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"BUY, 4000, 10000, 9900", "SELL, 6000, 0, 100"})
+    void anOrderMovesUpToTheBoldestLimitThatThereIs(Side side, int first, int boldest, int price) {
+        long order = shard.submit(on("A", terms(side, 100, first, GTC)));
+        shard.a.reports(ChildState.WORKING, 0);
+
+        shard.amend(order, new Amendment("r1", 0, boldest, true));
+        shard.a.reports(ChildState.CANCELLED, 0);
+
+        assertThat(shard.a.orders).extracting(VenueOrder::price).containsExactly(first, price);
+    }
+
+    @Test
+    void aListingThatItsVenueSaysIsFreeIsRankedAsFree() {
+        setOnA(new ListingTerms(0, 0, Fees.KALSHI));
+        publishOnA(new ListingTerms(0, 0, Fees.FREE));
+        shard.a.asks(5_000, 100);
+        shard.b.asks(5_100, 100);
+
+        shard.submit(terms(BUY, 100, 7_000, IOC));
+
+        assertThat(shard.a.orders).hasSize(1);
+    }
+
+    /** A's fee at 0.02 is 0.14 cents, and each fill's is rounded up to a cent. */
+    @ParameterizedTest
+    @CsvSource({"1, B", "4, B", "6, A", "1000, A"})
+    void aSmallOrderCountsTheRounding(long size, String venue) {
+        publishOnA(new ListingTerms(0, 0, Fees.KALSHI));
+        shard.a.asks(200, 1_000);
+        shard.b.asks(220, 1_000);
+
+        long order = shard.submit(terms(BUY, size, 1_000, IOC));
+
+        assertThat(shard.order(order).children()).extracting(Child::venue).containsExactly(venue);
     }
 }

@@ -12,12 +12,15 @@ import static io.crossvenue.core.order.TimeInForce.IOC;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.crossvenue.core.Fees;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.desk.Limits;
+import io.crossvenue.core.desk.ListingTerms;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.order.Amendment;
+import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.Hold;
 import io.crossvenue.core.order.Note;
 import io.crossvenue.core.order.PassedOver;
@@ -54,6 +57,45 @@ class ReasonsTest {
         shard.a.feedCatchesUp();
 
         assertQuoteAndOrderSay(buy, Stop.OWN_ORDER_AHEAD);
+    }
+
+    @Test
+    void deeperSizeThatRoundingRulesOut() {
+        shard.market.feed("A").publish(0, new ListingTerms(0, 0, Fees.KALSHI));
+        shard.a.asks(4_800, 10);
+        shard.a.asks(5_000, 1_000);
+
+        assertQuoteAndOrderSayAfterTen(terms(BUY, 100, 5_175, IOC), Stop.LISTING_TERMS);
+    }
+
+    @Test
+    void deeperSizeThatIsAColleaguesQuote() {
+        shard.submit(on("A", terms(SELL, 5_000, 5_500, GTC)));
+        shard.a.reports(WORKING, 0);
+        shard.a.asks(4_800, 10);
+        shard.a.asks(5_500, 5_000);
+        shard.a.feedCatchesUp();
+
+        assertQuoteAndOrderSayAfterTen(terms(BUY, 100, 5_500, IOC), Stop.OWN_ORDER_AHEAD);
+    }
+
+    @Test
+    void claimedSizeIsNamedOnAVenueThatIsUsedAllTheSame() {
+        shard.a.asks(5_000, 10);
+        shard.a.asks(5_100, 1_000);
+        shard.submit(buy);
+
+        assertThat(shard.leader.quote("C", buy).arrival().passedOver())
+                .containsExactly(new PassedOver("A", 5_000, 10, PassedOver.Why.CLAIMED));
+    }
+
+    private void assertQuoteAndOrderSayAfterTen(Terms terms, Stop why) {
+        assertThat(PassedOver.shortfall(shard.leader.quote("C", terms).arrival().passedOver()))
+                .isEqualTo(why);
+        long order = shard.submit(terms);
+        shard.waitMillis(5);
+        shard.a.reports(FILLED, 10, new Execution("x", 4_800, 10, 0));
+        assertThat(shard.order(order).stop()).isEqualTo(why);
     }
 
     @Test

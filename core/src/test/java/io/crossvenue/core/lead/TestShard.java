@@ -90,7 +90,8 @@ final class TestShard implements Leader.Listener, Ledger.Listener {
                                         List.of(
                                                 new Listing("A", "C.A", listedOnA),
                                                 new Listing("B", "C", Outcome.YES))))),
-                                new DeskChange.PutTraders(List.of(new Trader("T", false, List.of(), Limits.UNSET))))))),
+                                new DeskChange.PutTraders(List.of(new Trader("T", false, List.of(), Limits.UNSET))),
+                                new DeskChange.SetLimits("", new Limits(0, 0, 0, 0, 2_000, 500)))))),
                 0);
         market.follow(ledger.desk());
         market.feed("A").reset(0, Book.State.OPEN);

@@ -66,12 +66,12 @@ class BookUpdatesTest implements Book.Watcher {
     }
 
     @Test
-    void aBookKeepsItsBestLevelsAndIgnoresItsKeyOnceDropped() {
+    void aBookKeepsEveryLevelAndIgnoresItsKeyOnceDropped() {
         Book book = feed.add(0, "C", new Listing("A", "C", Outcome.YES));
-        IntStream.rangeClosed(1, 3_000).forEach(price -> feed.level(0, true, price, 1));
+        IntStream.rangeClosed(1, 9_999).forEach(price -> feed.level(0, true, price, 1));
         feed.level(0, true, 5, 1);
         Ladder bids = book.side(Side.BUY);
-        assertThat(List.of(bids.depth(), bids.price(0), bids.price(1_023))).containsExactly(1_024, 3_000, 1_977);
+        assertThat(List.of(bids.depth(), bids.price(0), bids.price(9_998))).containsExactly(9_999, 9_999, 1);
         assertThat(levels(bids.copy(2))).isEqualTo(levels(bids).subList(0, 2));
 
         feed.drop(book);
