@@ -53,6 +53,7 @@ class LossWarningTest {
                 .mapToObj(router -> cluster.machine(router).disk().copy())
                 .toList();
         cluster.commit(30).awaitReady().referees.get(0).forgive(50);
+        long term = cluster.status(0).term();
         for (int router = 0; router < 3; router++) {
             cluster.host(router).kill();
             cluster.machine(router).disk().restore(backups.get(router));
@@ -71,7 +72,7 @@ class LossWarningTest {
                 .singleElement()
                 .extracting(LossWarning::text)
                 .asString()
-                .contains("after entry 51 of term 1", "once reached entry 81 of term 1");
+                .contains("after entry 51 of term " + term, "once reached entry 81 of term " + term);
     }
 
     private static HashChain leader(Cluster cluster) {

@@ -9,7 +9,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One shard begins on routers 0, 1 and 2 of five. Each test takes a step by hand. */
 class MoveTest {
@@ -105,6 +108,36 @@ class MoveTest {
         awaitReady(2);
         cluster.host(3).kill();
         cluster.commit(20);
+    }
+
+    /** Routers 3 and 4 are a majority of the shard by then, so the three that began it would be a second cluster. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void routersRestoredFromBeforeAMoveWaitForWordFromTheOthers(boolean vouchedFor) {
+        List<Integer> first = List.of(0, 1, 2);
+        List<Storage.Image> backups = first.stream()
+                .map(router -> cluster.machine(router).disk().copy())
+                .toList();
+        place(1, 0, 1, 3);
+        awaitReady(3);
+        place(2, 0, 4, 3);
+        awaitReady(4);
+        cluster.commit(20);
+        IntStream.range(0, 5).forEach(router -> cluster.machine(router).powerOff());
+        first.forEach(router -> cluster.machine(router).disk().restore(backups.get(router)));
+
+        first.forEach(cluster::start);
+
+        assertThat(cluster.commitsAnything()).isFalse();
+        assertThat(cluster.status(1).waitingFor()).contains("may have moved", "Next: start router 3 and router 4");
+        if (vouchedFor) {
+            cluster.referees.get(0).forgive(50);
+            first.forEach(router -> cluster.vouch(router, 3));
+        } else {
+            List.of(3, 4).forEach(cluster::start);
+        }
+        assertThat(cluster.commit(10).ledger(0).count).isGreaterThanOrEqualTo(vouchedFor ? 50 : 70);
+        assertThat(placementAt(1).replicasOf(0)).isEqualTo(vouchedFor ? first : List.of(0, 4, 3));
     }
 
     private void place(long epoch, Integer... routers) {

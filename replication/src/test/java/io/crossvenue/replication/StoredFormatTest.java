@@ -17,7 +17,7 @@ class StoredFormatTest {
 
     @Test
     void aFolderOfVersion1StillOpensWithItsSnapshotAndEntries() throws IOException {
-        Cluster cluster = new Cluster(1, 1, 1, 1, Cluster.SMALL).startAll().commit(35);
+        Cluster cluster = new Cluster(1, 1, 1, 1, Cluster.SMALL);
         cluster.machine(0).powerOff();
         cluster.machine(0).disk().erase();
         Disk disk = cluster.machine(0).start().disk();
@@ -28,9 +28,11 @@ class StoredFormatTest {
             }
         }
 
-        cluster.startAll().awaitReady();
+        cluster.startOnItsOwnHistory(0);
+        cluster.await(() -> cluster.status(0).ready());
 
         assertThat(cluster.ledger(0).restores).isEqualTo(1);
+        assertThat(cluster.ledger(0).count).isEqualTo(35);
         assertThat(cluster.ledger(0).hash).isEqualTo(-6772599405112992302L);
         assertThat(StandardCharsets.UTF_8
                         .decode(WholeFiles.read(cluster.host(0).disk(), Cluster.DATA.resolve("identity")))

@@ -43,8 +43,10 @@ class CampaignTest {
     private static final List<String> RARER = List.of(
             "ArchiveEvent.COPY_INTERRUPTED",
             "ArchiveEvent.LOSS_ACCEPTED",
+            "ArchiveEvent.STORE_REWOUND",
             "ReplicationEvent.LOG_BACKED_UP",
             "ReplicationEvent.OLD_GENERATION_REFUSED",
+            "ReplicationEvent.PLACEMENT_UNPROVEN",
             "ReplicationEvent.SEAT_TAKEN_BACK",
             "ReplicationEvent.SUPERSEDED",
             "ReplicationEvent.TOO_MANY_DISKS_LOST",

@@ -85,6 +85,10 @@ public final class LogFolder {
         long serial = 1 + segments().stream().reduce(serialBefore, Math::max);
         WholeFiles.replace(disk, path, nameOf(serial), format.encode(serial, copy.log()));
         began(serial, copy.log());
+        // A later snapshot may be of a history that was given up. It goes only now, so that a crash leaves a whole log.
+        if (!snapshot.equals(copy.snapshot().position())) {
+            write(copy.snapshot());
+        }
         deleteCoveredSegments();
         return serial;
     }
@@ -92,11 +96,15 @@ public final class LogFolder {
     /** Keeps the snapshot, unless a later one is here, and deletes the segments that it makes needless. */
     public void save(Snapshot newer) {
         if (newer.position().index() > snapshot.index()) {
-            WholeFiles.replace(disk, path, SNAPSHOT, format.encode(newer));
-            snapshot = newer.position();
-            snapshotBytes = newer.state().length;
+            write(newer);
         }
         deleteCoveredSegments();
+    }
+
+    private void write(Snapshot kept) {
+        WholeFiles.replace(disk, path, SNAPSHOT, format.encode(kept));
+        snapshot = kept.position();
+        snapshotBytes = kept.state().length;
     }
 
     /** Keeps the snapshot for whoever wants to look into it, under a name that is never read. */

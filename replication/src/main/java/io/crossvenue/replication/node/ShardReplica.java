@@ -204,7 +204,7 @@ final class ShardReplica implements Replica, AutoCloseable {
 
     @Override
     public void vouchWithout(int router) {
-        if (recovery != null && group.routers().contains(router)) {
+        if (recovery != null) {
             recovery.vouchWithout(router);
         }
         if (router == group.self()) {

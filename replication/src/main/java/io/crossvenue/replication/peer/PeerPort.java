@@ -35,6 +35,7 @@ public final class PeerPort implements Peers {
     private final CurrentPlacement placement;
     private final Set<Link> presences = new LinkedHashSet<>();
     private final Map<String, PeerService> services = new ConcurrentHashMap<>();
+    private final Map<Integer, Long> toldVersions = new ConcurrentHashMap<>();
     private Consumer<Link> onPresenceOpened = link -> {};
     private BiConsumer<Integer, byte[]> onPresenceFrame = (router, frame) -> {};
 
@@ -70,6 +71,19 @@ public final class PeerPort implements Peers {
     public void onPresence(Consumer<Link> opened, BiConsumer<Integer, byte[]> received) {
         onPresenceOpened = opened;
         onPresenceFrame = received;
+    }
+
+    /** The router has said which placement it has. */
+    public void toldPlacement(int router, long version) {
+        toldVersions.merge(router, version, Math::max);
+    }
+
+    /** The routers that may have a newer placement than this one has stored. Any thread may call it. */
+    public List<Integer> yetToTellPlacement() {
+        Placement now = placement.get();
+        return present(now).stream()
+                .filter(router -> toldVersions.getOrDefault(router, Long.MAX_VALUE) > now.version())
+                .toList();
     }
 
     /** Sends on every presence link. Call it on the port's loop. */

@@ -125,9 +125,7 @@ public final class PlacementKeeper {
     }
 
     private void greet(Link link) {
-        if (current().version() > 0) {
-            link.send(PlacementFormat.encode(current()));
-        }
+        link.send(PlacementFormat.encode(current()));
     }
 
     private void received(int router, byte[] frame) {
@@ -139,6 +137,7 @@ public final class PlacementKeeper {
         BinaryFields.require(
                 revision.placement().shards().size() == current().shards().size(), "the number of shards is wrong");
         if (revision.base() == revision.placement().version()) {
+            port.toldPlacement(router, revision.base());
             hear(revision.placement());
         } else {
             proposer.accept(revision);

@@ -11,7 +11,6 @@ import io.crossvenue.replication.log.LogBatch;
 import io.crossvenue.replication.log.LossWarnings;
 import io.crossvenue.replication.log.Position;
 import io.crossvenue.replication.log.ReplicaCopy;
-import io.crossvenue.replication.log.Snapshot;
 import io.crossvenue.replication.log.StoredLog;
 import io.crossvenue.replication.log.Witness;
 import io.crossvenue.replication.peer.PeerPort;
@@ -52,6 +51,7 @@ public final class Recovery implements RecoveryResponder.Source {
     private final StoredLog own;
     private final Witness witness;
     private final Witness.@Nullable Testimony testimony;
+    private final int termFloorAtStart;
     private HardState hardState;
     private long claim;
     /** False from a verdict until the next round, if there is one. */
@@ -79,6 +79,7 @@ public final class Recovery implements RecoveryResponder.Source {
         this.testimony = witness.read();
         this.onChosen = onChosen;
         this.random = group.host().newRandom();
+        this.termFloorAtStart = TermFloor.at(wallMicros());
         this.hardState = own.copy().log().hardState();
         this.rounds = new RecoveryRounds(group, this::generationOf, new Answers());
         if (testimony != null) {
@@ -206,6 +207,12 @@ public final class Recovery implements RecoveryResponder.Source {
     }
 
     private void act(RecoveryDecision decision) {
+        if (decision.mayLackEntries() && unheard().size() >= group.majority()) {
+            group.count(ReplicationEvent.PLACEMENT_UNPROVEN);
+            askLater("word of where the replicas are, since they may have moved after this disk was copied, from "
+                    + port.explain(unheard()));
+            return;
+        }
         // One operator's word serves all the replicas that were waiting for it.
         boolean acceptedElsewhere = lossSerial() > lossWhenObjected;
         Optional<RecoveryDecision.Objection> objection =
@@ -221,11 +228,22 @@ public final class Recovery implements RecoveryResponder.Source {
         if (!acceptedElsewhere) {
             decision.loss(serial).ifPresent(this::warn);
         }
+        // A term as high as that was raised by a peer for this same start, and raising it again would cost an election.
+        if (decision.mayLackEntries() && hardState.term() <= termFloorAtStart) {
+            raiseTerm(TermFloor.at(wallMicros()) + 1);
+        }
         for (int router : decision.absent()) {
             hardState = hardState.withGeneration(
                     group.rankOf(router), Generations.writeOff(generationOf(router), wallMicros()));
         }
         take(decision);
+    }
+
+    /** The routers that may hold the shard now, for all that this one knows. Fewer than a majority cannot run it. */
+    private List<Integer> unheard() {
+        return port.yetToTellPlacement().stream()
+                .filter(router -> !group.isPeer(router) && !vouched.contains(router))
+                .toList();
     }
 
     private void take(RecoveryDecision decision) {
@@ -241,16 +259,11 @@ public final class Recovery implements RecoveryResponder.Source {
                 return;
             }
             if (copy.isPresent() && !decision.newest().isAfter(copy.get().log().last())) {
-                choose(newerSnapshotWith(copy.get()), ReplicationEvent.RECOVERED_PEER_LOG);
+                choose(copy.get(), ReplicationEvent.RECOVERED_PEER_LOG);
             } else {
                 askLater(waitingFor);
             }
         });
-    }
-
-    private ReplicaCopy newerSnapshotWith(ReplicaCopy copy) {
-        Snapshot mine = own.copy().snapshot();
-        return mine.position().index() > copy.snapshot().position().index() ? ReplicaCopy.of(mine, copy.log()) : copy;
     }
 
     private void choose(ReplicaCopy copy, ReplicationEvent event) {

@@ -13,6 +13,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -22,6 +23,9 @@ final class RecoveryDecision {
     private final ReplicaGroup group;
     private final NavigableMap<Integer, DurableState> standings;
     private final List<Integer> absent;
+    /** Those whose logs may be taken. */
+    private final NavigableMap<Integer, DurableState> logs;
+
     private final Position newest;
 
     /** Why a replica stays out. */
@@ -32,16 +36,26 @@ final class RecoveryDecision {
         standings = responses.current();
         standings.put(group.self(), own);
         absent = responses.hasWorkingMajority() ? List.of() : responses.missing();
-        newest = highest(DurableState::last);
+        logs = new TreeMap<>(standings);
+        if (responses.hasWorkingMajority()) {
+            // They have every committed entry. A log that goes further may be from before a restore.
+            logs.values().removeIf(durableState -> durableState.phase() != DurableState.Phase.VOTING);
+        }
+        newest = logs.values().stream()
+                .map(DurableState::last)
+                .max(Comparator.naturalOrder())
+                .orElseThrow();
     }
 
     Position newest() {
         return newest;
     }
 
-    /** The routers whose logs end at {@link #newest}. */
+    /** The routers whose logs end at {@link #newest}. This one is among them if it needs no copy. */
     List<Integer> sources() {
-        return routers(durableState -> durableState.last().equals(newest));
+        return routers(durableState -> durableState.last().equals(newest)).stream()
+                .filter(router -> router == group.self() || logs.containsKey(router))
+                .toList();
     }
 
     /** The routers that the recovery goes on without, on an operator's word alone. */
@@ -101,7 +115,7 @@ final class RecoveryDecision {
     }
 
     /** An entry was committed on a majority, so it can be missing only if a majority may have lost it. */
-    private boolean mayLackEntries() {
+    boolean mayLackEntries() {
         return unproven().size() >= group.majority();
     }
 

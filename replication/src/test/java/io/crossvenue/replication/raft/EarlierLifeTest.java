@@ -21,14 +21,17 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Router 4 of five is real. Scripts play lives of the others, whose votes and ballots must not be mixed up. */
 class EarlierLifeTest {
+    /** Above any that the real replicas reach by themselves. */
+    private static final int TERM = 1_000_000_000;
+
     private static final int REAL = 4;
     private static final long EARLIER = 1L << 60;
     private static final long LATER = 1L << 61;
     private static final ReplicaMessage LONG_LOG =
-            new ReplicaMessage.RequestVote(ReplicaMessage.VoteKind.HANDOVER, 50, new Position(49, 1000));
+            new ReplicaMessage.RequestVote(ReplicaMessage.VoteKind.HANDOVER, TERM, new Position(TERM - 1, 1000));
     private static final ReplicaMessage SHORT_LOG =
-            new ReplicaMessage.RequestVote(ReplicaMessage.VoteKind.HANDOVER, 50, Position.START);
-    private static final ReplicaMessage GRANTED = new ReplicaMessage.Vote(false, 50, true);
+            new ReplicaMessage.RequestVote(ReplicaMessage.VoteKind.HANDOVER, TERM, Position.START);
+    private static final ReplicaMessage GRANTED = new ReplicaMessage.Vote(false, TERM, true);
 
     private final Cluster cluster = Cluster.running(5).warm();
 
@@ -72,7 +75,7 @@ class EarlierLifeTest {
         later.say(SHORT_LOG);
 
         assertThat(later.heard)
-                .contains(new ReplicaMessage.Vote(false, 50, false))
+                .contains(new ReplicaMessage.Vote(false, TERM, false))
                 .doesNotContain(GRANTED);
     }
 
@@ -86,7 +89,7 @@ class EarlierLifeTest {
         Life later = new Life(0, LATER);
         cluster.world.runFor(Duration.ofSeconds(1));
 
-        assertThat(cluster.status(REAL).term()).isEqualTo(50);
+        assertThat(cluster.status(REAL).term()).isEqualTo(TERM);
         assertThat(later.heard).isNotEmpty().doesNotContain(GRANTED);
     }
 
@@ -110,33 +113,36 @@ class EarlierLifeTest {
         earlier.host.kill();
         Life later = new Life(0, LATER);
         Life leader = new Life(1, EARLIER);
-        leader.say(new ReplicaMessage.Append(50, Position.START, 0, 0, 1, List.of()));
+        leader.say(new ReplicaMessage.Append(TERM, Position.START, 0, 0, 1, List.of()));
         leader.host.kill();
         cluster.world.runFor(Duration.ofMillis(5));
 
         later.say(SHORT_LOG);
 
         assertThat(later.heard)
-                .contains(new ReplicaMessage.Vote(false, 50, false))
+                .contains(new ReplicaMessage.Vote(false, TERM, false))
                 .doesNotContain(GRANTED);
     }
 
     /** Its log may hold an entry that was committed on its word, so it gives that up only for a newer log. */
     @ParameterizedTest
-    @ValueSource(ints = {48, 50})
+    @ValueSource(ints = {TERM - 2, TERM})
     void aRelayedLogIsTakenOnlyIfItIsNewer(int term) {
         Life voter = new Life(1, EARLIER);
         new Life(2, EARLIER);
         Position base = voter.awaitLog();
-        RaftEntry held = new RaftEntry(49, new byte[0]);
+        RaftEntry held = new RaftEntry(TERM - 1, new byte[0]);
         voter.say(new ReplicaMessage.LogTail(base, 0, List.of(held)));
-        assertThat(voter.awaitLog()).isEqualTo(new Position(49, base.index() + 1));
+        assertThat(voter.awaitLog()).isEqualTo(new Position(TERM - 1, base.index() + 1));
 
         RaftEntry other = new RaftEntry(term, new byte[0]);
         voter.say(new ReplicaMessage.LogTail(base, 0, List.of(other, other)));
 
         assertThat(voter.awaitLog())
-                .isEqualTo(term > 49 ? new Position(term, base.index() + 2) : new Position(49, base.index() + 1));
+                .isEqualTo(
+                        term > TERM - 1
+                                ? new Position(term, base.index() + 2)
+                                : new Position(TERM - 1, base.index() + 1));
         assertThat(voter.heard).noneMatch(ReplicaMessage.Appended.class::isInstance);
     }
 

@@ -18,6 +18,9 @@ import org.junit.jupiter.api.Test;
 
 /** Real replicas, and a script in the place of router 0, which leads until it is killed. */
 class ImpostorTest {
+    /** Above any that the real replicas reach by themselves. */
+    private static final int TERM = 1_000_000_000;
+
     private static final long NEWEST_GENERATION = 1L << 61;
     private static final Duration BEAT = Options.DEFAULT.electionTimeout().dividedBy(ReplicaGroup.BEATS_IN_TIMEOUT);
 
@@ -27,11 +30,12 @@ class ImpostorTest {
     void anEarlierGenerationGetsNoVoteAndNoAcknowledgement() {
         cluster.host(0).kill();
 
-        List<ReplicaMessage> heard =
-                say(1, new ReplicaMessage.RequestVote(ReplicaMessage.VoteKind.HANDOVER, 50, new Position(49, 1000)));
+        List<ReplicaMessage> heard = say(
+                1,
+                new ReplicaMessage.RequestVote(ReplicaMessage.VoteKind.HANDOVER, TERM, new Position(TERM - 1, 1000)));
 
         assertThat(heard).singleElement().isInstanceOf(ReplicaMessage.Greeting.class);
-        assertThat(cluster.status(1).term()).isLessThan(50);
+        assertThat(cluster.status(1).term()).isLessThan(TERM);
     }
 
     @Test
@@ -43,8 +47,8 @@ class ImpostorTest {
         cluster.warm();
         assertThat(say(
                         NEWEST_GENERATION,
-                        new ReplicaMessage.RequestVote(ReplicaMessage.VoteKind.HANDOVER, 50, Position.START)))
-                .contains(new ReplicaMessage.Vote(false, 50, false));
+                        new ReplicaMessage.RequestVote(ReplicaMessage.VoteKind.HANDOVER, TERM, Position.START)))
+                .contains(new ReplicaMessage.Vote(false, TERM, false));
 
         cluster.start(2);
 
