@@ -97,6 +97,7 @@ record ScenarioConfigs(
         keys.put("replicas", scenario.cluster().replicasOfEachShard());
         keys.put("tls", scenario.cluster().tls());
         keys.put("faultHooks", true);
+        keys.put("witnessDir", Path.of("/dev/shm"));
         keys.put("tradersFile", folder.traderKeys());
         keys.put(
                 "contractsFile",

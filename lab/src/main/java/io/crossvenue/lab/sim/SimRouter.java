@@ -272,7 +272,9 @@ final class SimRouter {
             throw new Tables.Damaged(folder + " is damaged", null);
         }
         OrderStore store = new OrderStore(new DiskTables(host.disk(), folder));
-        stores.put(folder, store);
+        if (folder.endsWith("archive")) { // Any other is only being filled, and is opened again under that name.
+            stores.put(folder, store);
+        }
         return store;
     }
 

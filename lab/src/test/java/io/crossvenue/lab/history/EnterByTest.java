@@ -128,6 +128,33 @@ class EnterByTest {
     }
 
     @Test
+    void raisingTheRetentionMakesNoRemovedOrderOneThatNeverEntered() {
+        Routers brief = Routers.keepingOrdersFor(1, 2_000);
+        Terms terms = buy(100).with(OrderOptions.NONE.withEnterByMicros(brief.world.wallMicros() + 100_000));
+        brief.ask(front -> front.submit(key("a"), terms));
+        brief.runFor(10_000);
+        brief.restartKeepingOrdersFor(HOUR_MILLIS);
+
+        assertThat(brief.refusal(submit(brief.leader(), "a", terms))).isEqualTo(Kind.FORGOTTEN);
+        Terms later = buy(100).with(OrderOptions.NONE.withEnterByMicros(brief.world.wallMicros() - 1_000));
+        assertThat(brief.refusal(submit(brief.leader(), "b", later))).isEqualTo(Kind.NEVER_ENTERED);
+    }
+
+    @Test
+    void loweringTheRetentionRemovesNoOrderWhoseRepeatCouldStillEnter() {
+        Terms terms = enterWithin(20_000);
+        routers.result(submit(leader, "a", terms));
+        routers.restartKeepingOrdersFor(2_000);
+        routers.runFor(10_000);
+
+        assertThat(routers.result(submit(routers.leader(), "a", terms)).changed())
+                .isFalse();
+        routers.runFor(20_000);
+        assertThat(routers.refusal(submit(routers.leader(), "a", terms))).isEqualTo(Kind.FORGOTTEN);
+        assertThat(routers.childrenAtVenue()).isEqualTo(1);
+    }
+
+    @Test
     void anEnterByThatCouldOutlastItsOrderIsRefused() {
         long halfOfRetention = ArchiveOptions.DEFAULT.retentionMillis() / 2;
 

@@ -82,7 +82,7 @@ final class Routers {
     final World world;
     final List<Node> nodes = new ArrayList<>();
 
-    private final IntFunction<RouterSettings> settings;
+    private IntFunction<RouterSettings> settings;
     private final Function<Host, OrderStore.Factory> stores;
     private VirtualHost venueHost;
     Venue venue;
@@ -186,6 +186,14 @@ final class Routers {
 
     static Delay exactly(long millis) {
         return Delay.micros(1_000 * millis, 1_000 * millis);
+    }
+
+    void restartKeepingOrdersFor(long retentionMillis) {
+        ArchiveOptions archive = ArchiveOptions.DEFAULT.withRetentionMillis(retentionMillis);
+        settings = id -> forgetful(id, Finality.ORDERED, archive, 1, nodes.size(), new FixAdapter(), "alder");
+        nodes.forEach(node -> node.host.kill());
+        nodes.forEach(Node::start);
+        awaitReady();
     }
 
     void startVenue() {

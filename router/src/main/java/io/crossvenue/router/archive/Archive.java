@@ -16,9 +16,15 @@ public interface Archive {
 
     /**
      * The ledger was replaced by a snapshot. Orders through {@code evictedThrough} are not in it, so those missing here
-     * must come from a peer. The finished orders that it does hold follow, through {@link #add}.
+     * must come from a peer. The finished orders that it does hold follow, through {@link #add}. A new ledger has evicted 0.
      */
     void restored(long evictedThrough);
+
+    /** The ledger has added all its orders through this version. Any other that is stored up to there is not of its history. */
+    void addedThrough(long version);
+
+    /** False while the store may hold orders that the log does not. It then takes no reads. */
+    boolean agreesWithLog();
 
     /** Every read that starts now sees all orders through this position. */
     long storedThrough();
@@ -39,13 +45,16 @@ public interface Archive {
     /** Where the last gap ends whose loss was accepted, here or on a replica in reach; 0 if there is none. */
     long lostThrough();
 
-    /** Whether any order has been removed for its age, here or in an archive that this one was copied from. */
-    boolean hasRemovedOrders();
+    /**
+     * No order that is gone from this archive, or from one that it was copied from, had a later deadline for its entry. It
+     * is 0 only if none is gone.
+     */
+    long removedDeadlineMicros();
 
     /** False only if no stored order has this key. It never touches the disk. */
     boolean mayHold(OrderKey key);
 
-    /** Runs the read on another thread, in turn with those of its kind. Returns false, and does nothing, if too many are waiting. */
+    /** Runs the read on another thread, in turn with those of its kind. Returns false, and does nothing, if it cannot be taken now. */
     <T> boolean read(Urgency urgency, Function<FinishedOrders, T> read, Consumer<T> then);
 
     /** Each kind of read has its own thread and its own room. */

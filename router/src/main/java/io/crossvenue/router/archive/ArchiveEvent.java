@@ -9,5 +9,6 @@ public enum ArchiveEvent {
     READ_REFUSED,
     ORDERS_REMOVED,
     DAMAGED_STORE_SET_ASIDE,
-    LOSS_ACCEPTED
+    LOSS_ACCEPTED,
+    STORE_REWOUND
 }

@@ -7,14 +7,29 @@ import org.jspecify.annotations.Nullable;
 /** What the archives of one shard say to each other. An answer comes on the link that carried its question. */
 @SuppressWarnings("ArrayRecordComponent")
 sealed interface ArchiveMessage {
-    /** Sent when a link opens, and after each sync. */
-    record Standing(long synced, long wholeAfter, long lostThrough) implements ArchiveMessage {}
+    /**
+     * Sent when a link opens, and after each sync.
+     *
+     * @param synced how far its orders are durable, and known to be those of its log
+     * @param held how far it has orders at all
+     */
+    record Standing(long synced, long held, long wholeAfter, long lostThrough) implements ArchiveMessage {}
 
-    /** Asks for {@link Orders}. */
-    record WantOrders(long after) implements ArchiveMessage {}
+    /**
+     * Asks for {@link Orders}.
+     *
+     * @param through the last that is wanted, so that no archive is copied beyond its log
+     * @param counted the last order that the asker's holdings count
+     * @param checked whether the asker knows its orders to be of the shard's history
+     */
+    record WantOrders(long after, long through, long counted, boolean checked) implements ArchiveMessage {}
 
     /** Every order with a version above {@code after}, through {@code through}. Older ones may have been removed. */
-    record Orders(long after, long through, List<Aged> orders, long highestRemoved) implements ArchiveMessage {}
+    record Orders(long after, long through, List<Aged> orders, long highestRemoved, long removedDeadlineMicros)
+            implements ArchiveMessage {}
+
+    /** In place of {@link Orders}: what the asker holds is not the start of this archive's history. */
+    record OtherHistory() implements ArchiveMessage {}
 
     /** An encoded order, and for how long it has been kept. */
     record Aged(long millis, byte[] order) {}

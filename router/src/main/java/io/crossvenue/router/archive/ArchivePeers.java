@@ -105,12 +105,16 @@ final class ArchivePeers {
                 .reduce(own.lostThrough(), Math::max);
     }
 
-    /** Of those that are further on, the one that has removed least of what comes next. One to avoid comes last. */
+    /**
+     * Of those that are further on, the one that has removed least of what comes next. One that has yet to check those
+     * orders against its log comes last, and one to avoid just before.
+     */
     @Nullable
     Link sourceAfter(long position, @Nullable Link avoid) {
         return archivePeers.stream()
-                .filter(archivePeer -> archivePeer.standing.synced() > position)
-                .min(Comparator.comparing((Fellow archivePeer) -> archivePeer.link == avoid)
+                .filter(archivePeer -> archivePeer.standing.held() > position)
+                .min(Comparator.comparing((Fellow archivePeer) -> archivePeer.standing.synced() <= position)
+                        .thenComparing(archivePeer -> archivePeer.link == avoid)
                         .thenComparingLong(archivePeer -> Math.max(position, archivePeer.standing.wholeAfter())))
                 .map(archivePeer -> archivePeer.link)
                 .orElse(null);
@@ -118,7 +122,7 @@ final class ArchivePeers {
 
     /** Our link to another archive. Its word lasts only as long as the link: it may come back with an empty disk. */
     private final class Fellow implements Link.Handler {
-        private static final ArchiveMessage.Standing UNKNOWN = new ArchiveMessage.Standing(0, 0, 0);
+        private static final ArchiveMessage.Standing UNKNOWN = new ArchiveMessage.Standing(0, 0, 0, 0);
 
         private final int router;
         private ArchiveMessage.Standing standing = UNKNOWN;

@@ -9,22 +9,35 @@ package io.crossvenue.router.archive;
  * @param clockMillis how long routers have had the store open, which is the only clock that ages its orders
  * @param lostThrough where the last gap ends that an operator accepted here; 0 if there is none
  * @param highestRemoved no order with a higher number has been removed or skipped
+ * @param removedDeadlineMicros no order that has been removed or skipped had a later deadline for its entry
  */
 record ArchivePosition(
-        long through, long wholeAfter, long removedThrough, long clockMillis, long lostThrough, long highestRemoved) {
-    static final ArchivePosition NEW = new ArchivePosition(0, 0, 0, 0, 0, 0);
+        long through,
+        long wholeAfter,
+        long removedThrough,
+        long clockMillis,
+        long lostThrough,
+        long highestRemoved,
+        long removedDeadlineMicros) {
+    static final ArchivePosition NEW = new ArchivePosition(0, 0, 0, 0, 0, 0, 0);
+    private static final long UNKNOWN = Long.MAX_VALUE;
 
     ArchivePosition {
-        // An earlier release's store lacks it. No order's number is above its version.
+        // An earlier release's store lacks these. No order's number is above its version.
         highestRemoved = highestRemoved == 0 ? wholeAfter : highestRemoved;
+        removedDeadlineMicros = removedDeadlineMicros == 0 && wholeAfter > 0 ? UNKNOWN : removedDeadlineMicros;
     }
 
     ArchivePosition storedThrough(long version) {
-        return new ArchivePosition(
-                Math.max(through, version), wholeAfter, removedThrough, clockMillis, lostThrough, highestRemoved);
+        return endingAt(Math.max(through, version));
     }
 
-    ArchivePosition skippedThrough(long version, long highestNumber) {
+    ArchivePosition endingAt(long version) {
+        return new ArchivePosition(
+                version, wholeAfter, removedThrough, clockMillis, lostThrough, highestRemoved, removedDeadlineMicros);
+    }
+
+    ArchivePosition skippedThrough(long version, long highestNumber, long deadlineMicros) {
         return version <= through
                 ? this
                 : new ArchivePosition(
@@ -33,27 +46,41 @@ record ArchivePosition(
                         removedThrough,
                         clockMillis,
                         lostThrough,
-                        Math.max(highestRemoved, highestNumber));
+                        Math.max(highestRemoved, highestNumber),
+                        latestWith(deadlineMicros));
     }
 
-    ArchivePosition withoutThrough(long version, long highestNumber) {
+    ArchivePosition withoutThrough(long version, long highestNumber, long deadlineMicros) {
         return new ArchivePosition(
                 through,
                 Math.max(wholeAfter, version),
                 version,
                 clockMillis,
                 lostThrough,
-                Math.max(highestRemoved, highestNumber));
+                Math.max(highestRemoved, highestNumber),
+                latestWith(deadlineMicros));
     }
 
     ArchivePosition withLossThrough(long version) {
         return version <= through
                 ? this
-                : new ArchivePosition(version, version, removedThrough, clockMillis, version, version);
+                : new ArchivePosition(version, version, removedThrough, clockMillis, version, version, UNKNOWN);
     }
 
-    ArchivePosition later(long millis) {
+    /** Removals whose deadlines are unknown are taken to reach up to the time at which that is first noticed. */
+    ArchivePosition later(long millis, long wallMicros) {
         return new ArchivePosition(
-                through, wholeAfter, removedThrough, clockMillis + millis, lostThrough, highestRemoved);
+                through,
+                wholeAfter,
+                removedThrough,
+                clockMillis + millis,
+                lostThrough,
+                highestRemoved,
+                removedDeadlineMicros == UNKNOWN ? wallMicros : removedDeadlineMicros);
+    }
+
+    /** Never 0, which would read as unknown. */
+    private long latestWith(long deadlineMicros) {
+        return Math.max(1, Math.max(removedDeadlineMicros, deadlineMicros));
     }
 }

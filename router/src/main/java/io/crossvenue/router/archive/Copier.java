@@ -26,6 +26,7 @@ final class Copier {
     private Loop.@Nullable Timer patience;
     private @Nullable Link slow;
     private boolean backingOff;
+    private boolean outdated;
 
     /** The next holding to fetch, while they are being copied. */
     private byte @Nullable [] holdingsFrom;
@@ -42,29 +43,37 @@ final class Copier {
     }
 
     /** Asks for the next page, unless one is on its way, the last was asked for just now, or no peer is further on. */
-    void askAfter(long position) {
+    void ask(ArchiveMessage.WantOrders want) {
+        long position = want.after();
         Link source = asked == null && !backingOff ? archivePeers.sourceAfter(position, slow) : null;
         if (source != null) {
             asked = source;
+            outdated = false;
             backingOff = true;
             loop.schedule(BETWEEN_ASKS_NS, () -> {
                 backingOff = false;
                 retry.run();
             });
             patience = loop.schedule(PATIENCE_NS, () -> reconsider(source, position));
-            source.send(Codec.encode(
-                    holdingsFrom == null
-                            ? new ArchiveMessage.WantOrders(position)
-                            : new ArchiveMessage.WantHoldings(holdingsFrom)));
+            source.send(Codec.encode(holdingsFrom == null ? want : new ArchiveMessage.WantHoldings(holdingsFrom)));
         }
     }
 
-    /** Returns the write that stores an answer, if it is of use. The caller makes it before asking again. */
+    /** Whether the link owed an answer that is still wanted. If so, it owes none any more. */
+    boolean answered(Link link) {
+        return stopWaitingFor(link) && !outdated;
+    }
+
+    /** The store or its ledger has been replaced, so all that was asked or copied so far counts for nothing. */
+    void startAgain() {
+        outdated = true;
+        holdingsFrom = null;
+        holdingsThrough = 0;
+    }
+
+    /** Returns the write that stores a page, if it is of use. The caller makes it before asking again. */
     @Nullable
-    Consumer<OrderStore> take(Link link, ArchiveMessage answer, long position) {
-        if (!stopWaitingFor(link)) {
-            return null;
-        }
+    Consumer<OrderStore> take(ArchiveMessage answer, long position) {
         if (answer instanceof ArchiveMessage.Holdings page) {
             passThrough = Math.min(passThrough, page.through());
             holdingsFrom = page.next();

@@ -21,7 +21,7 @@ final class HoldingRows {
     private final Tables tables;
 
     /** No base counts an order after this version. While it is being surveyed, that holds only for some of them. */
-    private long copiedThrough;
+    private volatile long copiedThrough;
 
     /** Format 1 did not record {@link #copiedThrough}. This is the next base to look at, until it is known. */
     private byte @Nullable [] surveyFrom;
@@ -31,6 +31,10 @@ final class HoldingRows {
         byte[] known = tables.get(Table.GENERAL, Rows.COPIED_THROUGH);
         surveyFrom = known == null ? Rows.HOLDINGS_START : null;
         copiedThrough = known == null ? 0 : Rows.longAt(known);
+    }
+
+    long copiedThrough() {
+        return copiedThrough;
     }
 
     /** What the order adds to its holding. */
@@ -51,9 +55,9 @@ final class HoldingRows {
     void survey(List<Change> changes) {
         if (surveyFrom != null) {
             ArchiveMessage.Holdings page = page(surveyFrom, 0);
-            page.holdings()
-                    .forEach(held -> copiedThrough =
-                            Math.max(copiedThrough, held.holding().throughVersion()));
+            copiedThrough = page.holdings().stream()
+                    .mapToLong(held -> held.holding().throughVersion())
+                    .reduce(copiedThrough, Math::max);
             surveyFrom = page.next();
             record(changes);
         }
@@ -87,14 +91,16 @@ final class HoldingRows {
 
     /** Takes those that are newer than the store's own. Every order through the version must have been indexed. */
     void accept(ArchiveMessage.Holdings page, long through, List<Change> changes) {
+        long highest = copiedThrough;
         for (ArchiveMessage.Held held : page.holdings()) {
             if (held.holding().throughVersion()
                     > Math.max(through, base(held.key()).throughVersion())) {
                 changes.add(new Change(Table.GENERAL, held.key(), Codec.encode(held.holding())));
                 changes.add(new Change(Table.GENERAL, Rows.above(held.key()), null));
-                copiedThrough = Math.max(copiedThrough, held.holding().throughVersion());
+                highest = Math.max(highest, held.holding().throughVersion());
             }
         }
+        copiedThrough = highest;
         record(changes);
     }
 

@@ -93,6 +93,11 @@ final class OrderRow {
         return Codec.decode(encoded(index), Order.class);
     }
 
+    PackedOrder packed(int index) {
+        byte[] encoded = encoded(index);
+        return new PackedOrder(Codec.decode(encoded, Order.class), encoded);
+    }
+
     private int end(int index) {
         return row.getInt(LIST_AT + ENTRY_BYTES * index + Long.BYTES);
     }

@@ -43,8 +43,17 @@ final class OrderSeries {
         });
     }
 
+    boolean has(long version) {
+        return rowOf(version) != null;
+    }
+
     @Nullable
     Order at(long version) {
+        OrderRow row = rowOf(version);
+        return row == null ? null : row.order(row.indexOf(version));
+    }
+
+    private @Nullable OrderRow rowOf(long version) {
         OrderRow[] row = {lastRead};
         if (row[0] == null || row[0].indexOf(version) < 0) {
             rowsAfter(version - 1, first -> {
@@ -53,7 +62,6 @@ final class OrderSeries {
             });
             lastRead = row[0];
         }
-        int index = row[0] == null ? -1 : row[0].indexOf(version);
-        return index < 0 ? null : row[0].order(index);
+        return row[0] == null || row[0].indexOf(version) < 0 ? null : row[0];
     }
 }

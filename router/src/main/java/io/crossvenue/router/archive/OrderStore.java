@@ -37,6 +37,7 @@ public final class OrderStore implements FinishedOrders, AutoCloseable {
     private final HoldingRows holdings;
     private volatile ArchivePosition position;
     private volatile Unindexed recent;
+    private boolean closed;
 
     /** Opens the store in a folder, or a new one if it is empty. */
     public interface Factory {
@@ -160,12 +161,24 @@ public final class OrderStore implements FinishedOrders, AutoCloseable {
     }
 
     @Override
-    public void close() {
-        tables.close();
+    public synchronized void close() {
+        if (!closed) {
+            closed = true;
+            tables.close();
+        }
     }
 
     ArchivePosition position() {
         return position;
+    }
+
+    OrderSeries series() {
+        return series;
+    }
+
+    /** The holdings count no order after this version. It is beyond {@link #through} only while a copy is under way. */
+    long countedThrough() {
+        return Math.max(position.through(), holdings.copiedThrough());
     }
 
     /** How many orders {@link #index} would cover, and an opening would have to read again. */
@@ -189,15 +202,33 @@ public final class OrderStore implements FinishedOrders, AutoCloseable {
         }
     }
 
-    /** Moves the store's clock on, and removes one page of the orders that are then too old. Returns how many. */
-    int age(long elapsedMillis, long retentionMillis) {
-        ArchivePosition[] next = {position.later(elapsedMillis)};
+    /** Moves the store's clock on. The next write keeps that. */
+    void pass(long elapsedMillis, long wallMicros) {
+        position = position.later(elapsedMillis, wallMicros);
+    }
+
+    /**
+     * Removes one page of the orders that are too old, and returns how many. An order stays for as long as a repeat of its
+     * submit could enter, even if the retention has been lowered since.
+     */
+    int removeOld(long retentionMillis) {
+        ArchivePosition[] next = {position};
         int[] removed = {0};
         series.rowsAfter(position.removedThrough(), row -> {
-            if (next[0].clockMillis() - row.stampMillis() <= retentionMillis) {
+            long ageMillis = next[0].clockMillis() - row.stampMillis();
+            if (ageMillis <= retentionMillis) {
                 return false;
             }
-            next[0] = next[0].withoutThrough(row.lastVersion(), row.highestNumber());
+            long latestMicros = 0;
+            for (int i = 0; i < row.count(); i++) {
+                Order order = row.order(i);
+                long deadlineMicros = order.submitted().options().deadlineMicros();
+                if ((deadlineMicros - order.createdAtMicros()) / 1_000 >= ageMillis) {
+                    return false;
+                }
+                latestMicros = Math.max(latestMicros, deadlineMicros);
+            }
+            next[0] = next[0].withoutThrough(row.lastVersion(), row.highestNumber(), latestMicros);
             removed[0] += row.count();
             return removed[0] < PAGE_ROWS;
         });
@@ -216,25 +247,27 @@ public final class OrderStore implements FinishedOrders, AutoCloseable {
         return removed[0];
     }
 
-    /** The next orders for a peer that has those through {@code after}. */
-    ArchiveMessage.Orders ordersPage(long after) {
+    /** The next orders for a peer that has those through {@code after}, and wants none beyond {@code last}. */
+    ArchiveMessage.Orders ordersPage(long after, long last) {
         while (true) {
             ArchivePosition before = position;
             long from = Math.max(after, before.wholeAfter());
             List<ArchiveMessage.Aged> orders = new ArrayList<>();
-            long[] through = {Math.max(from, before.through())};
+            long end = Math.min(last, before.through());
+            long[] through = {from};
             int[] bytes = {0};
             series.ordersAfter(from, (row, i) -> {
-                if (row.version(i) <= through[0]) {
+                if (row.version(i) <= end) {
                     byte[] order = row.encoded(i);
                     orders.add(new ArchiveMessage.Aged(before.clockMillis() - row.stampMillis(), order));
                     bytes[0] += order.length;
-                    through[0] = bytes[0] < PAGE_BYTES ? through[0] : row.version(i);
+                    through[0] = row.version(i);
                 }
-                return row.version(i) < through[0];
+                return row.version(i) < end && bytes[0] < PAGE_BYTES;
             });
             if (position.removedThrough() <= from) { // Otherwise rows may have been discarded just before the scan.
-                return new ArchiveMessage.Orders(from, through[0], orders, before.highestRemoved());
+                return new ArchiveMessage.Orders(
+                        from, through[0], orders, before.highestRemoved(), before.removedDeadlineMicros());
             }
         }
     }
@@ -250,7 +283,8 @@ public final class OrderStore implements FinishedOrders, AutoCloseable {
         }
         write(
                 batch,
-                position.skippedThrough(page.after(), page.highestRemoved()).storedThrough(page.through()));
+                position.skippedThrough(page.after(), page.highestRemoved(), page.removedDeadlineMicros())
+                        .storedThrough(page.through()));
     }
 
     /** Goes on without the orders from this store's end through the version, and without their part of the holdings. */
@@ -269,11 +303,11 @@ public final class OrderStore implements FinishedOrders, AutoCloseable {
         write(batch, position);
     }
 
-    private ArchiveBatch newBatch() {
+    ArchiveBatch newBatch() {
         return new ArchiveBatch(tables, position, recent);
     }
 
-    private void write(ArchiveBatch batch, ArchivePosition next) {
+    void write(ArchiveBatch batch, ArchivePosition next) {
         holdings.survey(batch.changes);
         batch.write(next);
         batch.orders.forEach(order -> recent.add(order, holdings.changeBy(order)));
@@ -283,7 +317,7 @@ public final class OrderStore implements FinishedOrders, AutoCloseable {
     private void rebuildRecent() {
         long[] last = {recent.after};
         series.ordersAfter(recent.after, (row, i) -> {
-            PackedOrder order = new PackedOrder(row.order(i), row.encoded(i));
+            PackedOrder order = row.packed(i);
             recent.add(order, holdings.changeBy(order));
             last[0] = order.version();
             return true;

@@ -32,20 +32,25 @@ final class Retention {
         this.writer = writer;
         this.onRemoved = onRemoved;
         periodMillis = Math.max(PERIOD_MILLIS_MIN, Math.min(retentionMillis / 10, PERIOD_MILLIS_MAX));
-        // A store's clock may be a period behind when it stamps an order, and again when it stamps a peer's copy.
+        countedToNs = loop.nowNs();
+        // The margin is for clocks that run at different rates, and for an order's way through a peer's copy.
         keepMillis = retentionMillis + 2 * periodMillis;
     }
 
     void start() {
-        countedToNs = loop.nowNs();
         loop.schedule(periodMillis * MILLI_NS, this::age);
     }
 
-    private void age() {
-        long elapsedMillis = (loop.nowNs() - countedToNs) / MILLI_NS;
+    /** Call it on the writing thread before each change, so that an order that waited for a stalled disk is not stamped as old. */
+    void wind(OrderStore store) {
+        long elapsedMillis = Math.max(0, (loop.nowNs() - countedToNs) / MILLI_NS);
         countedToNs += elapsedMillis * MILLI_NS;
+        store.pass(elapsedMillis, loop.wallMicros());
+    }
+
+    private void age() {
         int[] removed = {0};
-        writer.accept(store -> removed[0] = store.age(elapsedMillis, keepMillis), () -> {
+        writer.accept(store -> removed[0] = store.removeOld(keepMillis), () -> {
             if (removed[0] > 0) {
                 host.count(ArchiveEvent.ORDERS_REMOVED);
                 onRemoved.run();

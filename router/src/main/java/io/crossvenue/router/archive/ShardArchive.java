@@ -14,16 +14,19 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The archive of one replica. The shard's loop owns this state, one worker writes to the store and two read it.
- * Orders reach the store strictly in order: while earlier ones are missing, later ones wait.
+ * The archive of one replica. The shard's loop owns this state. Orders reach the store strictly in order: while earlier
+ * ones are missing, later ones wait.
+ *
+ * <p>A store may have been copied later than its log, or be from before a restore. So whenever the ledger is replaced, what
+ * the store holds counts only once that ledger or a peer has shown the same orders, and the rest is given up.
  */
 public final class ShardArchive implements Archive {
     private static final Logger LOG = LoggerFactory.getLogger(ShardArchive.class);
@@ -38,17 +41,25 @@ public final class ShardArchive implements Archive {
     private final Loop loop;
     private final int shard;
     private final ArchiveOptions options;
-    private final OrderStore store;
-    private final Executor writer;
-    private final ReadQueue orderPath;
-    private final ReadQueue background;
+    private final StoreWorkers workers;
+    private final Retention retention;
     private final ArchivePeers archivePeers;
     private final Copier copier;
     private final Deque<PackedOrder> backlog = new ArrayDeque<>();
     private final List<Waiter> waiters = new ArrayList<>();
 
+    /** How far the store reaches. */
+    private long held;
+    /** How far its orders are known to be those of the log. That is all of them, once it is {@link #checked}. */
     private long stored;
-    private long synced;
+
+    private boolean checked;
+    private long durable;
+    private long addedThrough;
+    /** Counts the ledgers, so that a check against one is not taken for the next. */
+    private int ledgers;
+
+    private boolean rewinding;
     /** Orders through this position will not come from the ledger. The backlog holds all that have come after it. */
     private long copyThrough;
 
@@ -61,15 +72,6 @@ public final class ShardArchive implements Archive {
     private boolean syncPlanned;
 
     private record Waiter(long through, Runnable task) {}
-
-    private static final class ReadQueue {
-        final Executor worker;
-        int waiting;
-
-        ReadQueue(Executor worker) {
-            this.worker = worker;
-        }
-    }
 
     /** Opens the store, which blocks for a moment. Call it on the loop, or before the loop has any use for it. */
     public ShardArchive(
@@ -85,17 +87,16 @@ public final class ShardArchive implements Archive {
         this.loop = loop;
         this.shard = shard;
         this.options = options;
-        StoreFolder storeFolder = new StoreFolder(host, folder);
-        store = storeFolder.open(stores, membership.replicas() > 1);
-        writer = storeFolder.newWorker("archive-write-" + shard);
-        orderPath = new ReadQueue(storeFolder.newWorker("archive-check-" + shard));
-        background = new ReadQueue(storeFolder.newWorker("archive-read-" + shard));
-        stored = store.through();
-        synced = stored;
+        workers = new StoreWorkers(
+                loop, new StoreFolder(host, folder, stores), shard, membership.replicas() > 1, options);
+        held = workers.position().through();
+        durable = held;
+        checked = workers.countedThrough() == 0;
         archivePeers = new ArchivePeers(standing(), new FromFellows());
         copier = new Copier(host, loop, archivePeers, this::advance);
         archivePeers.connect(loop, peers, membership, shard);
-        loop.execute(new Retention(host, loop, options.retentionMillis(), this::write, this::announce)::start);
+        retention = new Retention(host, loop, options.retentionMillis(), this::write, this::announce);
+        loop.execute(retention::start);
     }
 
     @Override
@@ -109,7 +110,7 @@ public final class ShardArchive implements Archive {
         backlog.add(finished);
         if (backlog.size() > options.backlogMax() && backlog.getFirst().version() <= archivePeers.safeThrough()) {
             host.count(ArchiveEvent.BACKLOG_LEFT_TO_PEERS);
-            leaveToPeers(archivePeers.safeThrough());
+            leaveToPeers(Math.min(archivePeers.safeThrough(), finished.version()));
         }
         if (!gathering) {
             gathering = true;
@@ -122,15 +123,31 @@ public final class ShardArchive implements Archive {
 
     @Override
     public void restored(long evictedThrough) {
-        // What already waits is history too, and needs no peer if it reaches as far.
-        if (evictedThrough
-                > Math.max(
-                        stored,
-                        backlog.isEmpty() ? copyThrough : backlog.getLast().version())) {
-            LOG.info("Shard {} copies finished orders {} to {} from its peers", shard, stored + 1, evictedThrough);
-            leaveToPeers(evictedThrough);
+        if (evictedThrough > held) {
+            LOG.info("Shard {} copies finished orders {} to {} from its peers", shard, held + 1, evictedThrough);
+        }
+        ledgers++;
+        stored = 0;
+        checked = writes == 0 && workers.countedThrough() == 0;
+        addedThrough = 0;
+        backlog.clear();
+        copyThrough = evictedThrough;
+        copier.startAgain();
+        announce();
+        advance();
+    }
+
+    @Override
+    public void addedThrough(long version) {
+        addedThrough = Math.max(addedThrough, version);
+        if (!checked) {
             advance();
         }
+    }
+
+    @Override
+    public boolean agreesWithLog() {
+        return checked;
     }
 
     /**
@@ -152,8 +169,8 @@ public final class ShardArchive implements Archive {
 
     @Override
     public @Nullable Gap gap(long evictedThrough) {
-        return stored < Math.min(copyThrough, evictedThrough)
-                ? new Gap(archivePeers.sourceAfter(stored, null) != null, archivePeers.unheard())
+        return held < Math.min(copyThrough, evictedThrough)
+                ? new Gap(archivePeers.sourceAfter(held, null) != null, archivePeers.unheard())
                 : null;
     }
 
@@ -161,11 +178,11 @@ public final class ShardArchive implements Archive {
     public void acceptLoss() {
         long through = copyThrough;
         Gap gap = gap(through);
-        if (gap != null && gap.isLoss()) {
-            LOG.error(
-                    "Shard {} goes on without the finished orders with versions {} to {}", shard, stored + 1, through);
+        if (gap != null && gap.isLoss() && !rewinding) {
+            LOG.error("Shard {} goes on without the finished orders with versions {} to {}", shard, held + 1, through);
             host.count(ArchiveEvent.LOSS_ACCEPTED);
             acceptedLossThrough = through;
+            checked = true;
             write(into -> into.acceptLoss(through), this::announce);
         }
     }
@@ -176,8 +193,8 @@ public final class ShardArchive implements Archive {
     }
 
     @Override
-    public boolean hasRemovedOrders() {
-        return store.position().wholeAfter() > 0;
+    public long removedDeadlineMicros() {
+        return workers.position().removedDeadlineMicros();
     }
 
     @Override
@@ -187,7 +204,7 @@ public final class ShardArchive implements Archive {
 
     @Override
     public void whenSynced(long through, Runnable task) {
-        if (through <= synced) {
+        if (through <= synced()) {
             loop.execute(task);
         } else {
             waiters.add(new Waiter(through, task));
@@ -196,30 +213,25 @@ public final class ShardArchive implements Archive {
 
     @Override
     public boolean mayHold(OrderKey key) {
-        return store.mayHold(key);
+        return workers.mayHold(key);
     }
 
     @Override
     public <T> boolean read(Urgency urgency, Function<FinishedOrders, T> read, Consumer<T> then) {
-        ReadQueue queue = urgency == Urgency.ORDER_PATH ? orderPath : background;
-        if (queue.waiting >= options.readsMax()) {
+        boolean taken = checked && workers.read(urgency, read, then);
+        if (checked && !taken) {
             host.count(ArchiveEvent.READ_REFUSED);
-            return false;
         }
-        queue.waiting++;
-        queue.worker.execute(() -> {
-            T result = read.apply(store);
-            loop.execute(() -> {
-                queue.waiting--;
-                then.accept(result);
-            });
-        });
-        return true;
+        return taken;
     }
 
     private void leaveToPeers(long through) {
         copyThrough = Math.max(copyThrough, through);
-        while (!backlog.isEmpty() && backlog.getFirst().version() <= copyThrough) {
+        dropBacklogThrough(copyThrough);
+    }
+
+    private void dropBacklogThrough(long version) {
+        while (!backlog.isEmpty() && backlog.getFirst().version() <= version) {
             backlog.removeFirst();
         }
     }
@@ -229,8 +241,10 @@ public final class ShardArchive implements Archive {
         if (writes > 0) {
             return;
         }
-        if (stored < copyThrough) {
-            copier.askAfter(stored);
+        if (held < copyThrough) {
+            copier.ask(new ArchiveMessage.WantOrders(held, copyThrough, workers.countedThrough(), checked));
+        } else if (!checked) {
+            checkAgainstLedger();
         } else if (!backlog.isEmpty() && (!gathering || backlog.size() >= BATCH_MAX)) {
             List<PackedOrder> batch = new ArrayList<>();
             while (!backlog.isEmpty() && batch.size() < BATCH_MAX) {
@@ -240,30 +254,106 @@ public final class ShardArchive implements Archive {
         }
     }
 
-    private void write(Consumer<OrderStore> change, Runnable then) {
-        writes++;
-        writer.execute(() -> {
-            change.accept(store);
-            if (store.unindexed() >= options.unindexedMax()) {
-                store.index();
+    private void checkAgainstLedger() {
+        if (workers.countedThrough() > held) {
+            rewind(0); // Its holdings are from a copy that was cut short, and no ledger can vouch for them.
+        } else if (stored == held) {
+            checked = true;
+            advance();
+        } else if (stored < copyThrough) {
+            long evicted = copyThrough;
+            check(evicted, ancestry -> ancestry.reaches(evicted) ? evicted : 0);
+        } else if (!backlog.isEmpty() && backlog.getFirst().version() <= held) {
+            List<PackedOrder> orders =
+                    backlog.stream().takeWhile(order -> order.version() <= held).toList();
+            check(orders.get(orders.size() - 1).version(), ancestry -> ancestry.lastShared(orders));
+        } else if (addedThrough >= held || !backlog.isEmpty()) {
+            rewind(stored);
+        }
+    }
+
+    /** @param lastShared gives the expected version if the store belongs to the ledger's history that far */
+    private void check(long expected, ToLongFunction<Ancestry> lastShared) {
+        int ledger = ledgers;
+        long[] shared = {0};
+        write(store -> shared[0] = lastShared.applyAsLong(new Ancestry(store)), () -> {
+            if (ledger == ledgers) {
+                stored = Math.max(stored, shared[0]);
+                dropBacklogThrough(stored);
+                if (shared[0] < expected) {
+                    rewind(stored);
+                }
+                syncedMore();
             }
-            long through = store.through();
-            loop.execute(() -> {
-                writes--;
-                stored = through;
-                then.run();
-                planSync();
-                advance();
-            });
         });
     }
 
+    /** The ledger has every order after that version, unless it has evicted them, and then the peers do. */
+    private void rewind(long version) {
+        LOG.warn(
+                "Shard {}: the finished orders after version {} are not in its log, so they are set aside",
+                shard,
+                version);
+        host.count(ArchiveEvent.STORE_REWOUND);
+        int ledger = ledgers;
+        writes++;
+        rewinding = true;
+        checked = false;
+        stored = version;
+        held = version;
+        copier.startAgain();
+        announce();
+        workers.rewind(version, () -> {
+            writes--;
+            rewinding = false;
+            held = workers.position().through();
+            durable = held;
+            if (ledger == ledgers) {
+                copyThrough = Math.max(copyThrough, version);
+                checked = true;
+                stored = held;
+            }
+            syncedMore();
+            advance();
+        });
+    }
+
+    /** A store that is being replaced takes no change, and whoever asked for it goes on as if it had changed nothing. */
+    private void write(Consumer<OrderStore> change, Runnable then) {
+        if (rewinding) {
+            loop.execute(then);
+            return;
+        }
+        writes++;
+        workers.write(
+                store -> {
+                    retention.wind(store);
+                    change.accept(store);
+                    if (store.unindexed() >= options.unindexedMax()) {
+                        store.index();
+                    }
+                    return store.through();
+                },
+                through -> {
+                    writes--;
+                    held = rewinding ? held : through;
+                    stored = checked ? held : stored;
+                    then.run();
+                    planSync();
+                    advance();
+                });
+    }
+
     private void planSync() {
-        if (!syncPlanned && stored > synced) {
+        if (!syncPlanned && held > durable) {
             syncPlanned = true;
             loop.schedule(SYNC_NS, () -> {
-                long through = stored;
-                write(OrderStore::sync, () -> syncedThrough(through));
+                long through = rewinding ? 0 : held;
+                write(OrderStore::sync, () -> {
+                    syncPlanned = false;
+                    durable = Math.max(durable, through);
+                    syncedMore();
+                });
                 if (++syncs % SYNCS_FOR_EACH_INDEX == 0) {
                     write(OrderStore::index, () -> {});
                 }
@@ -271,12 +361,14 @@ public final class ShardArchive implements Archive {
         }
     }
 
-    private void syncedThrough(long through) {
-        syncPlanned = false;
-        synced = through;
+    private long synced() {
+        return Math.min(stored, durable);
+    }
+
+    private void syncedMore() {
         announce();
         List<Waiter> due =
-                waiters.stream().filter(waiter -> waiter.through <= through).toList();
+                waiters.stream().filter(waiter -> waiter.through <= synced()).toList();
         waiters.removeAll(due);
         due.forEach(waiter -> waiter.task.run());
     }
@@ -286,8 +378,9 @@ public final class ShardArchive implements Archive {
     }
 
     private ArchiveMessage.Standing standing() {
-        ArchivePosition position = store.position();
-        return new ArchiveMessage.Standing(synced, position.wholeAfter(), position.lostThrough());
+        ArchivePosition position = workers.position();
+        return new ArchiveMessage.Standing(
+                synced(), Math.min(held, durable), position.wholeAfter(), position.lostThrough());
     }
 
     private final class FromFellows implements ArchivePeers.Listener {
@@ -296,25 +389,46 @@ public final class ShardArchive implements Archive {
             advance();
         }
 
-        /** A peer has one question open on a link, so these need no bound of their own. */
+        /** Orders that have yet to be checked go only to a peer that has all the others, and holdings leave them out. */
         @Override
         public void asked(Link link, ArchiveMessage question) {
-            background.worker.execute(() -> {
-                byte[] answer = Codec.encode(
-                        question instanceof ArchiveMessage.WantOrders want
-                                ? store.ordersPage(want.after())
-                                : store.holdingsPage(((ArchiveMessage.WantHoldings) question).from()));
-                loop.execute(() -> link.send(answer));
-            });
+            long known = stored;
+            if (held == 0) { // It has given up its orders since the peer chose it.
+                link.close();
+                return;
+            }
+            if (question instanceof ArchiveMessage.WantOrders want) {
+                long last = Math.min(want.through(), known > want.after() ? known : held);
+                workers.readForPeer(
+                        store -> Codec.encode(
+                                new Ancestry(store).continues(want)
+                                        ? store.ordersPage(want.after(), last)
+                                        : new ArchiveMessage.OtherHistory()),
+                        link::send);
+                return;
+            }
+            byte[] from = ((ArchiveMessage.WantHoldings) question).from();
+            if (checked) {
+                workers.readForPeer(store -> Codec.encode(store.holdingsPage(from)), link::send);
+            } else {
+                workers.write(store -> Codec.encode(Rewind.holdingsAt(store, known, from)), link::send);
+            }
         }
 
         @Override
         public void answered(Link link, ArchiveMessage answer) {
-            Consumer<OrderStore> change = copier.take(link, answer, stored);
-            if (change == null) {
+            if (!copier.answered(link)) {
                 advance();
+            } else if (answer instanceof ArchiveMessage.OtherHistory) {
+                rewind(0);
             } else {
-                write(change, () -> {});
+                checked = true;
+                stored = held;
+                Consumer<OrderStore> change = copier.take(answer, held);
+                if (change != null) {
+                    write(change, () -> {});
+                }
+                advance();
             }
         }
 

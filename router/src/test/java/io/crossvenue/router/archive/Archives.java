@@ -114,6 +114,14 @@ final class Archives {
             run(to -> to.restored(Finished.version(n)));
         }
 
+        /** As a ledger does when it has replayed its log, and has no more to come. */
+        void replayed(long evicted, List<Order> orders) {
+            restored(evicted);
+            add(orders);
+            run(to -> to.addedThrough(Long.MAX_VALUE));
+            runFor(1);
+        }
+
         <T> T read(Function<FinishedOrders, T> read) {
             CompletableFuture<T> result = new CompletableFuture<>();
             run(from -> from.read(Archive.Urgency.BACKGROUND, read, result::complete));

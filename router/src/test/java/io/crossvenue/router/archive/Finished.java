@@ -92,6 +92,12 @@ public final class Finished {
                 ChangeDate.NONE);
     }
 
+    /** Lets the time pass, and returns how many orders are then removed. */
+    static int age(OrderStore store, long elapsedMillis, long retentionMillis) {
+        store.pass(elapsedMillis, 1);
+        return store.removeOld(retentionMillis);
+    }
+
     /** What T0 holds after the first n. */
     static long heldByT0(long n) {
         return TRADERS * (n / TRADERS) * (n / TRADERS + 1) / 2;

@@ -93,7 +93,7 @@ public final class OrderStoreBenchmark {
         Cost removing = new Cost();
         long[] removed = {0};
         while (removed[0] < half) {
-            removing.of(() -> removed[0] += store.age(1, 0));
+            removing.of(() -> removed[0] += Finished.age(store, 1, 0));
         }
         System.out.println("removing half: " + removing.each(half));
         background(half);
@@ -111,7 +111,7 @@ public final class OrderStoreBenchmark {
         time("100 of a trader", 500, orders, i -> store.ofTrader(key(i).trader(), i, 100));
         time("100 for a stream", 500, orders, i -> store.ofTraderAfter(key(i).trader(), Finished.version(i), 100));
         time("export of 1,000", 500, orders, i -> store.after(Finished.version(i), 1_000));
-        time("a page for a peer", 500, orders, i -> store.ordersPage(Finished.version(i)));
+        time("a page for a peer", 500, orders, i -> store.ordersPage(Finished.version(i), Long.MAX_VALUE));
     }
 
     private static void time(String what, int calls, long range, LongConsumer call) {

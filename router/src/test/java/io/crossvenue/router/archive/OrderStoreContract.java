@@ -149,13 +149,13 @@ abstract class OrderStoreContract {
     @Test
     void oldOrdersAreRemovedAndTheirHoldingsStay() {
         store.append(packed(range(1, 6)));
-        store.age(60, 100);
+        Finished.age(store, 60, 100);
         store.append(packed(range(7, 9)));
         close();
         open();
 
-        assertThat(store.age(40, 100)).isZero();
-        assertThat(store.age(1, 100)).isEqualTo(6);
+        assertThat(Finished.age(store, 40, 100)).isZero();
+        assertThat(Finished.age(store, 1, 100)).isEqualTo(6);
         assertThat(store.after(0, 99)).isEqualTo(range(7, 9));
         assertThat(store.byKey(nth(6).key())).isNull();
         assertThat(store.byNumber(6)).isNull();
@@ -167,9 +167,9 @@ abstract class OrderStoreContract {
     void removingAnOrderSparesANewerOneWithTheSameKey() {
         Order again = order(2, 6, nth(1).key(), Side.BUY, 1);
         store.append(packed(range(1, 1)));
-        store.age(100, 100);
+        Finished.age(store, 100, 100);
         store.append(packed(List.of(again)));
-        store.age(1, 100);
+        Finished.age(store, 1, 100);
 
         assertThat(store.byKey(again.key())).isEqualTo(again);
     }
@@ -177,11 +177,11 @@ abstract class OrderStoreContract {
     @Test
     void aCopiedOrderKeepsItsAge() {
         store.append(packed(range(1, 3)));
-        store.age(90, 100);
+        Finished.age(store, 90, 100);
         store.append(packed(range(4, 5)));
         try (OrderStore copy = new OrderStore(tables(folder.resolve("copy")))) {
-            copy.accept(store.ordersPage(0));
-            copy.age(11, 100);
+            copy.accept(store.ordersPage(0, Long.MAX_VALUE));
+            Finished.age(copy, 11, 100);
 
             assertThat(copy.through()).isEqualTo(version(5));
             assertThat(copy.after(0, 99)).isEqualTo(range(4, 5));
@@ -192,11 +192,11 @@ abstract class OrderStoreContract {
     void aCopiedHoldingWhoseChangesCancelOutReplacesOneThatSawOnlyTheFirst() {
         List<Order> both = List.of(nth(3), order(4, 12, new OrderKey("T0", "C0", "sale"), Side.SELL, 3));
         store.append(packed(both));
-        store.age(101, 100);
+        Finished.age(store, 101, 100);
         try (OrderStore copy = new OrderStore(tables(folder.resolve("copy")))) {
             copy.append(packed(both.subList(0, 1)));
             copy.accept(store.holdingsPage(Rows.HOLDINGS_START));
-            copy.accept(store.ordersPage(copy.through()));
+            copy.accept(store.ordersPage(copy.through(), Long.MAX_VALUE));
 
             assertThat(copy.holding("T0", "C0")).isEqualTo(new Holding(0, 12));
         }
@@ -227,7 +227,7 @@ abstract class OrderStoreContract {
         store.append(packed(range(1, 3_000)));
         store.append(packed(List.of(Finished.corrected(nth(1), version(3_001)))));
         for (int round = 0; round < 5; round++) {
-            store.age(101, 100);
+            Finished.age(store, 101, 100);
         }
 
         List<byte[]> left = new ArrayList<>();
@@ -265,7 +265,7 @@ abstract class OrderStoreContract {
                 open();
             }
             clock += 10;
-            store.age(10, 120);
+            Finished.age(store, 10, 120);
             plain.removeStoredBefore(clock - 120);
             plain.assertSameAnswers(store);
         }

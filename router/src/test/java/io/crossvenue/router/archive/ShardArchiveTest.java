@@ -60,6 +60,9 @@ class ShardArchiveTest {
         assertThat(a.archive.safeThrough()).isEqualTo(version(6));
         b.machine.powerOff();
         b.restart();
+        b.restored(6);
+        cluster.runFor(1);
+        assertThat(cluster.count(ArchiveEvent.ORDERS_COPIED)).isZero();
         b.assertHas(1, 6);
     }
 
@@ -168,6 +171,23 @@ class ShardArchiveTest {
     }
 
     @Test
+    void aStalledDiskTakesNothingOffTheRetention() {
+        a.retentionMillis = 30_000;
+        a.restart();
+        a.machine.disk().setSyncDelay(Delay.micros(60_000_000, 60_000_000));
+        a.add(range(1, 1));
+        cluster.runFor(2);
+        a.machine.disk().setSyncDelay(Delay.micros(0, 0));
+        cluster.runFor(57);
+        a.add(range(2, 2));
+
+        cluster.runFor(29);
+        assertThat(a.<Order>read(orders -> orders.byNumber(2))).isEqualTo(Finished.nth(2));
+        cluster.runFor(20);
+        a.assertHas(3, 2);
+    }
+
+    @Test
     void aSlowDiskLeavesItsBacklogToThePeersAndCatchesUpLater() {
         int orders = ArchiveOptions.DEFAULT.backlogMax() + 10;
         addToAAndB(range(1, 100));
@@ -255,7 +275,7 @@ class ShardArchiveTest {
 
         a.restartEmpty();
         a.restored(10);
-        b.add(range(11, 12));
+        List.of(a, b).forEach(node -> node.add(range(11, 12)));
         cluster.runFor(2);
         assertThat(b.archive.gap(version(10)).waitingFor(1)).endsWith("vouch 1 --accept-loss");
         b.run(Archive::acceptLoss);
@@ -280,6 +300,7 @@ class ShardArchiveTest {
             for (Archives.Node node : List.of(a, b)) {
                 node.retentionMillis = retentionMillis;
                 node.restart();
+                node.restored(orders.get(orders.size() - 1).number());
             }
             cluster.runFor(2);
         }

@@ -71,8 +71,9 @@ public final class EntryDeadline {
             return;
         }
         term.leader.propose(new Command.AdvanceClock(enterBy + 1));
-        // An order can end long before its enterBy, but by no more than half of the retention.
-        if (archive.hasRemovedOrders() && now - enterBy > retentionMicros / 2) {
+        // A repeat over FIX can have a later deadline than its order, so an old one is not called new either.
+        long removed = archive.removedDeadlineMicros();
+        if (enterBy <= removed || (removed > 0 && now - enterBy > retentionMicros / 2)) {
             throw new Refusal(
                     Kind.FORGOTTEN,
                     "enterBy is so long ago that an order made by this submit may no longer be kept; none can be made now");

@@ -101,6 +101,7 @@ public final class Shard implements StateMachine {
         this.archive = archive;
         this.finished = finished;
         ledger = new Ledger(ids, effects);
+        archive.restored(0);
         market = new Market(ids.shard(), context.settings().membership().shards());
         feeds = routerFeeds.join(loop, market);
         deskSource = new DeskSource(loop, ids.shard(), () -> ledger.desk(), () -> service != null);
@@ -174,6 +175,7 @@ public final class Shard implements StateMachine {
             leading.term.applied();
         }
         applied.ended().forEach(archive::add);
+        archive.addedThrough(ledger.version());
         applied.finished().forEach(finished);
         check.applied(applied.atMicros());
         reads.resume();
@@ -194,6 +196,7 @@ public final class Shard implements StateMachine {
         check.restored(ledger);
         archive.restored(ledger.evictedThrough());
         ledger.orders().packed().forEach(archive::add);
+        archive.addedThrough(ledger.version());
         followDesk();
         reads.restored();
         loop.execute(() -> {
@@ -210,7 +213,10 @@ public final class Shard implements StateMachine {
     @Override
     public String waitingFor() {
         Gap gap = archive.gap(ledger.evictedThrough());
-        return gap == null ? "" : gap.waitingFor(context.settings().membership().self());
+        if (gap != null) {
+            return gap.waitingFor(context.settings().membership().self());
+        }
+        return archive.agreesWithLog() ? "" : "its finished orders to be checked against the log";
     }
 
     @Override
@@ -229,6 +235,7 @@ public final class Shard implements StateMachine {
     @Override
     public void startLeading(long number) {
         feeds.leading(true);
+        archive.addedThrough(Long.MAX_VALUE); // Only what is committed is stored, and a leader has applied all of that.
         if (!context.clock().ofShard(ids.shard()).known()) {
             // The replicas that elected this one are in reach, so their clocks are a moment away.
             abandonStart = loop.schedule(CLOCK_POLL_NS, () -> startLeading(number))::cancel;
