@@ -122,6 +122,9 @@ public final class DeskCsv {
     private static Trader trader(Sheet.Row row, Desk desk) {
         Trader old = desk.trader(name(row));
         String key = row.text("key");
+        Refusal.require(
+                key == null || !ROUNDED.matcher(key).matches(),
+                "the key lost its digits in a spreadsheet; format the column as text and enter it again");
         Refusal.require(key == null || row.text("keyHash") == null, "give a key or a keyHash, not both");
         String keyHash = key == null ? row.text("keyHash") : Keys.hashOfChosen(key);
         Trader given = new TraderEntry(name(row), row.text("role"), keyHash, null).trader();
@@ -143,16 +146,16 @@ public final class DeskCsv {
         Long children = whole(row, "children", Limits.CHILDREN_MAX);
         return new LimitsEntry(
                 whole(row, "orderSize", Long.MAX_VALUE),
-                limit(row, "orderValue"),
-                limit(row, "distance"),
+                limit(row, "orderValue", false),
+                limit(row, "distance", false),
                 whole(row, "position", Long.MAX_VALUE),
                 messagesPerSec == null ? null : messagesPerSec.intValue(),
                 children == null ? null : children.intValue());
     }
 
     /** An empty cell is 0, which stands for the desk's limit. */
-    private static @Nullable BigDecimal limit(Sheet.Row row, String column) {
-        return row.has(column) ? Objects.requireNonNullElse(row.number(column), BigDecimal.ZERO) : null;
+    private static @Nullable BigDecimal limit(Sheet.Row row, String column, boolean whole) {
+        return row.has(column) ? Objects.requireNonNullElse(row.number(column, whole), BigDecimal.ZERO) : null;
     }
 
     private static String name(Sheet.Row row) {
@@ -173,7 +176,7 @@ public final class DeskCsv {
     }
 
     private static @Nullable Long whole(Sheet.Row row, String column, long max) {
-        BigDecimal number = limit(row, column);
+        BigDecimal number = limit(row, column, true);
         if (number == null) {
             return null;
         }

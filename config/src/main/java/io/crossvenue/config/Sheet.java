@@ -1,6 +1,7 @@
 package io.crossvenue.config;
 
 import io.crossvenue.core.Refusal;
+import io.crossvenue.core.desk.Desk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;
@@ -34,6 +35,9 @@ final class Sheet {
     private final char separator;
     private final long headingLine;
 
+    /** Spreadsheets mostly separate cells by commas only where the decimal mark is a point. */
+    private final boolean decimalPoints;
+
     /** Refuses a column that is neither given here nor for notes: a misspelt limit must not pass for no limit. */
     Sheet(byte[] bytes, List<String> columns) {
         String text = Text.decode(bytes);
@@ -50,6 +54,8 @@ final class Sheet {
         checkTitle(text.substring(0, heading.start()));
         Refusal.require(!rows.isEmpty(), "there are no rows under the headings");
         checkWidths(columns);
+        decimalPoints = separator == ','
+                && rows.stream().flatMap(row -> row.cells.stream()).noneMatch(SheetNumbers::hasDecimalComma);
         Row last = rows.get(rows.size() - 1);
         if (rows.size() > 1 && String.valueOf(last.text("name")).matches("(?i)totals?|sum")) {
             throw at(last.line, "this looks like a row of totals; delete it, or move it up if that is its name");
@@ -128,17 +134,15 @@ final class Sheet {
      * early may mean to clear its last cells or to keep them, or the file may have been cut off.
      */
     private void checkWidths(List<String> columns) {
-        int usual = Math.max(
-                headings.size(),
-                rows.stream().mapToInt(row -> row.cells.size()).min().orElse(0));
         int needed = IntStream.range(0, headings.size())
                 .filter(index -> columns.contains(headings.get(index)))
                 .reduce(0, (unused, index) -> index + 1);
         for (Row row : rows) {
-            if (row.cells.size() > usual) {
+            if (row.cells.size() > headings.size()) {
                 throw at(
                         row.line,
-                        "this row has more cells than the others; quote a cell that holds a '" + separator + "'");
+                        "this row has more cells than there are headings; quote a cell that holds a '" + separator
+                                + "'");
             } else if (row.cells.size() < needed) {
                 throw at(
                         row.line,
@@ -173,6 +177,9 @@ final class Sheet {
                     && (i >= headings.size() || headings.get(i).isEmpty())) {
                 throw at(line, "cell " + (i + 1) + " has no heading; quote a cell that holds a '" + separator + "'");
             }
+        }
+        if (rows.size() == Desk.ROWS_MAX) {
+            throw at(line, "a sheet may have at most " + Desk.ROWS_MAX + " rows");
         }
         Row row = new Row(line, cells);
         if ("name".equalsIgnoreCase(row.text("name"))) {
@@ -228,9 +235,12 @@ final class Sheet {
         }
 
         @Nullable
-        BigDecimal number(String column) {
+        BigDecimal number(String column, boolean whole) {
             String cell = text(column);
-            return cell == null ? null : SheetNumbers.read(column, cell, separator == ',');
+            // Nobody writes a whole 10 as 10.000.
+            return cell == null
+                    ? null
+                    : SheetNumbers.read(column, cell, decimalPoints && !(whole && cell.contains(".")));
         }
     }
 }

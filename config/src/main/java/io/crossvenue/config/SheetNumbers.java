@@ -15,16 +15,21 @@ final class SheetNumbers {
 
     private SheetNumbers() {}
 
-    /** @param commaSeparated spreadsheets save such files only where the decimal mark is a point */
-    static BigDecimal read(String column, String cell, boolean commaSeparated) {
-        String text = cell.length() <= LENGTH_MAX ? DECORATION.matcher(cell).replaceAll("") : "";
+    static boolean hasDecimalComma(String cell) {
+        String text = plain(cell);
+        return WITH_COMMA.matcher(text).matches() && !WITH_POINT.matcher(text).matches();
+    }
+
+    /** @param decimalPoint the decimal mark is known to be a point */
+    static BigDecimal read(String column, String cell, boolean decimalPoint) {
+        String text = plain(cell);
         boolean plausible = text.matches("\\.?\\d.*");
         BigDecimal point =
                 plausible && WITH_POINT.matcher(text).matches() ? new BigDecimal(text.replace(",", "")) : null;
         BigDecimal comma = plausible && WITH_COMMA.matcher(text).matches()
                 ? new BigDecimal(text.replace(".", "").replace(',', '.'))
                 : null;
-        if (point != null && comma != null && !commaSeparated && point.compareTo(comma) != 0) {
+        if (point != null && comma != null && !decimalPoint && point.compareTo(comma) != 0) {
             throw new Refusal(
                     Refusal.Kind.INVALID,
                     column + " '" + cell + "' could be "
@@ -38,5 +43,9 @@ final class SheetNumbers {
             throw new Refusal(Refusal.Kind.INVALID, column + " must be a number of 0 or more" + shown);
         }
         return number;
+    }
+
+    private static String plain(String cell) {
+        return cell.length() <= LENGTH_MAX ? DECORATION.matcher(cell).replaceAll("") : "";
     }
 }

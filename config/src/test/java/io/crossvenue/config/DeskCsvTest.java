@@ -44,7 +44,8 @@ class DeskCsvTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             A,a/name,alder/Z,z                      | line 1: this looks like a row, but the headings are on line 2
-            name,title,alder/A,Yes, or no,/B,Fine,b | line 2: this row has more cells than the others
+            name,title,alder/A,Yes, or no,/B,Fine,b | line 2: this row has more cells than there are
+            name,title,alder,birch/A,Rain, May,R5,  | line 2: this row has more cells than there are
             name,alder/A,#REF!                      | line 2: alder '#REF!' is not a symbol
             name,alder/A,NULL                       | line 2: alder 'NULL' is not a symbol
             name,alder/A,2.17e+76                   | line 2: alder '2.17e+76' lost its digits
@@ -111,6 +112,9 @@ class DeskCsvTest {
             name,orderSize~ann,1E+99        | line 2: orderSize may be at most
             name,key~ann,short              | line 2: key must be 16 to 128
             name,role,orderSize~ann,trader  | line 2: this row ends before the column 'orderSize'
+            name,position~ann,10.000        | line 2: position '10.000' could be 10 or 10000
+            name,orderValue,distance~ann,"1,500","0,05" | line 2: orderValue '1,500' could be 1500 or 1.5
+            name,key~ann,1.23456789012346E+19 | line 2: the key lost its digits
             name~1.23457E+11                | line 2: name '1.23457E+11' lost its digits
             name,role~ann,"trader~bob       | line 2: a quoted cell is not closed
             """)

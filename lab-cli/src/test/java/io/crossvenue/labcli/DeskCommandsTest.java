@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -145,6 +146,7 @@ class DeskCommandsTest {
 
         JsonNode today = terminal.json("admin fee birch --maker flat=0.001 --from 2998-01-01T00:00:00Z")
                 .path("fee");
+        assertThat(terminal.refused("admin fee birch --taker ,")).contains("need a term");
         terminal.ok("admin fee birch --maker flat=0.002 --from 2999-01-01T00:00:00Z");
         JsonNode corrected = terminal.json(
                 "admin fee birch --rounding " + today.path("rounding").asText());
@@ -177,10 +179,12 @@ class DeskCommandsTest {
                 List.of(
                         ours.get(0),
                         ours.get(0).replace("\"execId\":\"", "\"execId\":\"extra"),
-                        ours.get(1).replace("\"size\":5", "\"size\":6"),
-                        "{\"t\":1,\"eve"));
+                        ours.get(1).replace("\"size\":5", "\"size\":6")));
         Terminal.Run differing = terminal.run(reconcile + " alder=" + record);
         assertThat(differing.exit()).isEqualTo(1);
         assertThat(differing.out()).contains("1 agree, 3 differ", "extra", "6 at 0.29", "5 at 0.28");
+
+        Files.writeString(record, "{\"t\":1,\"eve", StandardOpenOption.APPEND);
+        assertThat(terminal.run(reconcile + " alder=" + record).exit()).isEqualTo(2);
     }
 }

@@ -67,7 +67,10 @@ class ReconcileTest {
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             "sell"           | "buy"               | 1 | buy -DRY 5 at 0.30
             -DRY             | WET                 | 1 | sell WET 5 at 0.30
-            "bust"           | "note"              | 1 | bust: sell -DRY 5 at 0.30
+            "bust","id":"K-1","execId":"e1" | "note" | 1 | bust: sell -DRY 5 at 0.30
+            "bust"           | "busted"            | 2 | line 4: an event with an execId must be
+            "0.21"}          | "0.21"              | 2 | line 5 is not one JSON object
+            "0.21"}          | "0.21"},            | 2 | line 5 is not one JSON object
             "0.31"           | "0.32"              | 1 | price: sell -DRY 8 at 0.32
             1896047999000000 | 1896044399000000    | 1 | on 2030-01-30T22:59:59
             1896047999000000 | 1896047999000       | 2 | line 2: t must be microseconds
@@ -80,6 +83,13 @@ class ReconcileTest {
 
         assertThat(run.out() + run.err()).contains(complaint);
         assertThat(run.exit()).isEqualTo(exit);
+    }
+
+    @Test
+    void anEventIsReadWithoutItsSpaces() throws IOException {
+        assertThat(reconcile(RECORD.replace("\"fill\"", "\"fill \""), "--to 2030-02-01")
+                        .exit())
+                .isZero();
     }
 
     @Test
@@ -115,7 +125,7 @@ class ReconcileTest {
                 2030-01-31T00:30:00Z,2030-01-31T00:00:01Z,late-fill,e2,0.70,4,0.10,K-1,alder,'-DRY,yes,buy,no,true
                 2030-01-31T00:30:00Z,2030-01-31T00:00:02Z,bust,mine,0.70,-5,-0.10,K-1,alder,'-DRY,yes,buy,no,true
                 """);
-        String record = RECORD.replace("correct", "note");
+        String record = RECORD.replaceAll(".*correct.*\n", "");
 
         CommandRun right = reconcile(record, "--to 2030-02-01");
         CommandRun wrong = reconcile(record.replace("\"size\":8", "\"size\":7"), "--to 2030-02-01");

@@ -5,6 +5,7 @@ import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.DeskChanges;
 import io.crossvenue.core.desk.Revision;
+import io.crossvenue.router.shard.desk.DeskBounds;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -60,6 +61,7 @@ final class Upload<T> {
                     List<T> changed = rows.stream()
                             .filter(row -> !alreadyHas.test(before, row))
                             .toList();
+                    DeskBounds.check(before, put.apply(changed));
                     after(before, put.apply(changed));
                     return new Plan<>(rows.size(), changed, stages(split.apply(changed)));
                 })

@@ -28,6 +28,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class DeskEditorTest {
@@ -77,6 +78,18 @@ class DeskEditorTest {
         assertThat(server.call("POST", "/v1/admin/" + sheet, OPERATOR, "name\nnew\n")
                         .statusCode())
                 .isEqualTo(200);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0,a desk may have at most", "1,a sheet may have at most"})
+    void aSheetThatWouldOverfillTheDeskSavesNoRow(int extraRows, String complaint) {
+        String csv = IntStream.range(0, Desk.ROWS_MAX + extraRows)
+                .mapToObj(n -> "t" + n)
+                .collect(Collectors.joining("\n", "name\n", "\n"));
+
+        assertThat(server.call("POST", "/v1/admin/traders", OPERATOR, csv).body())
+                .contains(complaint);
+        assertThat(server.front.desk.revision()).isOne();
     }
 
     @Test

@@ -1,6 +1,7 @@
 package io.crossvenue.client.admin;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.crossvenue.core.Refusal;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -36,6 +37,9 @@ final class FeeOptions {
     }
 
     ObjectNode into(ObjectNode fee) {
+        Refusal.require(
+                (taker == null || !taker.isEmpty()) && (maker == null || !maker.isEmpty()),
+                "--taker and --maker need a term, such as quadratic=0.07; for no fee, give flat=0");
         return fee.putPOJO("taker", taker)
                 .putPOJO("maker", maker)
                 .put("roundTo", roundTo)

@@ -18,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 
 /** Reads a venue's JSON Lines. A line that could hide a fill is refused, since a check that skipped it would pass. */
@@ -28,18 +29,21 @@ final class VenueRecord {
     private static final Map<String, Kind> KINDS =
             Map.of("fill", Kind.FILL, "bust", Kind.BUST, "correct", Kind.PRICE, "order", Kind.ORDER);
 
+    private static final int POLLS = 20;
+    private static final long POLL_MILLIS = 50;
+
     private VenueRecord() {}
 
-    static void read(String venue, Path record, Consumer<RecordedFill> each) throws IOException {
+    static void read(String venue, Path record, Consumer<RecordedFill> each) throws IOException, InterruptedException {
         long number = 1;
         boolean empty = true;
         try (BufferedReader lines = Files.newBufferedReader(record)) {
             for (String line = lines.readLine(), next; line != null; line = next, number++) {
                 next = lines.readLine();
-                String text = line.replace("\uFEFF", "").strip();
-                // The venue may still be writing its last line.
-                boolean unfinished = next == null && text.startsWith("{") && !text.endsWith("}");
-                if (!text.isEmpty() && !unfinished) {
+                String text = (next == null ? finished(line, lines) : line)
+                        .replace("\uFEFF", "")
+                        .strip();
+                if (!text.isEmpty()) {
                     empty = false;
                     event(venue, JSON.readTree(text), each);
                 }
@@ -55,8 +59,22 @@ final class VenueRecord {
                 !empty, record + " is empty, and so proves nothing; if " + venue + " had no fills, leave it out");
     }
 
+    /** The venue may still be writing its last line. One that stays cut off could be a fill, and is refused. */
+    private static String finished(String last, BufferedReader rest) throws IOException, InterruptedException {
+        String line = last;
+        for (int poll = 0; poll < POLLS && !line.isBlank() && !line.strip().endsWith("}"); poll++) {
+            Thread.sleep(POLL_MILLIS);
+            line += Objects.requireNonNullElse(rest.readLine(), "");
+        }
+        return line;
+    }
+
     private static void event(String venue, JsonNode line, Consumer<RecordedFill> each) {
-        Kind kind = KINDS.get(text(line, "event").toLowerCase(Locale.ROOT));
+        String event = text(line, "event");
+        Kind kind = KINDS.get(event.strip().toLowerCase(Locale.ROOT));
+        Refusal.require(
+                kind != null || !line.has("execId"),
+                "an event with an execId must be fill, correct or bust, not '" + event + "'");
         if (kind == Kind.ORDER) {
             each.accept(new RecordedFill(true, kind, venue, text(line, "id"), "", trade(line), null, 0, true, false));
         } else if (kind != null) {

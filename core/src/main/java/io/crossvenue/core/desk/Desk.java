@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 public final class Desk {
     public static final Desk EMPTY = new Desk();
 
+    /** Of contracts, and of traders. Input is checked against it, and stored data never. */
+    public static final int ROWS_MAX = 200_000;
+
     private DeskHistory history = DeskHistory.EMPTY;
     private Map<String, VenueTerms> venues = Map.of();
     private Map<String, Contract> contracts = Map.of();

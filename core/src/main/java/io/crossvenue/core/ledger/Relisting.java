@@ -1,6 +1,7 @@
 package io.crossvenue.core.ledger;
 
 import io.crossvenue.core.Refusal;
+import io.crossvenue.core.correction.Stray;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.Revision;
@@ -81,22 +82,24 @@ public final class Relisting {
                                 + ", so its symbols cannot be replaced or removed; have them cancelled, or end them all with"
                                 + " 'admin kill contract " + contract + "', and repeat this");
             }
-            checkChildren(order, owners);
+            order.children().stream()
+                    .filter(child -> !child.state().ended())
+                    .forEach(child -> checkLive(child, contract, owners));
         });
+        ledger.followUps().strays().values().stream()
+                .filter(Stray::mayRest)
+                .forEach(stray -> checkLive(stray.child(), stray.contract(), owners));
     }
 
-    private static void checkChildren(Order order, Map<List<String>, String> owners) {
-        for (Child child : order.children()) {
-            Listing listing = child.intent().listing();
-            String owner = child.state().ended() ? null : owners.get(market(listing));
-            if (owner != null && !owner.equals(order.key().contract())) {
-                throw new Refusal(
-                        Refusal.Kind.CONFLICT,
-                        owner + " cannot take the symbol " + listing.symbol() + " on " + listing.venue()
-                                + " while child "
-                                + child.id() + " of " + order.key().contract()
-                                + " may be live on it; repeat this once that child has ended");
-            }
+    private static void checkLive(Child child, String contract, Map<List<String>, String> owners) {
+        Listing listing = child.intent().listing();
+        String owner = owners.get(market(listing));
+        if (owner != null && !owner.equals(contract)) {
+            throw new Refusal(
+                    Refusal.Kind.CONFLICT,
+                    owner + " cannot take the symbol " + listing.symbol() + " on " + listing.venue() + " while child "
+                            + child.id() + " of " + contract
+                            + " may be live on it; repeat this once that child has ended");
         }
     }
 

@@ -51,6 +51,19 @@ class RelistingTest {
     }
 
     @Test
+    void aChildThatWasSettledByHandKeepsItsSymbolUntilItsVenueEndsIt() {
+        shard.a.drop();
+        shard.waitMillis(2_500);
+        shard.settle(order, false);
+        save(new DeskChange.PutContracts(List.of(contract("C", ON_B))));
+
+        assertThatThrownBy(() -> check(contract("D", ON_A))).hasMessageContaining("D cannot take the symbol C.A on A");
+        shard.a.logOn();
+        shard.a.answers(ChildState.CANCELLED, 0);
+        check(contract("D", ON_A));
+    }
+
+    @Test
     void aNewVenueOrTitleEndsNothing() {
         save(new DeskChange.PutVenues(List.of(new VenueTerms("N", Finality.ORDERED, 100, 3_000, 0, Fees.FREE))));
         Contract wider = new Contract("C", "Rain", List.of(new Listing("N", "C.N", Outcome.NO), ON_B, ON_A));

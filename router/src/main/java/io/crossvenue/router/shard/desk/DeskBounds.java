@@ -7,9 +7,8 @@ import io.crossvenue.core.desk.DeskChanges;
 import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.desk.Trader;
 
-/** How far a change may grow the desk. Only a leader checks this, so a log replays whatever the bounds have become. */
-final class DeskBounds {
-    static final int ROWS_MAX = 200_000;
+/** How far a change may grow the desk. No ledger checks this, so a log replays whatever the bounds have become. */
+public final class DeskBounds {
     static final int KEYS_MAX = 100;
 
     /** A replica tells every front of its stops ten times a second. */
@@ -17,7 +16,7 @@ final class DeskBounds {
 
     private DeskBounds() {}
 
-    static void check(Desk desk, DeskChange change) {
+    public static void check(Desk desk, DeskChange change) {
         if (DeskChanges.each(change, DeskChange.Repaired.class).findAny().isPresent()) {
             return;
         }
@@ -52,6 +51,7 @@ final class DeskBounds {
     }
 
     private static void checkRows(String what, int held, long added) {
-        Refusal.require(added == 0 || held + added <= ROWS_MAX, "a desk may have at most " + ROWS_MAX + " " + what);
+        Refusal.require(
+                added == 0 || held + added <= Desk.ROWS_MAX, "a desk may have at most " + Desk.ROWS_MAX + " " + what);
     }
 }
