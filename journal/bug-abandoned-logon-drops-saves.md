@@ -6,6 +6,6 @@
 
 **Cause.** The old Logon took the session from the live connection. That one's saves were dropped, but confirmed, so it told refusals that were on no record.
 
-**Fix.** The leader says which saves it dropped. A connection that needs its refusals saved then ends instead of refusing, and its engine logs on again.
+**Fix.** A Logon that was held up for over 3 s is refused. In case a younger one takes the session, the leader says which saves it dropped. A connection that needs its refusals saved then ends instead of refusing, and its engine logs on again.
 
-**Tests.** `StockEngineTest.aSessionThatAnAbandonedLogonHasTakenOverTellsNoRefusalThatItCannotSave`.
+**Tests.** `TombstoneTest.aLogonThatWasHeldUpTakesNoSession`, and `StockEngineTest.aSessionThatAnAbandonedLogonHasTakenOverTellsNoRefusalThatItCannotSave`.

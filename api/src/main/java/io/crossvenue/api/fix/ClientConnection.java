@@ -27,12 +27,8 @@ final class ClientConnection implements SessionApplication {
     private final Host host;
     private final Front front;
     private final ConnectionCounts counts;
-    private final SessionSaver saver;
-    private final LeftCancels leftCancels;
+    private final Room room;
     private final long id;
-    /** Run when a Logon fails for want of the cluster. */
-    private final Runnable outOfReach;
-
     private final Consumer<ClientConnection> left;
     private final AcceptorSession session;
     private final SessionTasks tasks;
@@ -45,21 +41,12 @@ final class ClientConnection implements SessionApplication {
     private @Nullable Checkpoints checkpoints;
     private @Nullable TradingSession trading;
 
-    ClientConnection(
-            Host host,
-            ApiThread apiThread,
-            ConnectionCounts counts,
-            SessionSaver saver,
-            LeftCancels leftCancels,
-            long id,
-            Runnable outOfReach,
-            Consumer<ClientConnection> left) {
-        this.outOfReach = outOfReach;
+    ClientConnection(Host host, Room room, ConnectionCounts counts, long id, Consumer<ClientConnection> left) {
+        ApiThread apiThread = room.apiThread;
+        this.room = room;
         this.host = host;
         this.front = apiThread.front();
         this.counts = counts;
-        this.saver = saver;
-        this.leftCancels = leftCancels;
         this.id = id;
         this.left = left;
         session = new AcceptorSession(
@@ -83,7 +70,7 @@ final class ClientConnection implements SessionApplication {
         String hash = Keys.hash(logon.key());
         Trader known = front.desk().traderWithKeyHash(hash);
         if (known == null && !front.ready()) {
-            outOfReach.run();
+            room.logonFailedForTheCluster();
             throw new Refusal(Refusal.Kind.UNAVAILABLE, "this router is not ready; try another");
         }
         if (known == null || !known.name().equals(logon.trader())) {
@@ -94,13 +81,13 @@ final class ClientConnection implements SessionApplication {
         counts.addSession(known.name(), evict);
         trader = known.name();
         keyHash = hash;
-        front.openSession(new FixSession.Id(trader, logon.senderCompId()), id, logon.restarts())
+        front.openSession(new FixSession.Id(trader, logon.senderCompId()), id, logon.restarts(), room.timing())
                 .whenComplete((was, failure) -> tasks.run(() -> {
                     if (failure == null) {
                         start = nextExpected -> startTrading(known, logon, was, nextExpected);
                         session.accept(logon);
                     } else {
-                        outOfReach.run();
+                        room.logonFailedForTheCluster();
                         session.end("this router cannot open the session; try another: "
                                 + ClusterRequests.refusalIn(failure).detail());
                     }
@@ -113,8 +100,8 @@ final class ClientConnection implements SessionApplication {
     }
 
     private long startTrading(Trader known, Logon logon, FixSession was, long nextExpected) {
-        Checkpoints resumed = new Checkpoints(tasks, saver, was, id, logon, nextExpected);
-        trading = new TradingSession(tasks, front, known, resumed, logon.cursor(), id, leftCancels);
+        Checkpoints resumed = new Checkpoints(tasks, room.saver, was, id, logon, nextExpected);
+        trading = new TradingSession(tasks, front, known, resumed, logon.cursor(), id, room.leftCancels);
         checkpoints = resumed;
         resumed.saveFirst();
         LOG.debug("{} logged on over FIX", trader);
@@ -176,7 +163,7 @@ final class ClientConnection implements SessionApplication {
             trading.close();
         }
         if (checkpoints != null) {
-            saver.saveNow(checkpoints, saved -> {});
+            room.saver.saveNow(checkpoints, saved -> {});
         }
         if (!trader.isEmpty()) {
             counts.removeSession(trader);

@@ -1,7 +1,6 @@
 package io.crossvenue.api.fix;
 
 import io.crossvenue.api.ApiThread;
-import io.crossvenue.api.CutOff;
 import io.crossvenue.platform.Address;
 import io.crossvenue.platform.Connection;
 import io.crossvenue.platform.Host;
@@ -10,9 +9,7 @@ import io.crossvenue.platform.Network;
 import io.crossvenue.platform.Tls;
 import io.crossvenue.router.front.Front;
 import java.nio.ByteBuffer;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -32,25 +29,11 @@ public final class FixAcceptor implements AutoCloseable {
         this.host = host;
         counts = new ConnectionCounts(connectionsMax);
         random = host.newRandom();
-        rooms = apiThreads.stream()
-                .map(apiThread -> new Room(
-                        apiThread,
-                        new SessionSaver(apiThread),
-                        new LeftCancels(host, apiThread.loop()),
-                        new LinkedHashSet<>()))
-                .toList();
+        rooms = apiThreads.stream().map(apiThread -> new Room(host, apiThread)).toList();
         Network network = host.network(tls);
         List<Loop> loops = apiThreads.stream().map(ApiThread::loop).toList();
         port = new FixPort(host, apiThreads.get(0), address, at -> network.listen(loops, at, Door::new));
-        for (Room room : rooms) {
-            room.apiThread().loop().execute(() -> {
-                room.apiThread().front().onDeskChange(room::checkKeys);
-                CutOff.watch(room.apiThread(), () -> {
-                    port.suspect();
-                    room.empty(CutOff.WHY);
-                });
-            });
-        }
+        rooms.forEach(room -> room.apiThread.loop().execute(() -> room.open(port::suspect)));
     }
 
     /** Binds before it returns. Call it from outside any loop. */
@@ -72,20 +55,8 @@ public final class FixAcceptor implements AutoCloseable {
     @Override
     public void close() {
         port.stop();
-        rooms.forEach(room ->
-                room.apiThread().loop().execute(() -> room.empty("this router is stopping; connect to another")));
-    }
-
-    /** One API thread's connections, used only on its loop. */
-    private record Room(
-            ApiThread apiThread, SessionSaver saver, LeftCancels leftCancels, Set<ClientConnection> clients) {
-        void checkKeys() {
-            clients.forEach(ClientConnection::checkKey);
-        }
-
-        void empty(String why) {
-            clients.forEach(client -> client.session().end(why));
-        }
+        rooms.forEach(
+                room -> room.apiThread.loop().execute(() -> room.empty("this router is stopping; connect to another")));
     }
 
     private synchronized Room nextRoom() {
@@ -103,25 +74,17 @@ public final class FixAcceptor implements AutoCloseable {
         @Override
         public void opened(Connection connection) {
             Room room = nextRoom();
-            ClientConnection client = new ClientConnection(
-                    host,
-                    room.apiThread(),
-                    counts,
-                    room.saver(),
-                    room.leftCancels(),
-                    newConnectionId(),
-                    () -> port.suspect(),
-                    left -> {
-                        room.clients().remove(left);
-                        counts.removeConnection(left.evict());
-                    });
+            ClientConnection client = new ClientConnection(host, room, counts, newConnectionId(), left -> {
+                room.clients.remove(left);
+                counts.removeConnection(left.evict());
+            });
             if (!counts.addConnection(client.evict())) {
                 host.count(FixEvent.CONNECTION_REFUSED);
                 connection.close();
                 return;
             }
-            room.apiThread().loop().execute(() -> room.clients().add(client));
-            connection.moveTo(room.apiThread().loop(), client.session());
+            room.apiThread.loop().execute(() -> room.clients.add(client));
+            connection.moveTo(room.apiThread.loop(), client.session());
         }
 
         @Override

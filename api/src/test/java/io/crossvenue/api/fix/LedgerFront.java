@@ -380,7 +380,7 @@ final class LedgerFront implements Front {
     }
 
     @Override
-    public CompletableFuture<FixSession> openSession(FixSession.Id id, long connection, boolean reset) {
+    public CompletableFuture<FixSession> openSession(FixSession.Id id, long connection, boolean reset, Timing timing) {
         return sessionCall(() -> {
             FixSession was = ledger.session(id);
             apply(new Command.OpenSession(id, connection, reset));

@@ -226,7 +226,7 @@ final class ScriptedFront implements Front {
     }
 
     @Override
-    public CompletableFuture<FixSession> openSession(FixSession.Id id, long connection, boolean reset) {
+    public CompletableFuture<FixSession> openSession(FixSession.Id id, long connection, boolean reset, Timing timing) {
         throw new UnsupportedOperationException();
     }
 

@@ -13,6 +13,7 @@ import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderOptions;
 import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.session.FixSession;
 import io.crossvenue.router.call.Timing;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -88,6 +89,21 @@ class TombstoneTest {
         assertThat(routers.ask(front -> front.amend(Routers.ANN, order, larger, later))
                         .changed())
                 .isTrue();
+    }
+
+    @Test
+    void aLogonThatWasHeldUpTakesNoSession() {
+        FixSession.Id id = new FixSession.Id("ann", "engine");
+        long nowMicros = routers.world.wallMicros();
+        Timing held = Timing.arrived(nowMicros, nowMicros, 1, 1);
+        routers.runFor(4_000);
+        routers.ask(front -> front.openSession(id, 2, false, front.now()));
+
+        assertThat(routers.refusal(routers.leader().send(front -> front.openSession(id, 1, false, held))))
+                .isEqualTo(Kind.UNAVAILABLE);
+        assertThat(routers.ask(front -> front.openSession(id, 3, false, front.now()))
+                        .connection())
+                .isEqualTo(2);
     }
 
     @Test

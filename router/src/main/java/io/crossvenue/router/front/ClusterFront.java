@@ -225,9 +225,9 @@ public final class ClusterFront implements Front {
     }
 
     @Override
-    public CompletableFuture<FixSession> openSession(FixSession.Id id, long connection, boolean reset) {
+    public CompletableFuture<FixSession> openSession(FixSession.Id id, long connection, boolean reset, Timing timing) {
         return map(
-                call(0, id.trader(), new Call.OpenSession(id, connection, reset), Notice.SessionWas.class),
+                call(0, id.trader(), new Call.OpenSession(id, connection, reset), timing, Notice.SessionWas.class),
                 Notice.SessionWas::session);
     }
 

@@ -124,7 +124,7 @@ public interface Front {
      * Hands a trader's FIX session to a new connection, and gives it as the last one left it. It fails if the trader's keys
      * have changed since {@link #desk}.
      */
-    CompletableFuture<FixSession> openSession(FixSession.Id id, long connection, boolean reset);
+    CompletableFuture<FixSession> openSession(FixSession.Id id, long connection, boolean reset, Timing timing);
 
     /** Gives the connections whose sessions were not saved, because later Logons have taken them over. */
     CompletableFuture<List<Long>> saveSessions(List<FixSession> sessions);

@@ -86,7 +86,7 @@ final class RehearsedTraders implements Front.StreamListener {
             frontOf(number + 1).submit(key, terms);
         }
         if (serial % 10 == 0) {
-            front.openSession(new FixSession.Id(trader.name(), "REHEARSAL"), serial, true)
+            front.openSession(new FixSession.Id(trader.name(), "REHEARSAL"), serial, true, front.now())
                     .thenAccept(session -> front.saveSessions(List.of(session)));
             front.confirmDesk();
         }

@@ -147,6 +147,7 @@ final class LeaderService {
             term.leader.propose(new Command.Waive(waive.venue(), caller.by()));
             tell(caller, new Notice.Saved(id));
         } else if (call instanceof Call.OpenSession open) {
+            context.lastWord(caller).checkAge(); // Its engine may be on another connection by now.
             Notice was = new Notice.SessionWas(id, term.leader.ahead().session(open.id()));
             term.leader.propose(new Command.OpenSession(open.id(), open.connection(), open.reset()));
             tell(caller, was);
