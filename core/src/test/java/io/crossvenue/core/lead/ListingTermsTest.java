@@ -156,6 +156,7 @@ class ListingTermsTest {
         shard.a.reports(ChildState.WORKING, 0);
 
         shard.amend(order, new Amendment("r1", 0, boldest, true));
+        assertThat(shard.a.cancels).hasSize(1);
         shard.a.reports(ChildState.CANCELLED, 0);
 
         assertThat(shard.a.orders).extracting(VenueOrder::price).containsExactly(first, price);
