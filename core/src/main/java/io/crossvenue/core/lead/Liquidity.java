@@ -35,6 +35,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What a leader can trade with: the books, less the desk's claims, on the venues that it is in contact with. */
 final class Liquidity {
+    /** A broken feed is expected back for this long after its last batch. */
+    private static final long FEED_EXPECTED_MICROS = 2_000_000;
+
     final RestingSizes restingSizes = new RestingSizes(this);
 
     private final Market market;
@@ -219,6 +222,38 @@ final class Liquidity {
         return offers;
     }
 
+    /** What the books whose feeds have just broken had for the order. It is all in doubt. */
+    List<Offer> staleOffers(Order order, long wanted) {
+        Terms terms = order.terms();
+        Side taker = terms.yesSide();
+        List<Offer> offers = new ArrayList<>(0);
+        for (Book book : books(order)) {
+            Offer offer = justBroke(book) && !terms.options().postOnly()
+                    ? Offer.of(
+                            book,
+                            book.staleSide(taker.opposite()),
+                            rules(book),
+                            terms,
+                            wanted,
+                            own(book).takingReach(taker),
+                            (price, shown) -> own(book).freeSize(taker, price, shown))
+                    : null;
+            if (offer != null) {
+                offers.add(offer);
+            }
+        }
+        return offers;
+    }
+
+    /** A book that has begun to fill again counts by what it shows. */
+    private boolean justBroke(Book book) {
+        return book.stale()
+                && book.state() == Book.State.AWAITED
+                && mayTrade(book)
+                && gateway(book).loggedOn()
+                && gateway(book).firstArrivalMicros() - book.staleSinceMicros() < FEED_EXPECTED_MICROS;
+    }
+
     /** Other firms' free size on one book, as if none of the desk's own orders were in its way. */
     @Nullable
     Offer offerBehindOwn(Book book, Terms terms, long wanted, @Nullable Turn doubting) {
@@ -297,7 +332,8 @@ final class Liquidity {
     /** If not, none of the size within the order's limit is in doubt. */
     boolean mayHaveDoubts(Order order) {
         for (Book book : books(order)) {
-            if (own(book).mayHaveDoubts(order.terms().yesSide()) && showsWithinLimit(book, order.terms())) {
+            if (justBroke(book)
+                    || (own(book).mayHaveDoubts(order.terms().yesSide()) && showsWithinLimit(book, order.terms()))) {
                 return true;
             }
         }

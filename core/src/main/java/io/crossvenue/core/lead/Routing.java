@@ -19,6 +19,7 @@ import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.plan.Offer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -215,14 +216,8 @@ final class Routing {
         SteppingAside.Choice choice = surveyed != null && asSurveyed(order, counts)
                 ? surveyed
                 : aside.choose(order, work, wanted, counts, null);
-        Turn turn = shares.doubting(order, work);
-        ChildPlanner.Round round = childPlanner.round(
-                choice.offers(),
-                turn == null
-                        ? List.of()
-                        : aside.choose(order, work, wanted, counts, turn).offers(),
-                terms,
-                wanted);
+        ChildPlanner.Round round =
+                childPlanner.round(choice.offers(), atMost(order, work, wanted, counts), terms, wanted);
         long awaited = take(order, work, round.legs(), choice);
         if (round.doubtful() > 0) {
             shares.awaitDoubts(order, work, round.fallback());
@@ -244,6 +239,18 @@ final class Routing {
         } else {
             rest(order, work, wanted - awaited);
         }
+    }
+
+    /** The offers if every doubt turns out well for the order. It is empty if there is none that it would wait for. */
+    private List<Offer> atMost(Order order, OrderWork work, long wanted, Predicate<Book> counts) {
+        Turn turn = shares.doubting(order, work);
+        if (turn == null) {
+            return List.of();
+        }
+        List<Offer> offers =
+                new ArrayList<>(aside.choose(order, work, wanted, counts, turn).offers());
+        offers.addAll(liquidity.staleOffers(order, wanted));
+        return offers;
     }
 
     /** Whether a new order may use just those books that its survey counted. */
@@ -345,7 +352,7 @@ final class Routing {
                 && liquidity.awaitsFeeds(order);
     }
 
-    /** A feed that has broken is not waited for while another works: its venue is simply out of the plan. */
+    /** Whether none of the order's books is known, and one may soon be. */
     private boolean awaitsFirstBook(Order order) {
         List<Book> books = liquidity.books(order);
         return books.stream().noneMatch(book -> book.state() == Book.State.OPEN)

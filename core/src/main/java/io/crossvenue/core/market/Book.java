@@ -24,10 +24,11 @@ public final class Book {
     private final LastPrice lastAsk = new LastPrice(Side.SELL);
     private State state = State.AWAITED;
 
-    /** The best prices when the feed last broke, or 0. */
-    private int staleBid;
+    /** The book when its feed last broke. */
+    private Ladder staleBids = new Ladder(true);
 
-    private int staleAsk;
+    private Ladder staleAsks = new Ladder(false);
+    private long staleSinceMicros;
     /** The feed's batch that brings the snapshot after that break. */
     private long staleThroughBatch = -1;
 
@@ -131,16 +132,26 @@ public final class Book {
         return seen;
     }
 
-    /** Whether its feed has broken, and has not sent a whole snapshot since. Nothing is planned on stale prices. */
+    /** Whether its feed has broken, and has not sent a whole snapshot since. No child is sent for stale prices. */
     public boolean stale() {
         return seen && (state == State.AWAITED || feed.batches() <= staleThroughBatch);
+    }
+
+    /** While the book is {@link #stale}: what this side showed before. */
+    public Ladder staleSide(Side maker) {
+        return maker == Side.BUY ? staleBids : staleAsks;
+    }
+
+    /** And up to when, on the venue's clock. */
+    public long staleSinceMicros() {
+        return staleSinceMicros;
     }
 
     /** For checks: this side's best price, the desk's own included, or the last one while the book is stale. Else 0. */
     public int bestPrice(Side maker) {
         Ladder ladder = side(maker);
         int shown = ladder.depth() == 0 ? 0 : ladder.price(0);
-        int last = !stale() ? 0 : maker == Side.BUY ? staleBid : staleAsk;
+        int last = stale() && staleSide(maker).depth() > 0 ? staleSide(maker).price(0) : 0;
         return shown == 0 || (last != 0 && maker.cost(last - shown) > 0) ? last : shown;
     }
 
@@ -196,10 +207,11 @@ public final class Book {
     }
 
     void reset(State newState) {
-        if (newState == State.AWAITED) {
-            staleBid = bestPrice(Side.BUY);
-            staleAsk = bestPrice(Side.SELL);
-        } else {
+        if (newState == State.AWAITED && !stale()) {
+            staleBids = bids.copy(bids.depth());
+            staleAsks = asks.copy(asks.depth());
+            staleSinceMicros = feed.caughtUpMicros();
+        } else if (newState != State.AWAITED) {
             staleThroughBatch = newState == State.OPEN && stale() ? feed.batches() : -1;
             seen = true;
             shownTick = 0;

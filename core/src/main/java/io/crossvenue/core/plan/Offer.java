@@ -29,8 +29,13 @@ public record Offer(Book book, ListingRules rules, List<Level> levels) {
     /** Null if the book has nothing for this order up to the YES price {@code reach}. Levels past {@code wanted} are left out. */
     public static @Nullable Offer of(
             Book book, ListingRules rules, Terms terms, long wanted, int reach, FreeSize free) {
+        return of(book, book.side(terms.yesSide().opposite()), rules, terms, wanted, reach, free);
+    }
+
+    /** The same, if the book showed this ladder. */
+    public static @Nullable Offer of(
+            Book book, Ladder ladder, ListingRules rules, Terms terms, long wanted, int reach, FreeSize free) {
         Side side = terms.yesSide();
-        Ladder ladder = book.side(side.opposite());
         WorstFill worst = new WorstFill(rules, book.listing(), terms);
         List<Level> levels = new ArrayList<>(4);
         long total = 0;

@@ -74,6 +74,36 @@ class BrokenFeedTest {
         assertThat(shard.a.cancels).isEmpty();
     }
 
+    @Test
+    void aShareWaitsForTheCheaperVenuesFeedToComeBack() {
+        shard.b.feedCatchesUp();
+        shard.market.feed("B").broke();
+        shard.submit(terms(Side.BUY, 150, 9_000, TimeInForce.IOC));
+        shard.waitMillis(1_000);
+        assertThat(shard.a.orders).extracting(VenueOrder::size).containsExactly(50L);
+        assertThat(shard.b.orders).isEmpty();
+
+        shard.market.feed("B").reset(0, Book.State.OPEN);
+        shard.b.asks(5_100, 100);
+        shard.b.feedCatchesUp();
+        shard.waitMillis(5);
+
+        assertThat(shard.b.orders).extracting(VenueOrder::price).containsExactly(5_100);
+    }
+
+    @Test
+    void aFeedThatStaysBrokenHoldsNobodyUp() {
+        shard.b.feedCatchesUp();
+        shard.market.feed("B").broke();
+        shard.submit(terms(Side.BUY, 50, 9_000, TimeInForce.IOC));
+        shard.waitMillis(2_010);
+        assertThat(shard.a.orders).hasSize(1);
+
+        shard.submit(terms(Side.BUY, 50, 9_000, TimeInForce.IOC));
+
+        assertThat(shard.a.orders).hasSize(2);
+    }
+
     private void postOnA() {
         Terms terms = on("A", terms(Side.BUY, 100, 7_000, TimeInForce.GTC));
         shard.submit(terms.with(terms.options().withPostOnly(true)));
