@@ -10,9 +10,12 @@
 It is woken only by an offer within its limit, since looking at tens of thousands four times a second once [took the thread from the cancels](venue-expiry.md#venues-that-take-none).
 Once a second, the leader asks whether all withdrawn orders could rest for two more seconds at half the rates, and lets them if so.
 
-**Cost.** A venue that really allows less than its configured limit gets its cancels late. Orders return all together or not at all.
+The children that stay to the end were cancelled at the expiry, so they could always fill until the cancel arrived. They are now cancelled 100 ms before it, crowd or not, and the order takes until its end.
+The time is fixed, since a standby keeps the timetable and knows no venue's round trip.
 
-**Left open.** On a venue with no expiries, the children that stay to the end are cancelled at the expiry, not before it. They can fill until the cancel arrives, which in a crowd is up to 250 ms at the leader and a second at the venue's limit.
+**Cost.** On a venue with no expiries, an order does not rest in its last 100 ms. A venue that really allows less than its configured limit gets its cancels late. Orders return all together or not at all.
+
+**Left open.** A cancel that needs over 100 ms is still late: on a slow venue, or from a leader slower than planned.
 `mass-expiry` was not run again, since it needs eight quiet cores.
 
-**Tests.** `EarlyWithdrawalsTest`.
+**Tests.** `EarlyWithdrawalsTest`, and `VenueExpiryTest.whereNoExpiryIsKeptTheCancelLeavesInTimeAndTheOrderGoesOnTaking`.

@@ -12,6 +12,7 @@ It is booked as before if an answer accounts for the whole child with the new fi
 At first it held prices from every venue. `CorrectionsTest` showed that a takeover then loses one, unless it can be read again. So a venue with no list of corrections is booked as before. A lost correction is worse than a fill that shows its final price.
 
 A lead is closed with it: a new price past the order's limit now quarantines the venue, under the new ledger rules.
+The first version of that judged by today's limit, and two of 100 simulator seeds quarantined an honest venue. An amended order is now judged by its child's own price.
 
 **Cost.** Such an order ends one query later.
 

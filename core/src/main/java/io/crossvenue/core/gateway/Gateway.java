@@ -193,6 +193,11 @@ public final class Gateway {
         return watch == null ? 0 : watch.asked;
     }
 
+    /** Whether this leader has lately taken the venue's "not found" for the child as final. */
+    public boolean gaveUp(String childId) {
+        return poller.finality.givenUp.contains(childId);
+    }
+
     public boolean cancelling(String childId) {
         ChildWatch watch = poller.watch(childId);
         return watch != null && watch.cancelWanted;
@@ -468,6 +473,7 @@ public final class Gateway {
         boolean ours = watch.covers(answer.queryId());
         if (ours && !watch.acknowledged && poller.finality.cannotArrive(watch, answer.asOfMicros())) {
             listener.count(RoutingEvent.NOT_FOUND_FINAL);
+            poller.finality.gaveUp(answer.childId());
             conclude(watch, ChildState.LOST, answer.asOfMicros(), "not found");
         } else {
             watch.beyondProof = !watch.acknowledged && !poller.finality.cannotArrive(watch, Long.MAX_VALUE);

@@ -16,6 +16,9 @@ public final class VenueExpiry {
     /** In place of a time left. */
     public static final long UNLIMITED = Long.MAX_VALUE;
 
+    /** A child that only a cancel will end is cancelled this long before its order expires, for the commit and the trip. */
+    public static final long CANCEL_AHEAD_MICROS = 100_000;
+
     /** A venue's clock that seems this little ahead is taken to agree, since the shard's may be the slow one. */
     static final long SLACK_MICROS = 100_000;
 
@@ -66,8 +69,14 @@ public final class VenueExpiry {
     public boolean mayRest(Order order, boolean needsExpiry) {
         long expiry = order.terms().expireAtMicros() == 0 ? 0 : expiry(onVenueClock(order), true);
         return expiry == 0
-                ? !needsExpiry
+                ? !needsExpiry && !cancelDue(order)
                 : expiry - timing.venueMicros(time.nowNs()) > timing.measuredRoundTripNs() / 1_000;
+    }
+
+    /** Whether it is time to cancel those of the order's resting children that their venue will not end. */
+    public boolean cancelDue(Order order) {
+        return order.terms().expireAtMicros() != 0
+                && order.terms().expiredAt(time.latestMicros() + CANCEL_AHEAD_MICROS);
     }
 
     /** A commit can take any time, as when routers are paused. */

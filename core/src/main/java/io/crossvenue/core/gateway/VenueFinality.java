@@ -2,6 +2,8 @@ package io.crossvenue.core.gateway;
 
 import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.venue.Guarantees;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
@@ -10,7 +12,12 @@ import java.util.function.Supplier;
  * so, since an operator may have changed it because the venue has changed, or because the old one was never true.
  */
 final class VenueFinality {
+    private static final int GIVEN_UP_KEPT = 10_000;
+
     Finality today;
+
+    /** The ids of the last children that were given up, oldest first. */
+    final Set<String> givenUp = new LinkedHashSet<>();
 
     private final Supplier<Guarantees> guarantees;
     private final BooleanSupplier alwaysOrdered;
@@ -24,6 +31,12 @@ final class VenueFinality {
     /** For an answer as of this time, to a query that was sent after the child. */
     boolean cannotArrive(Inquiry child, long asOfMicros) {
         return proves(today, child, asOfMicros) && proves(leftUnder(child), child, asOfMicros);
+    }
+
+    void gaveUp(String childId) {
+        if (givenUp.add(childId) && givenUp.size() > GIVEN_UP_KEPT) {
+            givenUp.remove(givenUp.iterator().next());
+        }
     }
 
     private boolean proves(Finality finality, Inquiry child, long asOfMicros) {

@@ -138,7 +138,10 @@ final class ChildRecalls {
             if (rests(child) && !comingBack(child)) {
                 if (order.stop() == Stop.EXPIRY && child.intent().expiresInTime()) {
                     liquidity.gateway(child).expire(child.id());
-                } else if (order.stop() != null || Hold.withdraws(order.hold(), child.intent())) {
+                } else if (order.stop() != null
+                        || Hold.withdraws(order.hold(), child.intent())
+                        || (!child.intent().expiresInTime()
+                                && liquidity.gateway(child).expiry().cancelDue(order))) {
                     liquidity.gateway(child).cancel(child.id());
                 } else if (child.intent().askedSize() != 0
                         && sizeToBe(child) == child.intent().size()) {

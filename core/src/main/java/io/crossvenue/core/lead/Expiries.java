@@ -1,6 +1,7 @@
 package io.crossvenue.core.lead;
 
 import io.crossvenue.core.Time;
+import io.crossvenue.core.gateway.VenueExpiry;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.Hold;
 import io.crossvenue.core.order.Order;
@@ -49,7 +50,8 @@ final class Expiries {
         this.proposals = proposals;
         this.liquidity = liquidity;
         this.time = time;
-        toCancel = new Timetable(decisions.endings, time::latestMicros, this::cancelNext);
+        toCancel = new Timetable(
+                decisions.endings, () -> time.latestMicros() + VenueExpiry.CANCEL_AHEAD_MICROS, this::cancelNext);
         unhurried = new Timetable(decisions.closings, time::wallMicros, this::closeNext);
         expired = new NearestFirst(proposals, distance);
         early = new EarlyWithdrawals(proposals, liquidity, time, decisions, distance, toCancel.queue);

@@ -43,11 +43,18 @@ final class ReportMerge {
         return report.executions().stream()
                 .filter(each ->
                         each.restatement() != null && !each.restatement().bust())
-                .filter(each -> draft.old.terms().surplusMicros(each.price(), each.size(), each.feeMicros()) < 0)
+                .filter(each -> pastLimit(draft.old, draft.child(report.childId()), each))
                 .map(each -> "corrected " + each.execId() + " to " + Dollars.priceText(each.price()) + " with a fee of "
                         + Dollars.moneyText(each.feeMicros()) + ", which breaks the limit")
                 .findFirst()
                 .orElse("");
+    }
+
+    /** An amended order may have had a bolder limit when it traded, so only its child's own price is sure to bind. */
+    private static boolean pastLimit(Order order, Child child, Execution trade) {
+        return order.amendmentCount() == 0
+                ? order.terms().surplusMicros(trade.price(), trade.size(), trade.feeMicros()) < 0
+                : order.terms().side().cost(trade.price() - child.intent().price()) > 0;
     }
 
     /** Returns whether the report told us anything new. */

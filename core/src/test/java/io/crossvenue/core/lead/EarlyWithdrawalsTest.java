@@ -36,7 +36,7 @@ class EarlyWithdrawalsTest {
         List<Long> near = rest(100, 4_800, expiry);
         List<Long> far = rest(2_800, 3_000, expiry);
         near.addAll(rest(100, 4_800, expiry));
-        List<Long> others = rest(5, 1_000, expiry - SECOND / 10);
+        List<Long> others = rest(5, 1_000, expiry - SECOND / 20);
         others.addAll(rest(5, 1_000, expiry + 10 * SECOND));
         shard.a.shows(true, 5_000, 10);
         shard.b.shows(true, 5_000, 10);
@@ -158,7 +158,7 @@ class EarlyWithdrawalsTest {
         shard.b.drop();
 
         orders.stream().filter(number -> !kept.contains(number)).forEach(shard::cancel);
-        runUntil(expiry - SECOND / 50);
+        runUntil(expiry - SECOND / 8);
 
         assertThat(kept.stream().map(shard::order)).allMatch(order -> order.hold() == null && order.free() == 0);
     }

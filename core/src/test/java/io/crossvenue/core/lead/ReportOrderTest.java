@@ -4,6 +4,7 @@ import static io.crossvenue.core.lead.ScriptedVenue.fill;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.core.desk.Finality;
+import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Correction;
 import io.crossvenue.core.order.Execution;
@@ -12,6 +13,7 @@ import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Restatement;
 import io.crossvenue.core.order.Status;
 import io.crossvenue.core.order.TimeInForce;
+import io.crossvenue.core.venue.VenueReport;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -108,6 +110,23 @@ class ReportOrderTest {
                 ChildState.PENDING, size, ScriptedVenue.restated(fill("x", size).withPrice(5_300), NEW_PRICE));
 
         assertThat(shard.ledger.quarantine("A")).contains("corrected x to 0.53", "breaks the limit");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {4_900, 5_300})
+    void aNewPriceIsNotJudgedByALimitThatWasLoweredSince(int price) {
+        long number = shard.restOnA();
+        shard.a.reports(ChildState.WORKING, 40, fill("x", 40));
+        String child = shard.a.child().childId();
+        shard.amend(number, new Amendment("lower", 0, 3_000));
+        shard.a.reports(ChildState.CANCELLED, 40);
+        assertThat(shard.order(number).terms().limit()).isEqualTo(3_000);
+
+        Execution word = ScriptedVenue.restated(fill("x", 40).withPrice(price), NEW_PRICE);
+        shard.a.says(new VenueReport.Found(
+                child, 1, 0, 1, ChildState.PENDING, 40, List.of(word), VenueReport.Trouble.NONE, ""));
+
+        assertThat(shard.ledger.quarantine("A").isEmpty()).isEqualTo(price == 4_900);
     }
 
     @ParameterizedTest

@@ -129,10 +129,13 @@ class RoutingTest {
         long dated =
                 shard.submit(new Terms(Side.BUY, Outcome.YES, 100, 5_200, GTD, shard.time.wallMicros() + 12_000_000));
         shard.a.reports(WORKING, 0);
-        shard.waitMillis(11_999);
+        shard.waitMillis(11_899);
         assertThat(shard.a.cancels).isEmpty();
         shard.waitMillis(1);
         shard.a.reports(CANCELLED, 0);
+        shard.waitMillis(99);
+        assertThat(shard.order(dated).isFinal()).isFalse();
+        shard.waitMillis(1);
         long open = shard.restOnA();
 
         shard.market.feed("A").reset(0, Book.State.CLOSED);

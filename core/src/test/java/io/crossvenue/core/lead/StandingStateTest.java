@@ -73,7 +73,7 @@ class StandingStateTest {
 
     @Test
     void ordersThatExpireTogetherEndAsFastAsTheirCancelsCommit() {
-        restMany(shard.time.wallMicros() + 2_200_000);
+        restMany(shard.time.wallMicros() + 2_300_000);
 
         shard.logStalled = true;
         shard.waitMillis(120);
@@ -81,8 +81,10 @@ class StandingStateTest {
 
         shard.logStalled = false;
         shard.waitMillis(1);
-        assertThat(stopped(Stop.EXPIRY)).isGreaterThan(4L * UNFINISHED_MAX);
+        assertThat(stopping()).isGreaterThan(4L * UNFINISHED_MAX);
         confirmCancels(4);
+        assertThat(stopping()).isEqualTo(MANY);
+        confirmCancels(100);
         assertThat(stopped(Stop.EXPIRY)).isEqualTo(MANY);
     }
 
@@ -105,7 +107,7 @@ class StandingStateTest {
 
     @Test
     void expiredOrdersGoNearestTheMarketFirst() {
-        long expireAtMicros = shard.time.wallMicros() + 2_200_000;
+        long expireAtMicros = shard.time.wallMicros() + 2_300_000;
         restMany(expireAtMicros);
         long nearer = rest(new Terms(Side.BUY, Outcome.YES, 100, 4_500, TimeInForce.GTD, expireAtMicros));
         long nearest = rest(new Terms(Side.BUY, Outcome.YES, 100, 4_900, TimeInForce.GTD, expireAtMicros));
@@ -123,7 +125,7 @@ class StandingStateTest {
     void anOrderThatWaitsToBeStoppedGoesNextWhenThePriceComesTowardsIt() {
         for (Stop why : List.of(Stop.EXPIRY, Stop.KILL_SWITCH)) {
             shard = new TestShard(Finality.ORDERED);
-            long expireAtMicros = shard.time.wallMicros() + (why == Stop.EXPIRY ? 2_200_000 : 60_000_000);
+            long expireAtMicros = shard.time.wallMicros() + (why == Stop.EXPIRY ? 2_300_000 : 60_000_000);
             restMany(expireAtMicros);
             long sell = rest(new Terms(Side.SELL, Outcome.YES, 100, 8_000, TimeInForce.GTD, expireAtMicros));
             for (ScriptedVenue venue : List.of(shard.a, shard.b)) {
@@ -202,7 +204,7 @@ class StandingStateTest {
     void anExpiredOrderDoesNotWaitBehindABacklogOfDecisions() {
         restMany(0);
         long expiring =
-                rest(new Terms(Side.BUY, Outcome.YES, 100, 4_000, TimeInForce.GTD, shard.time.wallMicros() + 5_000));
+                rest(new Terms(Side.BUY, Outcome.YES, 100, 4_000, TimeInForce.GTD, shard.time.wallMicros() + 105_000));
         shard.ledger
                 .orders()
                 .open()
@@ -359,10 +361,10 @@ class StandingStateTest {
         return number;
     }
 
-    /** How many orders the leader has proposed to stop. */
+    /** How many orders the leader has proposed to stop, or has begun to take off their venues. */
     private long stopping() {
         return shard.leader.ahead().orders().all().stream()
-                .filter(order -> order.stop() != null)
+                .filter(order -> isStopping(order.number()))
                 .count();
     }
 
@@ -372,7 +374,10 @@ class StandingStateTest {
     }
 
     private boolean isStopping(long number) {
-        return shard.leader.ahead().orders().byNumber(number).stop() != null;
+        Order order = shard.leader.ahead().orders().byNumber(number);
+        return order.stop() != null
+                || isCancelling(order)
+                || order.children().get(0).settled();
     }
 
     private long stopped(Stop why) {

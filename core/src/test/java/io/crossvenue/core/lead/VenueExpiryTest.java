@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.ChildState;
+import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
@@ -79,6 +80,26 @@ class VenueExpiryTest {
                 .singleElement()
                 .extracting(VenueOrder::expireMicros)
                 .isEqualTo(0L);
+    }
+
+    @Test
+    void whereNoExpiryIsKeptTheCancelLeavesInTimeAndTheOrderGoesOnTaking() {
+        a.guarantees = Guarantees.ALL;
+        long order = rest(1_000);
+        shard.waitMillis(899);
+        assertThat(a.cancels).isEmpty();
+
+        shard.waitMillis(2);
+        assertThat(a.cancels).containsExactly(a.child());
+        a.reports(ChildState.CANCELLED, 0);
+        a.asks(4_000, 40);
+        shard.waitMillis(10);
+        a.reports(ChildState.FILLED, 40, new Execution("x", 4_000, 40, 0));
+        assertThat(shard.order(order).status()).isEqualTo(Status.WORKING);
+        shard.waitMillis(90);
+
+        assertThat(shard.order(order).status()).isEqualTo(Status.EXPIRED);
+        assertThat(a.orders).extracting(VenueOrder::immediate).containsExactly(false, true);
     }
 
     @Test

@@ -87,6 +87,20 @@ class LateFillTest {
         assertThat(trusting.trade("next", 5).filled()).isEqualTo(5);
     }
 
+    @Test
+    void aChildThatWasGivenUpAndTradedUnreportedIsFoundInItsVenuesList() {
+        routers.restartVenueAs(VenueSettings.Finality.NONE);
+        Faults unheard =
+                Faults.NONE.with(Fault.LATE_ORDER, 1).with(Fault.LOST_ACK, 1).with(Fault.LOST_REPORT, 1);
+        routers.play(new VenueEvent.SetFaults(unheard, 5.0));
+        assertThat(routers.trade("o", 100).filled()).isZero();
+
+        routers.runFor(30_000);
+
+        assertThat(routers.ask(LateFillTest::kills)).containsExactly(new Kill(Kill.Scope.VENUE, "alder"));
+        assertThat(routers.order("o").netFilled()).isPositive().isEqualTo(100 * routers.childrenAtVenue());
+    }
+
     private String rest() {
         Order order = routers.ask(front -> front.submit(key("o"), RESTING)).order();
         routers.runFor(100);

@@ -8,9 +8,11 @@ import io.crossvenue.core.history.HistoryState;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.order.Child;
+import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.core.venue.ListedChild;
+import io.crossvenue.core.venue.VenueReport;
 import io.crossvenue.platform.Host;
 import io.crossvenue.router.archive.FinishedOrders;
 import io.crossvenue.router.shard.leader.ArchiveLookup;
@@ -66,6 +68,8 @@ final class VenueAudit implements MassStatus.Reader {
     private enum Finding {
         KNOWN,
         TRIMMED,
+        /** It was given up as lost or never sent, and the venue has it after all. */
+        ARRIVED,
         /** It was settled by hand, or its order has been removed for its age. Neither shows a loss. */
         LEFT_OVER,
         FORGOTTEN
@@ -160,6 +164,8 @@ final class VenueAudit implements MassStatus.Reader {
             absent.add(listed);
         } else if (child != null && child.settledByHand()) {
             leftOver(listed);
+        } else if (child != null && arrivedAfterAll(child, listed)) {
+            arrived(listed);
         } else if (order != null && child != null && listed.cancelledOnRequest()) {
             term.leader.cancelledOnRequest(order, child);
         } else if (order != null && child != null && listed.size() != 0) {
@@ -237,7 +243,9 @@ final class VenueAudit implements MassStatus.Reader {
     private boolean needsArchive(long number, ListedChild listed) {
         boolean ofThisTerm =
                 number > Math.max(lastNumberBeforeTerm, history().lostThrough()) && number <= ahead().lastNumber();
-        return number > 0 && number < ORDER_NUMBER_MAX && (listed.open() || !ofThisTerm);
+        return number > 0
+                && number < ORDER_NUMBER_MAX
+                && (listed.open() || !ofThisTerm || gateway.gaveUp(listed.childId()));
     }
 
     private void searchArchive(List<ListedChild> children, Runnable goOn) {
@@ -247,6 +255,7 @@ final class VenueAudit implements MassStatus.Reader {
                 (found, through) -> {
                     found.getOrDefault(Finding.LEFT_OVER, List.of()).forEach(this::leftOver);
                     found.getOrDefault(Finding.TRIMMED, List.of()).forEach(this::trimmed);
+                    found.getOrDefault(Finding.ARRIVED, List.of()).forEach(this::arrived);
                     forgotten(found.getOrDefault(Finding.FORGOTTEN, List.of()));
                     goOn.run();
                 },
@@ -265,13 +274,27 @@ final class VenueAudit implements MassStatus.Reader {
 
     private Finding find(FinishedOrders archive, long number, @Nullable Order order, ListedChild listed) {
         Child child = childOf(order, listed);
-        if (child != null) {
+        if (child != null && !child.settledByHand() && arrivedAfterAll(child, listed)) {
+            return Finding.ARRIVED;
+        } else if (child != null) {
             return child.settledByHand() ? Finding.LEFT_OVER : Finding.KNOWN;
         }
         if (order != null && order.hasTrimmed(venue, listed.childId())) {
             return Finding.TRIMMED;
         }
         return order == null && number <= archive.highestRemoved() ? Finding.LEFT_OVER : Finding.FORGOTTEN;
+    }
+
+    /** An old list can show a child as open that its venue has since ended, but never one that did not arrive. */
+    private static boolean arrivedAfterAll(Child child, ListedChild listed) {
+        return child.state().ended() && !child.state().endedByVenue() && (listed.open() || listed.filled() > 0);
+    }
+
+    /** It counts as the report that was lost, so the venue is quarantined, and the child is cancelled and read. */
+    private void arrived(ListedChild child) {
+        ChildState state = child.open() ? ChildState.WORKING : ChildState.CANCELLED;
+        gateway.learn(new VenueReport.Found(
+                child.childId(), 0, 0, 0, state, child.filled(), List.of(), VenueReport.Trouble.NONE, ""));
     }
 
     /** A stray is being cancelled already. The first release kept none, and one is given up after a week. */
