@@ -37,7 +37,7 @@ public abstract class FixLink extends FixStream {
         return header(writer.begin().text(Tag.MSG_TYPE, type), nextOut++);
     }
 
-    /** From now on, text is written as ISO-8859-1 instead of UTF-8. A character that it lacks becomes "?". */
+    /** From now on, text is written as ISO-8859-1 instead of UTF-8. Text that it cannot hold stays in UTF-8, so that no two ids become one. */
     public final void writeLatin1() {
         writer.useLatin1();
     }

@@ -131,10 +131,15 @@ public final class FixWriter {
         socket.accept(whole.limit(end).position(start));
     }
 
+    public static boolean isLatin1(String text) {
+        return StandardCharsets.ISO_8859_1.newEncoder().canEncode(text);
+    }
+
     private FixWriter encoded(String value) {
-        byte[] bytes = value.getBytes(latin1 ? StandardCharsets.ISO_8859_1 : StandardCharsets.UTF_8);
+        boolean narrow = latin1 && isLatin1(value);
+        byte[] bytes = value.getBytes(narrow ? StandardCharsets.ISO_8859_1 : StandardCharsets.UTF_8);
         int length = Math.min(bytes.length, settings.fieldBytesMax());
-        while (!latin1 && length < bytes.length && (bytes[length] & 0xC0) == 0x80) {
+        while (!narrow && length < bytes.length && (bytes[length] & 0xC0) == 0x80) {
             length--;
         }
         makeRoom(length + 1);

@@ -6,6 +6,7 @@ import static io.crossvenue.core.Refusal.Kind.UNAVAILABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.core.order.ChildState;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -94,6 +95,19 @@ class ChangeTest {
 
         assertThat(later.heard(150, 38, 44, 14, 151))
                 .endsWith("150=D 38=500 44=0.71 14=0 151=500", fill, "150=5 38=405 44=0.55 14=300 151=105");
+    }
+
+    @Test
+    void anIdThatLatin1CannotHoldStillNamesItsOrderInASessionThatUsesIt() {
+        RawTrader latin = bench.connect("alice");
+        latin.send("A", "98=0|108=30|141=Y|347=ISO-8859-1|554=alice-key");
+        latin.take();
+        for (String id : List.of("甲1", "乙1")) {
+            cluster.enter(id, cluster.named("a").submitted());
+        }
+        latin.send("F", "11=c|41=乙1|55=RAIN|54=1");
+
+        assertThat(latin.heard(11, 41, 150)).containsExactly("11=甲1 150=0", "11=乙1 150=0", "11=c 41=乙1 150=4");
     }
 
     @Test

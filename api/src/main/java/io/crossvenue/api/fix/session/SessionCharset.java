@@ -2,6 +2,7 @@ package io.crossvenue.api.fix.session;
 
 import io.crossvenue.fix.FixFields;
 import io.crossvenue.fix.FixLink;
+import io.crossvenue.fix.FixWriter;
 import io.crossvenue.fix.Tag;
 import java.nio.charset.StandardCharsets;
 
@@ -28,15 +29,14 @@ final class SessionCharset {
     }
 
     String text(FixFields fields, int tag) {
-        if (!declares("ISO-8859-1")) {
-            String text = fields.text(tag);
-            if (text.indexOf(NOT_UTF_8) < 0) {
-                return text;
-            } else if (declares("UTF-8")) {
-                throw new BadField(tag, BadField.WRONG_FORMAT, "tag " + tag + " must be UTF-8, as the Logon said");
-            }
-            link.writeLatin1();
+        String text = fields.text(tag);
+        // Text that ISO-8859-1 cannot hold went out as UTF-8, and comes back so.
+        if (text.indexOf(NOT_UTF_8) < 0 && !(declares("ISO-8859-1") && FixWriter.isLatin1(text))) {
+            return text;
+        } else if (declares("UTF-8")) {
+            throw new BadField(tag, BadField.WRONG_FORMAT, "tag " + tag + " must be UTF-8, as the Logon said");
         }
+        link.writeLatin1();
         return fields.text(tag, StandardCharsets.ISO_8859_1);
     }
 
