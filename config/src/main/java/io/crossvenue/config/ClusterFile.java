@@ -12,7 +12,15 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The keys of the cluster's file, checked and with their defaults. docs/configuration.md says what each means. */
+/**
+ * The keys of the cluster's file, checked and with their defaults. docs/configuration.md says what each means.
+ *
+ * @param faultHooks lets an operator cut a router's links for a drill, as the runs in journal/fault-checks.md do. It gains
+ *     no speed. It is off because one call can take a router out of service; turn it on for a cluster that trades nothing real.
+ * @param unsafeNoSync saves each commit its sync, which journal/log-sync.md times; the gain for an order was not measured. It is
+ *     off because a power cut then loses acknowledged orders: 252 never ended in journal/fault-checks.md. Turn it on only
+ *     to show that a power-cut test can fail.
+ */
 record ClusterFile(
         @Nullable Integer id,
         List<RouterEntry> routers,

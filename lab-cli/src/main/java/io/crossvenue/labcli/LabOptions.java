@@ -34,6 +34,10 @@ final class LabOptions {
     @Option(names = "--other-jvm", paramLabel = "OPTION", description = "One more JVM option for venues and load.")
     List<String> otherOptions = new ArrayList<>();
 
+    /**
+     * Saves memory and compiling on a small machine; the gain was not measured. It is off for a heavy market or a large machine
+     * because it slows the routers that a run times, so journal/large-jobs.md turns it off. Turn it on to try a scenario on a laptop.
+     */
     @Option(
             names = "--frugal",
             negatable = true,

@@ -38,6 +38,10 @@ final class RunCommand implements Callable<Integer> {
             description = "Where to leave the report, records and logs. An earlier run there is replaced.")
     Path dir;
 
+    /**
+     * Gives the floor that the disk sets under a run's figures, as in journal/baseline.md. It is off because it adds 20 s and
+     * changes no other figure. Turn it on when comparing machines.
+     */
     @Option(names = "--probe-commit", description = "Afterwards, time a bare synced commit on the same disk, for 20 s.")
     boolean probeCommit;
 

@@ -7,7 +7,12 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** A scenario's {@code orders}: how the desk's traders behave. Each list is the two ends of a uniform draw. */
+/**
+ * A scenario's {@code orders}: how the desk's traders behave. Each list is the two ends of a uniform draw.
+ *
+ * @param repeatInFlood tries every router after a flood's 429, which makes a harsher test: over 20 s of overload against 1 s in
+ *     journal/floods.md. It is off under {@code dropAfterMs}, since clients that follow the manual do not. Turn it on to test those that do.
+ */
 public record OrderFlow(
         double perSec,
         double skew,
