@@ -4,6 +4,6 @@
 
 **Cause.** A book shows fees, so it reads the shard's time, which is unknown until most clocks have been heard. That is a broken invariant, and reads passed those on to stop the replica.
 
-**Fix.** The read gets 503 until the time is known. No failure of a read stops a replica any more, since a read changes nothing: it is logged, counted and refused.
+**Fix.** The replica refuses the read until the time is known, and [is not ready](bug-f5-leader-that-cannot-dial.md). No failure of a read stops a replica any more, since a read changes nothing: it is logged, counted and refused.
 
 **Test.** `UnheardClocksTest.aBookReadStopsNoRouter`.

@@ -8,6 +8,7 @@ import io.crossvenue.core.desk.Revision;
 import io.crossvenue.core.desk.Trader;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.router.Codec;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -70,9 +71,9 @@ final class FirstDesk {
         return dataDir.resolve(FILE);
     }
 
-    /** A router that started with an empty folder has none. It stops if it is asked, and another one leads. */
-    static DeskChange read(Path dataDir) {
-        return Codec.decode(Text.bytesOf(fileIn(dataDir)), DeskChange.class);
+    /** A router that started with an empty folder has none, so it leaves the first term to another. */
+    static @Nullable DeskChange read(Path dataDir) {
+        return Files.exists(fileIn(dataDir)) ? Codec.decode(Text.bytesOf(fileIn(dataDir)), DeskChange.class) : null;
     }
 
     private static <T> List<T> sheet(RouterConfig config, @Nullable String name, Function<byte[], List<T>> reader) {

@@ -23,6 +23,9 @@ public interface Replica {
     /** Asks the {@linkplain StateMachine#fitness fittest} caught-up follower to take over, if this replica leads. */
     void handOver();
 
+    /** The same, to the next by rank that keeps up. So replicas that cannot lead do not pass the lead back and forth. */
+    void passOn();
+
     /** The same, but only to a follower that is fitter than this replica. Returns whether a handover has begun. */
     boolean handOverToFitter();
 

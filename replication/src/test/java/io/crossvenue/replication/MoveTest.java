@@ -140,6 +140,17 @@ class MoveTest {
         assertThat(placementAt(1).replicasOf(0)).isEqualTo(vouchedFor ? first : List.of(0, 4, 3));
     }
 
+    @Test
+    void anEmptiedRouterJoinsWhenOnlyTheShardsOtherReplicasAreLeftOfSix() {
+        Cluster six = new Cluster(1, 6, 1, 3, Cluster.SMALL).startAll().commit(50);
+        List.of(2, 3, 4, 5).forEach(router -> six.machine(router).powerOff());
+        six.machine(2).disk().erase();
+
+        six.start(2);
+
+        six.commit(10).awaitReady();
+    }
+
     private void place(long epoch, Integer... routers) {
         ShardPlacement step = new ShardPlacement(epoch, List.of(routers), List.of(), List.of(routers), routers[0]);
         CompletableFuture<?> done = cluster.run(4).replication.placementKeeper().change(now -> now.with(0, step));

@@ -2,13 +2,19 @@ package io.crossvenue.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crossvenue.platform.Disk;
+import io.crossvenue.replication.log.WholeFiles;
 import io.crossvenue.virtual.Storage;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A replica that may have forgotten catches up before it votes. */
 class RecoveryTest {
@@ -83,6 +89,72 @@ class RecoveryTest {
         cluster.vouch(forgetful, leader);
 
         assertThat(cluster.commitsAnything()).isTrue();
+    }
+
+    @Test
+    void oneVouchServesAPeerWhoseDiskIsEmpty() {
+        cluster.awaitReady().machine(leader).powerOff();
+        cluster.machine(stale).powerOff();
+        wipe(forgetful);
+        List.of(forgetful, stale).forEach(cluster::start);
+
+        cluster.vouch(stale, leader);
+
+        cluster.commit(10).awaitReady();
+    }
+
+    @Test
+    void aVouchThatWasNotNeededInTimeLapses() {
+        List.of(leader, forgetful, stale)
+                .forEach(router -> cluster.machine(router).powerOff());
+        cluster.start(forgetful);
+        cluster.vouch(forgetful, leader);
+        cluster.world.runFor(Duration.ofMinutes(3));
+
+        cluster.start(stale);
+
+        assertThat(cluster.commitsAnything()).isFalse();
+        cluster.vouch(forgetful, leader);
+        assertThat(cluster.commitsAnything()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aSnapshotThatIsDamagedUnderARunningReplicaIsWrittenAgainForAPeerThatNeedsIt(boolean emptied) {
+        cluster.host(forgetful).kill();
+        cluster.commit(1_000).world.runFor(Duration.ofSeconds(1));
+        List.of(leader, stale)
+                .forEach(router ->
+                        cluster.machine(router).disk().corrupt(Cluster.DATA.resolve("shard-0/raft/snapshot")));
+        if (emptied) {
+            wipe(forgetful);
+        }
+
+        cluster.start(forgetful);
+
+        cluster.awaitReady();
+    }
+
+    @Test
+    void anIdentityFileWithAnyByteChangedIsLearnedAgainFromThePeers() {
+        cluster.host(forgetful).kill();
+        Storage.Image whole = disk.copy();
+        Path file = Cluster.DATA.resolve("identity");
+        String text = StandardCharsets.UTF_8
+                .decode(WholeFiles.read(cluster.host(leader).disk(), file))
+                .toString();
+        for (int at = text.indexOf('\n'); at < text.length(); at += 7) {
+            cluster.machine(forgetful).powerOff();
+            disk.restore(whole);
+            Disk own = cluster.machine(forgetful).start().disk();
+            ByteBuffer bytes = WholeFiles.read(own, file);
+            own.open(file).write(bytes.put(at, (byte) (bytes.get(at) ^ 1)), 0);
+
+            cluster.start(forgetful);
+
+            cluster.commit(1).awaitReady();
+            assertThat(disk.files()).contains(Cluster.DATA.resolve("identity.damaged"));
+        }
     }
 
     @Test

@@ -26,7 +26,7 @@ public record RouterSettings(
         @Nullable Tls peerTls,
         Options replication,
         List<VenueEndpoint> venues,
-        Supplier<DeskChange> firstDesk,
+        Supplier<@Nullable DeskChange> firstDesk,
         long keepInMemoryMillis,
         ArchiveOptions archive,
         AnswerOptions answers,

@@ -97,6 +97,15 @@ class LoneRouterTest {
     }
 
     @Test
+    void aVouchWithoutTheRouterItselfIsNotTakenForAcceptingALoss() {
+        CommandRun run =
+                CommandRun.of("admin vouch 0 --without 0 --key " + operatorKey + " --url " + config.httpUrl(0));
+
+        assertThat(run.exit()).isNotZero();
+        assertThat(run.err()).contains("cannot go on without itself", "--accept-loss");
+    }
+
+    @Test
     void withNoLeaderOnlyTheRescueKeyCanPullAndASilentVenueFailsIt() {
         String pull = "admin pull 0 --url " + config.httpUrl(0) + " --ca "
                 + config.credentials().authority();

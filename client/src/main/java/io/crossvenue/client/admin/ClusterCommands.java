@@ -3,6 +3,7 @@ package io.crossvenue.client.admin;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.crossvenue.client.ApiClient;
+import io.crossvenue.core.Refusal;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -124,6 +125,10 @@ final class ClusterCommands {
 
         @Override
         protected void run(ApiClient api) throws IOException, InterruptedException {
+            Refusal.require(
+                    word.loss || word.gone != router,
+                    "router " + router
+                            + " cannot go on without itself. Name the one that is gone, or use --accept-loss");
             int gone = word.loss ? router : word.gone;
             api.only(router).call("POST", admin("vouch"), body().put("router", gone));
             String done = gone == router ? "accepts the loss" : "no longer waits for router {without}";

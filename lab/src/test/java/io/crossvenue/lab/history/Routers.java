@@ -421,6 +421,10 @@ final class Routers {
         /** The archive's next read sees the store as it is, and takes this long to say so. */
         long nextReadMillis;
 
+        /** From its next start, its file gives closed ports for its peers. */
+        boolean cannotDial;
+
+        boolean lacksFirstDesk;
         private Runnable release;
         private Loop loop;
         private Front front;
@@ -440,9 +444,31 @@ final class Routers {
 
         void start() {
             host = machine.start();
-            router = new Router(withStallableArchive(), settings.apply(id), Tactics.STANDARD, stores.apply(host));
+            router = new Router(withStallableArchive(), ownSettings(), Tactics.STANDARD, stores.apply(host));
             loop = host.newLoop("api");
             front = router.front(loop);
+        }
+
+        private RouterSettings ownSettings() {
+            RouterSettings all = settings.apply(id);
+            Membership listed = all.membership();
+            List<Address> peers = IntStream.range(0, nodes.size())
+                    .mapToObj(peer -> cannotDial && peer != id
+                            ? new Address("r" + peer, 2)
+                            : listed.routers().get(peer))
+                    .toList();
+            return new RouterSettings(
+                    new Membership(id, peers, listed.shards(), listed.replicas(), listed.founders()),
+                    all.dataDir(),
+                    all.witnessDir(),
+                    all.peerTls(),
+                    all.replication(),
+                    all.venues(),
+                    lacksFirstDesk ? () -> null : all.firstDesk(),
+                    all.keepInMemoryMillis(),
+                    all.archive(),
+                    all.answers(),
+                    all.batching());
         }
 
         private Host withStallableArchive() {

@@ -2,9 +2,9 @@ package io.crossvenue.lab.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crossvenue.core.Refusal;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.plan.MergedBook;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** A replica of five follows its leader, and is cut off from the other three. */
@@ -22,9 +22,11 @@ class UnheardClocksTest {
         restarted.start();
         routers.runFor(5_000);
 
-        assertThat(routers.refusal(restarted.send(front -> front.book("C0", Outcome.YES))))
-                .isEqualTo(Refusal.Kind.UNAVAILABLE);
+        CompletableFuture<MergedBook> read = restarted.send(front -> front.book("C0", Outcome.YES));
+        routers.await(read::isDone);
 
+        assertThat(restarted.host.alive()).isTrue();
+        assertThat(restarted.status().ready()).isFalse();
         routers.world.healAll();
         routers.awaitReady();
         routers.runFor(3_000);

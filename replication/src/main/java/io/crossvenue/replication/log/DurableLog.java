@@ -6,11 +6,14 @@ import io.crossvenue.replication.ReplicaGroup;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The loop's end of the log. Writes return at once; whatever depends on them waits in {@link #whenDurable}. */
 public final class DurableLog implements AutoCloseable {
+    private static final long STALLED_NS = TimeUnit.SECONDS.toNanos(3);
+
     private final Loop loop;
     private final DiskWorker syncs;
     private final LogWriter writer;
@@ -22,6 +25,7 @@ public final class DurableLog implements AutoCloseable {
     private long commitIndex;
     private @Nullable Splice unsent;
     private long batchesSent;
+    private long waitedNs;
     private long bytesAppended;
     private LogWriter.Progress synced = LogWriter.Progress.NONE;
     private Consumer<Position> onSynced = position -> {};
@@ -112,6 +116,16 @@ public final class DurableLog implements AutoCloseable {
         return syncs.trouble();
     }
 
+    /** Time is counted in the caller's ticks, so that a pause of this process is not held against its disk. */
+    public void tick(long tickNs) {
+        waitedNs = synced.batches() < batchesSent ? waitedNs + tickNs : 0;
+    }
+
+    /** Whether a write has been under way for so long that the disk may never finish it. */
+    public boolean isStalled() {
+        return waitedNs >= STALLED_NS;
+    }
+
     /** Starts the sync now. It would otherwise start at the end of this turn of the loop. */
     public void flush() {
         if (unsent == null || !trouble().isEmpty()) {
@@ -128,6 +142,7 @@ public final class DurableLog implements AutoCloseable {
     private void synced(LogWriter.Progress progress) {
         if (progress.batches() > synced.batches()) {
             synced = progress;
+            waitedNs = 0;
             while (!waiters.isEmpty() && waiters.element().batches <= progress.batches()) {
                 waiters.remove().task.run();
             }

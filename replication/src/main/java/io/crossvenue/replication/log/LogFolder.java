@@ -30,6 +30,7 @@ public final class LogFolder {
 
     private volatile Position snapshot = Position.START;
     private volatile long snapshotBytes;
+    private volatile boolean snapshotDamaged;
     private volatile boolean spareReady;
 
     public LogFolder(Disk disk, Path dataDir, int shard, LogFormat format) {
@@ -62,6 +63,7 @@ public final class LogFolder {
             syncNames();
         }
         StoredLog stored = read(onTornTail);
+        snapshotDamaged = false;
         snapshot = stored.copy().snapshot().position();
         snapshotBytes = stored.copy().snapshot().state().length;
         return stored;
@@ -69,7 +71,14 @@ public final class LogFolder {
 
     /** What the folder holds now, for a peer. The log may be in use. */
     public ReplicaCopy copy(boolean withLog) {
-        return withLog ? read(() -> {}).copy() : ReplicaCopy.of(readSnapshot(), format.emptyLog());
+        ReplicaCopy copy = withLog ? read(() -> {}).copy() : ReplicaCopy.of(readSnapshot(), format.emptyLog());
+        snapshotDamaged = !copy.snapshot().position().equals(snapshot);
+        return copy;
+    }
+
+    /** Whether the last {@link #copy} could not read the snapshot, and none has been saved since. Any thread may ask. */
+    public boolean snapshotIsDamaged() {
+        return snapshotDamaged;
     }
 
     /**
@@ -95,7 +104,8 @@ public final class LogFolder {
 
     /** Keeps the snapshot, unless a later one is here, and deletes the segments that it makes needless. */
     public void save(Snapshot newer) {
-        if (newer.position().index() > snapshot.index()) {
+        if (newer.position().index() > snapshot.index()
+                || (snapshotDamaged && newer.position().equals(snapshot))) {
             write(newer);
         }
         deleteCoveredSegments();
@@ -103,6 +113,7 @@ public final class LogFolder {
 
     private void write(Snapshot kept) {
         WholeFiles.replace(disk, path, SNAPSHOT, format.encode(kept));
+        snapshotDamaged = false;
         snapshot = kept.position();
         snapshotBytes = kept.state().length;
     }

@@ -9,6 +9,7 @@ import io.crossvenue.replication.peer.Identity;
 import io.crossvenue.replication.placement.PlacementFormat;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -16,18 +17,24 @@ import java.util.function.IntPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A router's data folder, held against other processes, and the file that says whose it is. */
 final class DataFolder implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(DataFolder.class);
     private static final String IDENTITY = "identity";
     private static final String PLACEMENT = "placement";
     private static final String HEADING = "crossvenue data folder, version ";
     private static final int VERSION = 4;
+    private static final int FIRST_CHECKED_VERSION = 4;
     private static final Pattern REPLACEMENT =
             Pattern.compile("replaced router ([0-9]{1,2}): seat ([0-9]{1,18}) at (.+)\n");
-    private static final Pattern CONTENTS =
-            Pattern.compile(HEADING + "(?<version>[1-4])\ncluster (?<cluster>" + Identity.PATTERN
-                    + ")\n(?<place>.*)\nseat (?<seat>[0-9]{1,18})\n(?:peers (?<peers>.+)\n)?(?:" + REPLACEMENT + ")*");
+    private static final Pattern CONTENTS = Pattern.compile(HEADING + "(?<version>[1-4])\ncluster (?<cluster>"
+            + Identity.PATTERN + ")\n(?<place>.*)\nseat (?<seat>[0-9]{1,18})\n(?:peers (?<peers>.+)\n)?(?:"
+            + REPLACEMENT + ")*(?<check>check [0-9a-f]{8}\n)?");
 
     private final Disk disk;
     private final Path path;
@@ -63,6 +70,10 @@ final class DataFolder implements AutoCloseable {
             return Optional.empty();
         }
         Matcher contents = parse(file);
+        if (contents == null) {
+            setDamagedIdentityAside(file);
+            return Optional.empty();
+        }
         List<Identity.Replacement> replacements = REPLACEMENT
                 .matcher(contents.group())
                 .results()
@@ -83,7 +94,19 @@ final class DataFolder implements AutoCloseable {
         return Optional.of(stored);
     }
 
-    private Matcher parse(Path file) {
+    /** The peers tell the identity again. A log of another cluster then reads as damaged, so none is taken for this one's. */
+    private void setDamagedIdentityAside(Path file) {
+        if (membership.others().isEmpty()) {
+            throw new IllegalStateException(file + " is damaged, and no other router knows the cluster's identity."
+                    + " Next: put back that file from any backup of this folder");
+        }
+        LOG.error("{} is damaged. Asking the other routers for the cluster's identity. Check the disk", file);
+        disk.rename(file, path.resolve(IDENTITY + ".damaged"));
+        disk.syncFolder(path);
+    }
+
+    /** Null if it is damaged. */
+    private @Nullable Matcher parse(Path file) {
         CharSequence text = StandardCharsets.UTF_8.decode(WholeFiles.read(disk, file));
         Matcher heading = Pattern.compile(HEADING + "([0-9]{1,9})\n").matcher(text);
         if (heading.lookingAt() && Integer.parseInt(heading.group(1)) > VERSION) {
@@ -91,14 +114,27 @@ final class DataFolder implements AutoCloseable {
                     + " of the format. Start this router with that release.");
         }
         Matcher contents = CONTENTS.matcher(text);
-        if (!contents.matches()) {
-            throw new IllegalStateException(file + " is damaged. Delete it, and this router will ask its peers.");
+        if (!contents.matches() || !passesItsCheck(contents)) {
+            return null;
         }
         if (!contents.group("place").equals(place)) {
             throw new IllegalStateException(path + " belongs to " + contents.group("place")
                     + ", but the configuration says " + place + ". A router that is listed later needs 'added: true'.");
         }
         return contents;
+    }
+
+    private static boolean passesItsCheck(Matcher contents) {
+        String check = contents.group("check");
+        return check == null
+                ? Integer.parseInt(contents.group("version")) < FIRST_CHECKED_VERSION
+                : check.equals(checkOf(contents.group().substring(0, contents.start("check"))));
+    }
+
+    private static String checkOf(String lines) {
+        CRC32C sum = new CRC32C();
+        sum.update(lines.getBytes(StandardCharsets.UTF_8));
+        return "check " + HexFormat.of().toHexDigits((int) sum.getValue()) + "\n";
     }
 
     /**
@@ -162,7 +198,7 @@ final class DataFolder implements AutoCloseable {
                         .map(other -> "replaced router " + other.router() + ": seat " + other.seat() + " at "
                                 + other.address() + "\n")
                         .collect(Collectors.joining());
-        WholeFiles.replace(disk, path, IDENTITY, contents.getBytes(StandardCharsets.UTF_8));
+        WholeFiles.replace(disk, path, IDENTITY, (contents + checkOf(contents)).getBytes(StandardCharsets.UTF_8));
     }
 
     @Override

@@ -93,7 +93,8 @@ public final class Replication implements AutoCloseable {
                     .ifPresentOrElse(
                             this::identify,
                             () -> LOG.warn(
-                                    "{} is empty. Asking the other routers for the cluster's identity", dataDir));
+                                    "{} has no identity. Asking the other routers for the cluster's identity",
+                                    dataDir));
             new Heartbeats(host.newLoop("heartbeats"), options.electionTimeout(), this::processSilent)
                     .start(port, membership);
             port.open();

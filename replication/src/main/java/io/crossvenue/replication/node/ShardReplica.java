@@ -181,6 +181,13 @@ final class ShardReplica implements Replica, AutoCloseable {
     }
 
     @Override
+    public void passOn() {
+        if (raft != null) {
+            raft.passOn();
+        }
+    }
+
+    @Override
     public void stepDown(long term) {
         if (raft != null) {
             raft.stepDown(term);

@@ -201,14 +201,18 @@ final class Directory {
         return !accountedFor.contains(router) && clock.nowNs() - identifiedAtNs < DIAL_IN_NS;
     }
 
-    /** An empty disk takes the identity that half of the other routers have told it, or all that are not empty too. */
+    /**
+     * An empty disk takes the identity that half of the other routers have told it, or all that are not empty too. Enough
+     * routers to run a shard will also do, since the rest may have been retired.
+     */
     private void learnIdentity() {
+        int enough = Math.min(membership.founders() / 2, Math.max(2, membership.replicas() / 2 + 1));
         for (String cluster : toldIdentities.values()) {
             boolean unopposed = membership.others().stream()
                     .allMatch(router -> cluster.equals(toldIdentities.get(router))
                             || troubleWith(router).text().equals(LinkFailure.ITS_DISK_IS_EMPTY));
             int tellers = Collections.frequency(toldIdentities.values(), cluster);
-            if (!learned && (unopposed || tellers >= membership.founders() / 2)) {
+            if (!learned && (unopposed || tellers >= enough)) {
                 learned = true;
                 onNews.accept(seated(cluster));
             }

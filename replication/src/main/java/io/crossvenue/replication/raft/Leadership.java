@@ -172,6 +172,8 @@ final class Leadership {
             if (successor == null) {
                 stepDown(ReplicationEvent.LOG_BACKED_UP, "the log cannot be written");
             }
+        } else if (log.isStalled()) {
+            handOver(router -> true); // If no follower keeps up either, an election would not help.
         }
         commitIndexAtBeat = Math.max(commitIndexAtBeat, node.commitIndex());
     }

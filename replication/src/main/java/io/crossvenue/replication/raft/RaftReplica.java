@@ -13,6 +13,8 @@ import io.crossvenue.replication.log.LogFolder;
 import io.crossvenue.replication.log.Position;
 import io.crossvenue.replication.log.Snapshot;
 import io.crossvenue.replication.peer.PeerPort;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -122,6 +124,14 @@ public final class RaftReplica {
         lead(node.term(), leading -> leading.handOver(router -> true));
     }
 
+    public void passOn() {
+        preferredLeader.holdBack();
+        List<Integer> inTurn = new ArrayList<>(group.routers());
+        Collections.rotate(inTurn, -group.rank());
+        // Once one has been chosen, the later calls do nothing.
+        inTurn.forEach(next -> lead(node.term(), leading -> leading.handOver(next::equals)));
+    }
+
     public boolean handOverToFitter() {
         boolean begun = leadership != null
                 && leadership.isServing()
@@ -157,6 +167,8 @@ public final class RaftReplica {
     private String raftWaitingFor() {
         if (!log.trouble().isEmpty()) {
             return log.trouble();
+        } else if (log.isStalled()) {
+            return "the disk, which has not finished a write for seconds";
         } else if (node.leader() < 0) {
             List<Integer> missing = group.others().stream()
                     .filter(router -> !links.isLinked(router))
@@ -206,6 +218,7 @@ public final class RaftReplica {
         if (stopped) {
             return;
         }
+        log.tick(group.beatNs());
         elections.beat();
         // A leader outlasts its followers' patience a little, so that it never leaves while they would still follow.
         ifLeading(leading -> leading.beat(elections.silentBeatsMax() + 1));
@@ -216,6 +229,7 @@ public final class RaftReplica {
             machine.mayLeadSoon();
         }
         advance();
+        snapshots.replaceIfDamaged(applier.applied(), machine::snapshot);
         group.loop().schedule(group.beatNs(), this::beat);
     }
 

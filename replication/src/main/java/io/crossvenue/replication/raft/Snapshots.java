@@ -11,9 +11,12 @@ import io.crossvenue.replication.log.Snapshot;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Encodes, saves and fetches snapshots, all off the loop. */
 final class Snapshots {
+    private static final Logger LOG = LoggerFactory.getLogger(Snapshots.class);
     private static final long LOG_BYTES_MIN = 1 << 20;
     private static final long LOG_BYTES_MAX = 128 << 20;
     private static final int LOG_BYTES_PER_STATE_BYTE = 2;
@@ -56,6 +59,16 @@ final class Snapshots {
     void save(Position position, Supplier<byte[]> state) {
         nextSave = () -> diskWorker.get(() -> new Snapshot(position, state.get()), this::write);
         saveNext();
+    }
+
+    /** Otherwise a peer that needs the snapshot would wait until the log had grown enough for the next. */
+    void replaceIfDamaged(Position applied, Supplier<Supplier<byte[]>> capture) {
+        if (folder.snapshotIsDamaged() && !saving && !fetching && !stopped) {
+            LOG.error(
+                    "Shard {}: its snapshot file is damaged, so it is writing another. Check the disk", group.shard());
+            group.count(ReplicationEvent.LOG_DAMAGED);
+            save(applied, capture.get());
+        }
     }
 
     /** Fetches and syncs the router's snapshot, unless one is on its way. The leader offers again if this fails. */

@@ -14,11 +14,12 @@ import io.crossvenue.replication.log.ReplicaCopy;
 import io.crossvenue.replication.log.StoredLog;
 import io.crossvenue.replication.log.Witness;
 import io.crossvenue.replication.peer.PeerPort;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
@@ -40,13 +41,17 @@ import org.slf4j.LoggerFactory;
  */
 public final class Recovery implements RecoveryResponder.Source {
     private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
+    /** An operator vouches for what the status shows now, and not for whatever is lost later. */
+    private static final long VOUCH_LASTS_NS = TimeUnit.MINUTES.toNanos(2);
 
     private final ReplicaGroup group;
     private final PeerPort port;
     private final CopyClient copies;
     private final Consumer<ReplicaCopy> onChosen;
     private final RandomGenerator random;
-    private final Set<Integer> vouched = new TreeSet<>();
+    /** Each is here once for every vouch that has yet to lapse. */
+    private final List<Integer> vouched = new ArrayList<>();
+
     private final RecoveryRounds rounds;
     private final StoredLog own;
     private final Witness witness;
@@ -58,6 +63,7 @@ public final class Recovery implements RecoveryResponder.Source {
     private boolean asking;
 
     private boolean abandoned;
+    private boolean awaitedByPeer;
     /** The serial of the newest loss that was known when the last verdict had an objection. */
     private long lossWhenObjected = Long.MAX_VALUE;
 
@@ -103,6 +109,7 @@ public final class Recovery implements RecoveryResponder.Source {
     public void vouchWithout(int router) {
         LOG.warn("Shard {}: an operator has vouched for a recovery without router {}", group.shard(), router);
         vouched.add(router);
+        group.loop().schedule(VOUCH_LASTS_NS, () -> vouched.remove(Integer.valueOf(router)));
         consider();
     }
 
@@ -139,6 +146,15 @@ public final class Recovery implements RecoveryResponder.Source {
     public void answer(int router, RecoveryRequest question, Consumer<DurableState> reply) {
         hardState = hardState.withGeneration(group.rankOf(router), question.claim());
         reply.accept(durableState());
+        if (claim == 0
+                && question.claim() > 0
+                && question.yours() > durableState().generation()) {
+            // The asker has heard enough to claim, perhaps on an operator's word, and can count only a newer life of
+            // this one.
+            hardState = hardState.withGeneration(group.rank(), question.yours());
+            awaitedByPeer = true;
+            group.loop().execute(this::consider);
+        }
     }
 
     private DurableState durableState() {
@@ -178,7 +194,7 @@ public final class Recovery implements RecoveryResponder.Source {
         RecoveryResponses all = responses(rounds.answers());
         RecoveryResponses confirmed = responses(rounds.confirmations());
         if (claim == 0 || generationOf(group.self()) > claim) {
-            if (all.allowsAClaim()) {
+            if (all.allowsAClaim() || (claim == 0 && awaitedByPeer)) {
                 witness.retire(); // Its generation is about to be shut out, even if the right disk is then put back.
                 claim = Generations.claimAbove(generationOf(group.self()), wallMicros(), random);
                 hardState = hardState.withGeneration(group.rank(), claim);
@@ -216,7 +232,7 @@ public final class Recovery implements RecoveryResponder.Source {
         // One operator's word serves all the replicas that were waiting for it.
         boolean acceptedElsewhere = lossSerial() > lossWhenObjected;
         Optional<RecoveryDecision.Objection> objection =
-                decision.objection(acceptedElsewhere ? Set.of(group.self()) : vouched);
+                decision.objection(acceptedElsewhere ? Set.of(group.self()) : Set.copyOf(vouched));
         if (objection.isPresent()) {
             lossWhenObjected = lossSerial();
             group.count(objection.get().event());

@@ -94,8 +94,9 @@ final class OwnRouter implements LocalRouter, LocalRouter.FaultHooks {
     @Override
     public String rescueOptions() {
         rescueKeyHash();
-        String authority =
-                config.usesTls() ? " --ca " + quoted(config.credentials().authority()) : "";
+        // The desk's own certificate has an authority that only the desk knows.
+        boolean issuedByInit = config.usesTls() && config.routers().get(id).certificate() == null;
+        String authority = issuedByInit ? " --ca " + quoted(config.credentials().authority()) : "";
         return "--url " + config.httpUrl(id) + authority + " --key-file "
                 + quoted(config.dataDir(id).resolve(RESCUE_KEY_FILE));
     }

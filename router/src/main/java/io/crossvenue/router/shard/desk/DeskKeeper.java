@@ -17,6 +17,7 @@ import io.crossvenue.router.call.Timing;
 import io.crossvenue.router.shard.leader.LeaderTerm;
 import io.crossvenue.router.shard.leader.RouterContext;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * Keeps the desk in a leader's log. Shard 0 makes the revisions. Every other shard copies its router's desk, one entry at
@@ -108,8 +109,8 @@ public final class DeskKeeper {
                 .filter(venue -> own().venue(venue.name()) == null)
                 .toList());
         if (own().revision() == 0) {
-            DeskChange first = new DeskChange.Together(
-                    List.of(added, context.settings().firstDesk().get()));
+            DeskChange first = new DeskChange.Together(List.of(
+                    added, Objects.requireNonNull(context.settings().firstDesk().get())));
             target = Desk.EMPTY.after(
                     Revision.following(DeskVersion.NONE, 0, Revision.CONFIGURATION, term.wallMicros(), first));
             copy();

@@ -57,6 +57,7 @@ import org.slf4j.LoggerFactory;
 public final class Shard implements StateMachine {
     private static final Logger LOG = LoggerFactory.getLogger(Shard.class);
     private static final long CLOCK_POLL_NS = 2 * Time.MILLIS;
+    private static final long HAND_OVER_AFTER_NS = 500 * Time.MILLIS;
 
     private final RouterContext context;
     private final Loop loop;
@@ -82,6 +83,8 @@ public final class Shard implements StateMachine {
     private LeaderTerm latest;
 
     private long lastEntryMicros;
+    /** It has been elected in a new cluster, and started on an empty folder. */
+    private boolean lacksFirstDesk;
     /** Gives up a term that has not begun to serve. */
     private Runnable abandonStart = () -> {};
 
@@ -216,7 +219,7 @@ public final class Shard implements StateMachine {
         if (gap != null) {
             return gap.waitingFor(context.settings().membership().self());
         }
-        return archive.agreesWithLog() ? "" : "its finished orders to be checked against the log";
+        return archive.agreesWithLog() ? unableToLead() : "its finished orders to be checked against the log";
     }
 
     @Override
@@ -236,9 +239,19 @@ public final class Shard implements StateMachine {
     public void startLeading(long number) {
         feeds.leading(true);
         archive.addedThrough(Long.MAX_VALUE); // Only what is committed is stored, and a leader has applied all of that.
-        if (!context.clock().ofShard(ids.shard()).known()) {
-            // The replicas that elected this one are in reach, so their clocks are a moment away.
-            abandonStart = loop.schedule(CLOCK_POLL_NS, () -> startLeading(number))::cancel;
+        lacksFirstDesk = ids.shard() == 0
+                && ledger.desk().revision() == 0
+                && context.settings().firstDesk().get() == null;
+        beginOnceAble(number, loop.nowNs());
+    }
+
+    /** The replicas that elected this one are in reach, so their clocks are a moment away, unless it cannot dial them. */
+    private void beginOnceAble(long number, long electedNs) {
+        if (!unableToLead().isEmpty()) {
+            if (loop.nowNs() - electedNs >= HAND_OVER_AFTER_NS) {
+                replica.passOn();
+            }
+            abandonStart = loop.schedule(CLOCK_POLL_NS, () -> beginOnceAble(number, electedNs))::cancel;
             return;
         }
         LOG.info(
@@ -251,6 +264,13 @@ public final class Shard implements StateMachine {
         term.begin(number);
         abandonStart = term::end;
         serveOnceInherited(term);
+    }
+
+    private String unableToLead() {
+        if (!context.clock().ofShard(ids.shard()).known()) {
+            return "the clocks of most of the shard's routers, which it must be able to dial";
+        }
+        return lacksFirstDesk ? "a leader whose data folder has the first-desk file that init made" : "";
     }
 
     private void serveOnceInherited(LeaderTerm term) {
@@ -288,6 +308,7 @@ public final class Shard implements StateMachine {
     @Override
     public void stopLeading() {
         feeds.leading(false);
+        lacksFirstDesk = false;
         abandonStart.run();
         abandonStart = () -> {};
         if (service != null) {

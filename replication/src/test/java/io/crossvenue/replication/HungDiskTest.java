@@ -1,0 +1,53 @@
+package io.crossvenue.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossvenue.virtual.Delay;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+/** A disk takes a minute for a sync, and reports no error. */
+class HungDiskTest {
+    private static final Delay MINUTE = Delay.micros(60_000_000, 60_000_000);
+
+    @Test
+    void aLeaderHandsOverAndIsNotReadyUntilItsDiskWorks() {
+        Cluster cluster = Cluster.running(3).warm();
+        int hung = cluster.leader();
+
+        hang(cluster, hung);
+
+        assertThat(cluster.commit(10).leader()).isNotEqualTo(hung);
+        assertThat(cluster.status(hung).ready()).isFalse();
+        assertThat(cluster.status(hung).waitingFor()).startsWith("the disk");
+        cluster.machine(hung).disk().setSyncDelay(Delay.micros(100, 100));
+        cluster.world.runFor(Duration.ofSeconds(60));
+        cluster.commit(10).awaitReady();
+    }
+
+    @Test
+    void aFollowerIsNotReady() {
+        Cluster cluster = Cluster.running(3).warm();
+        int hung = cluster.follower(1);
+
+        hang(cluster, hung);
+
+        assertThat(cluster.status(hung).ready()).isFalse();
+    }
+
+    @Test
+    void aLeaderThatHasNoBetterFollowerKeepsItsTerm() {
+        Cluster cluster = Cluster.running(1).warm();
+        long term = cluster.status(0).term();
+
+        hang(cluster, 0);
+
+        assertThat(cluster.status(0).role()).isEqualTo("leader");
+        assertThat(cluster.status(0).term()).isEqualTo(term);
+    }
+
+    private static void hang(Cluster cluster, int router) {
+        cluster.machine(router).disk().setSyncDelay(MINUTE);
+        cluster.commitsAnything();
+    }
+}
