@@ -11,21 +11,31 @@ import java.util.stream.Stream;
  *
  * @param expectedFee the schedule that ranks the venue
  * @param possibleFees every schedule under which a child that is open now could fill
+ * @param takingFees those of them that could apply to a child that never rests
  */
 public record ListingRules(
-        int tick, long minRestingSize, long minTakingSize, FeeSchedule expectedFee, List<FeeSchedule> possibleFees) {
+        int tick,
+        long minRestingSize,
+        long minTakingSize,
+        FeeSchedule expectedFee,
+        List<FeeSchedule> possibleFees,
+        List<FeeSchedule> takingFees) {
 
     /** What an operator has set for the listing replaces what the desk has for its venue. */
     public static ListingRules of(VenueTerms venue, ListingTerms set, long wallMicros) {
-        List<FeeSchedule> venues = venue.possibleFees(wallMicros);
         return new ListingRules(
                 set.tick() != 0 ? set.tick() : venue.tick(),
                 set.minSize(),
                 0,
                 set.feeAt(venue, wallMicros),
-                set.feeParts().equals(FeeParts.NONE)
-                        ? venues
-                        : venues.stream().map(set.feeParts()::over).distinct().toList());
+                over(set.feeParts(), venue.possibleFees(wallMicros)),
+                over(set.feeParts(), venue.takingFees(wallMicros)));
+    }
+
+    private static List<FeeSchedule> over(FeeParts parts, List<FeeSchedule> fees) {
+        return parts.equals(FeeParts.NONE)
+                ? fees
+                : fees.stream().map(parts::over).distinct().toList();
     }
 
     /** A venue's word sets the tick. Its fee is the one to expect, but a child must meet the desk's fee and least size too. */
@@ -36,18 +46,29 @@ public record ListingRules(
                 Math.max(minRestingSize, published.minSize()),
                 minTakingSize,
                 fee == null ? expectedFee : fee,
-                fee == null ? possibleFees : plus(possibleFees, fee));
+                fee == null ? possibleFees : plus(possibleFees, fee),
+                fee == null ? takingFees : plus(takingFees, fee));
     }
 
     public ListingRules withTick(int newTick) {
         return newTick == tick
                 ? this
-                : new ListingRules(newTick, minRestingSize, minTakingSize, expectedFee, possibleFees);
+                : new ListingRules(newTick, minRestingSize, minTakingSize, expectedFee, possibleFees, takingFees);
+    }
+
+    /** With takers held to every announced fee, as they were up to 0.3.0. */
+    public ListingRules withAllFeesForTakers() {
+        return new ListingRules(tick, minRestingSize, minTakingSize, expectedFee, possibleFees, possibleFees);
     }
 
     public ListingRules withSizesAtLeast(long resting, long taking) {
         return new ListingRules(
-                tick, Math.max(minRestingSize, resting), Math.max(minTakingSize, taking), expectedFee, possibleFees);
+                tick,
+                Math.max(minRestingSize, resting),
+                Math.max(minTakingSize, taking),
+                expectedFee,
+                possibleFees,
+                takingFees);
     }
 
     /** Whether a taker may get a rebate, so that a price past its limit may be within it after fees. */

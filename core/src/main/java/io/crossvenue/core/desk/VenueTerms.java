@@ -43,6 +43,9 @@ public record VenueTerms(
     /** The old schedule stays in the checks for this long after a change, in case our clock runs ahead. */
     private static final long CHANGEOVER_MICROS = 60_000_000;
 
+    /** A day. No child that takes is on its way for as long. */
+    private static final long TAKER_LIFE_MICROS = 86_400_000_000L;
+
     /** A replaced schedule is forgotten only after a day, so that a wrong clock cannot drop the one in force. */
     private static final long KEEP_REPLACED_MICROS = 86_400_000_000L;
 
@@ -103,20 +106,34 @@ public record VenueTerms(
 
     /** Every schedule under which a child that is open now could fill. */
     public List<FeeSchedule> possibleFees(long wallMicros) {
+        return feesUntil(wallMicros, Long.MAX_VALUE);
+    }
+
+    /** The same for a child that never rests. */
+    public List<FeeSchedule> takingFees(long wallMicros) {
+        return feesUntil(wallMicros, wallMicros + TAKER_LIFE_MICROS);
+    }
+
+    private List<FeeSchedule> feesUntil(long wallMicros, long untilMicros) {
         if (nextFee == null) {
             return List.of(fee);
         }
         long earliest = wallMicros - CHANGEOVER_MICROS;
         List<FeeSchedule> fees = new ArrayList<>();
         fees.add(feeAt(earliest));
-        announcedAfter(earliest).forEach(announced -> fees.add(announced.fee().over(fees.get(fees.size() - 1))));
+        announcedAfter(earliest).stream()
+                .filter(announced -> announced.fromMicros() <= untilMicros)
+                .forEach(announced -> fees.add(announced.fee().over(fees.get(fees.size() - 1))));
         return fees;
     }
 
-    /** The times at which {@link #feeAt} or {@link #possibleFees} changes its answer. */
+    /** The times at which {@link #feeAt}, {@link #possibleFees} or {@link #takingFees} changes its answer. */
     public long[] feeChangesMicros() {
         return announcedAfter(Long.MIN_VALUE).stream()
-                .flatMapToLong(each -> LongStream.of(each.fromMicros(), each.fromMicros() + CHANGEOVER_MICROS))
+                .flatMapToLong(each -> LongStream.of(
+                        each.fromMicros() - TAKER_LIFE_MICROS,
+                        each.fromMicros(),
+                        each.fromMicros() + CHANGEOVER_MICROS))
                 .toArray();
     }
 

@@ -15,7 +15,7 @@ import java.util.List;
  * an earlier tick can rest between two of today's.
  */
 public final class WorstFill {
-    private final List<FeeSchedule> fees;
+    private final ListingRules rules;
     private final int tick;
     /** The distance between the prices at which a fill is reckoned with. */
     private final int fillStep;
@@ -37,7 +37,7 @@ public final class WorstFill {
 
     private WorstFill(ListingRules rules, Listing listing, Terms terms, int fillStep) {
         this.fillStep = fillStep;
-        fees = rules.possibleFees();
+        this.rules = rules;
         tick = rules.tick();
         postOnly = terms.options().postOnly();
         ordered = terms.outcome();
@@ -54,6 +54,7 @@ public final class WorstFill {
     public long sizeAt(int price, boolean resting, long wanted) {
         int own = ordered.price(price, listed);
         long size = own % tick == 0 && tradable(own) ? wanted : 0;
+        List<FeeSchedule> fees = resting ? rules.possibleFees() : rules.takingFees();
         for (int i = 0; i < fees.size(); i++) {
             FeeSchedule fee = fees.get(i);
             if (resting) {

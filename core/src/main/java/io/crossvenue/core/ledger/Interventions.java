@@ -110,7 +110,7 @@ final class Interventions {
         if (bolder(order.terms(), wanted)
                 && !order.unsettledChildren().stream()
                         .allMatch(child -> RiskCheck.keepsLimit(
-                                desk, order.key().contract(), wanted, child.intent(), draft.atMicros))) {
+                                desk, order.key().contract(), wanted, child.intent(), draft.atMicros, false))) {
             return false;
         }
         draft.terms = wanted;

@@ -86,18 +86,30 @@ public final class RiskCheck {
         Refusal.require(options.allows(name), "the trader has not chosen the venue");
         Refusal.require(intent.resting() || !options.postOnly(), "a post-only order cannot take");
         Refusal.require(
-                keepsLimit(ledger.desk(), contract.name(), order.terms(), intent, atMicros),
+                keepsLimit(
+                        ledger.desk(),
+                        contract.name(),
+                        order.terms(),
+                        intent,
+                        atMicros,
+                        ledger.rules().atLeast(LedgerRules.FROM_0_4)),
                 "a fill could break the limit");
     }
 
-    /** Whether the child's worst fill is within the limit of these terms. */
-    static boolean keepsLimit(Desk desk, String contractName, Terms terms, Intent intent, long atMicros) {
+    /**
+     * Whether the child's worst fill is within the limit of these terms.
+     *
+     * @param soonOnly whether a taker need not meet fees that start long from now
+     */
+    static boolean keepsLimit(
+            Desk desk, String contractName, Terms terms, Intent intent, long atMicros, boolean soonOnly) {
         VenueTerms venue = desk.venue(intent.listing().venue());
         Contract contract = desk.contract(contractName);
         if (venue == null || contract == null) {
             return false;
         }
-        ListingRules rules = ListingRules.of(venue, contract.termsOn(venue.name()), atMicros);
+        ListingRules stated = ListingRules.of(venue, contract.termsOn(venue.name()), atMicros);
+        ListingRules rules = soonOnly ? stated : stated.withAllFeesForTakers();
         return WorstFill.onTicks(intent.tick() == 0 ? rules : rules.withTick(intent.tick()), intent.listing(), terms)
                 .admits(intent);
     }

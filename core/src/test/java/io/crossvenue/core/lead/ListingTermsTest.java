@@ -186,4 +186,20 @@ class ListingTermsTest {
 
         assertThat(shard.order(order).children()).extracting(Child::venue).containsExactly(venue);
     }
+
+    @Test
+    void aFeeThatStartsInTwoDaysBindsRestingChildrenNowAndTakersADayBefore() {
+        long dayMillis = 86_400_000;
+        shard.change(new DeskChange.AnnounceFee("A", Fees.KALSHI, shard.time.wallMicros() + 2_000 * dayMillis));
+        shard.a.asks(5_000, 1_000);
+
+        shard.submit(terms(BUY, 100, 5_000, IOC));
+        assertThat(shard.a.orders).extracting(VenueOrder::price).containsExactly(5_000);
+        shard.submit(on("A", terms(BUY, 100, 4_000, GTC)));
+        assertThat(shard.a.child().price()).isEqualTo(3_800);
+
+        shard.time.skewMicros = 1_000 * dayMillis;
+        assertThat(shard.order(shard.submit(terms(BUY, 100, 5_000, IOC))).children())
+                .isEmpty();
+    }
 }
