@@ -87,7 +87,7 @@ public final class Capacity {
         return operatorExports;
     }
 
-    /** Pipelined requests that wait their turn. */
+    /** Pipelined requests that wait their turn, and large bodies. */
     ByteBudget unreadRequests() {
         return unreadRequests;
     }

@@ -33,6 +33,7 @@ final class ConnectionWatch implements RequestFeed.Listener {
     private String owner = "";
 
     private Runnable refundAnswer = () -> {};
+    private long bodyBytes;
     private Loop.Timer timer = () -> {};
     private @Nullable Runnable giveBack;
     private @Nullable CompletableFuture<?> awaited;
@@ -103,6 +104,21 @@ final class ConnectionWatch implements RequestFeed.Listener {
     /** Another MiB of a body may come. */
     void reading() {
         allow(patience.body);
+    }
+
+    /** Charges a large body until {@link #dropBody}. Returns whether there was room. */
+    boolean holdBody(long bytes) {
+        if (bodyBytes == 0 && channel.isOpen() && capacity.unreadRequests().charge(owner, bytes)) {
+            bodyBytes = bytes;
+        }
+        return bodyBytes > 0;
+    }
+
+    void dropBody() {
+        if (bodyBytes > 0) {
+            capacity.unreadRequests().refund(owner, bodyBytes);
+            bodyBytes = 0;
+        }
     }
 
     /** The router has the request, so the client is not the one that is slow. {@link #answered} must follow. */
@@ -177,6 +193,7 @@ final class ConnectionWatch implements RequestFeed.Listener {
     }
 
     private void closed() {
+        dropBody();
         timer.cancel();
         if (giveBack != null) {
             giveBack.run();

@@ -169,7 +169,8 @@ public final class HttpApi implements AutoCloseable {
                 : cause instanceof TooLongHttpHeaderException
                         ? new Problem(
                                 431,
-                                "the headers are longer than " + HttpServerOptions.DEFAULT_MAX_HEADER_SIZE + " bytes")
+                                "the headers are longer than " + HttpServerOptions.DEFAULT_MAX_HEADER_SIZE
+                                        + " bytes or " + RequestFeed.HEADER_LINES_MAX + " lines")
                         : new Problem(400, "the request is not valid HTTP");
         problem.answer().send(request.response());
         request.connection().close();

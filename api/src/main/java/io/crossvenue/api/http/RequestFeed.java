@@ -14,12 +14,17 @@ import io.netty.channel.ChannelPipeline;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.ChannelInputShutdownReadComplete;
+import io.netty.handler.codec.DecoderResult;
+import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.handler.ssl.SslCloseCompletionEvent;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
@@ -37,6 +42,9 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("FutureReturnValueIgnored")
 final class RequestFeed {
+    /** Decoded, the shortest header takes some forty times its bytes. */
+    static final int HEADER_LINES_MAX = 100;
+
     private final Channel channel;
     private final UnreadInput input;
     private final Listener listener;
@@ -48,6 +56,9 @@ final class RequestFeed {
     private ReadClock.@Nullable Span decoding;
     /** Of the message that was passed on last. */
     private ReadClock.@Nullable Span passed;
+
+    /** Those that the decoder has taken since it last gave anything. */
+    private int undecodedLines;
 
     private boolean inBody;
     private boolean answering;
@@ -155,11 +166,27 @@ final class RequestFeed {
             return false;
         }
         decoding = slice.span();
+        slice.bytes().forEachByte(each -> {
+            undecodedLines += each == '\n' ? 1 : 0;
+            return true;
+        });
         decoder.fireChannelRead(slice.bytes());
         if (!decoded.isEmpty()) {
+            undecodedLines = 0;
             decoded.addLast(new Decoded(decoded.removeLast().message, slice.end()));
+        } else if (undecodedLines > HEADER_LINES_MAX) {
+            refuseHeaders(slice.span());
         }
         return true;
+    }
+
+    private void refuseHeaders(ReadClock.Span span) {
+        input.clear();
+        if (!inBody) {
+            HttpRequest invalid = new DefaultFullHttpRequest(HttpVersion.HTTP_1_0, HttpMethod.GET, "/");
+            invalid.setDecoderResult(DecoderResult.failure(new TooLongHttpHeaderException()));
+            decoded.addLast(new Decoded(invalid, span));
+        }
     }
 
     /** A WebSocket has no requests, and Vert.x sees to its bytes. */

@@ -33,6 +33,9 @@ final class RequestGate implements Handler<RoutingContext> {
     private static final String USE_RESCUE_KEY =
             "use the key that this router has just written to " + LocalRouter.RESCUE_KEY_FILE + " in its data folder";
     private static final int MIB = 1 << 20;
+    /** A full batch of cancels is smaller, so it is never turned away. */
+    private static final int UNCHARGED_BODY_BYTES = 8 << 10;
+
     private static final String WRONG_KEY = "the key is unknown, or has been revoked";
     private static final String KEY_NOT_HEARD_OF =
             "this router does not know the key, but may be behind the others; try another";
@@ -195,6 +198,8 @@ final class RequestGate implements Handler<RoutingContext> {
             }
             if (body.length() + chunk.length() > operation.bodyBytesMax()) {
                 fail(new Problem(413, "the body is too large: the limit is " + operation.bodyBytesMax() + " bytes"));
+            } else if (body.length() + chunk.length() > UNCHARGED_BODY_BYTES && !watch.holdBody(expectedBytes())) {
+                fail(new Problem(503, "this router holds all the large requests that it may; send fewer at once"));
             } else {
                 if (body.length() / MIB != (body.length() + chunk.length()) / MIB) {
                     watch.reading();
@@ -282,6 +287,14 @@ final class RequestGate implements Handler<RoutingContext> {
             }
         }
 
+        /** The decoder has checked that a length is a number. */
+        private long expectedBytes() {
+            String length = request.getHeader(HttpHeaders.CONTENT_LENGTH);
+            return length == null
+                    ? operation.bodyBytesMax()
+                    : Math.min(operation.bodyBytesMax(), Long.parseLong(length.strip()));
+        }
+
         private boolean isRead() {
             return request.method().equals(HttpMethod.GET) || request.method().equals(HttpMethod.HEAD);
         }
@@ -310,6 +323,7 @@ final class RequestGate implements Handler<RoutingContext> {
         private void finish(HttpAnswer answer, @Nullable Trader trader) {
             answered = true;
             giveBack.run();
+            watch.dropBody();
             if (working) {
                 watch.answered();
             } else {

@@ -30,6 +30,9 @@ final class UnreadInput {
     private static final int BURST_BYTES_MAX = 64 << 10;
     /** Decoded requests take many times the room of their bytes, so little is decoded at once. */
     private static final int SLICE_BYTES = 1 << 10;
+
+    private static final int KEYLESS_SLICE_BYTES = 256;
+
     /** After reading resumes, what the client's own kernel was holding back has come within this time. */
     private static final long CATCH_UP_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
@@ -124,7 +127,8 @@ final class UnreadInput {
         if (first == null) {
             return null;
         }
-        ByteBuf slice = first.bytes.readRetainedSlice(Math.min(SLICE_BYTES, first.bytes.readableBytes()));
+        int most = owner.get().isEmpty() ? KEYLESS_SLICE_BYTES : SLICE_BYTES;
+        ByteBuf slice = first.bytes.readRetainedSlice(Math.min(most, first.bytes.readableBytes()));
         if (first.bytes.isReadable()) {
             return new Slice(slice, first.span, first.span);
         }

@@ -17,6 +17,7 @@ import java.io.InputStreamReader;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -163,6 +164,38 @@ class PipeliningTest {
             await(() -> connections() == 1);
         }
         assertThat(server.get("/v1/ready", null).statusCode()).isEqualTo(200);
+    }
+
+    @Test
+    void aHeadOfVeryManyLinesIsRefusedBeforeItEnds() throws IOException {
+        try (Socket client = server.raw("GET /v1/health HTTP/1.1\r\n" + "a:\r\n".repeat(300))) {
+            assertThat(new String(client.getInputStream().readAllBytes(), US_ASCII))
+                    .contains(" 431 ", "100 lines");
+        }
+    }
+
+    @Test
+    void largeBodiesHaveABudgetThatComesBackAndCancelsNeedNone() throws Exception {
+        String large = request("POST /v1/batch", ALICE, batchBody("K1") + " ".repeat(60_000));
+        try (Socket slow = server.raw(large.substring(0, 50_000))) {
+            await(() -> capacity.unreadRequests().held() > 60_000);
+            assertThat(slow.isConnected()).isTrue();
+        }
+        await(() -> capacity.unreadRequests().held() == 0);
+        assertThat(server.call("POST", "/v1/batch", ALICE, batchBody("K1") + " ".repeat(60_000))
+                        .statusCode())
+                .isEqualTo(200);
+        await(() -> capacity.unreadRequests().held() == 0);
+
+        capacity.unreadRequests().charge("alice", Long.MAX_VALUE / 2);
+
+        assertThat(server.call("POST", "/v1/batch", ALICE, batchBody("K1") + " ".repeat(60_000))
+                        .statusCode())
+                .isEqualTo(503);
+        String cancels = String.join(",", Collections.nCopies(100, "{\"orderId\": \"" + "K".repeat(32) + "\"}"));
+        assertThat(server.call("POST", "/v1/batch", ALICE, "{\"cancel\": [" + cancels + "]}")
+                        .statusCode())
+                .isEqualTo(200);
     }
 
     /** With the one that asks. */
