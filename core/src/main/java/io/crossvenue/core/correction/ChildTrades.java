@@ -5,7 +5,6 @@ import io.crossvenue.core.order.Correction;
 import io.crossvenue.core.order.Correction.Kind;
 import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.Fill;
-import io.crossvenue.core.order.LiquidityFlag;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -29,9 +28,7 @@ record ChildTrades(TradeDraft draft, Child child) {
     }
 
     boolean byHand(Fill fill) {
-        return child.settledByHand()
-                && fill.liquidity() == LiquidityFlag.UNKNOWN
-                && fill.atMicros() == child.endedAtMicros();
+        return child.gaveByHand(fill);
     }
 
     /** What stands, in a list of the caller's own. */

@@ -33,9 +33,7 @@ final class OperatorFills {
         child = trades.child();
         // Without the first test, each page of a late answer would walk all of a large order's fills.
         given = child.settledByHand()
-                ? draft.fills.stream()
-                        .filter(fill -> fill.childId().equals(child.id()) && trades.byHand(fill))
-                        .toList()
+                ? draft.fills.stream().filter(trades::byHand).toList()
                 : List.of();
     }
 

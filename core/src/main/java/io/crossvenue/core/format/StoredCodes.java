@@ -1,9 +1,9 @@
 package io.crossvenue.core.format;
 
-import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Correction;
 import io.crossvenue.core.order.Hold;
+import io.crossvenue.core.order.LeftUnder;
 import io.crossvenue.core.order.LiquidityFlag;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.PassedOver;
@@ -53,7 +53,7 @@ public final class StoredCodes {
     public static final EnumCodes<PassedOver.Why> PASSED_OVER = new EnumCodes<>(
             PassedOver.Why.class,
             "NOT_CHOSEN POST_ONLY SWITCHED_OFF HALTED NO_CONTACT OWN_ORDER_AHEAD CLAIMED TERMS OWN_ORDER");
-    public static final EnumCodes<Finality> FINALITY = new EnumCodes<>(Finality.class, "ORDERED DEADLINE NONE");
+    public static final EnumCodes<LeftUnder> FINALITY = new EnumCodes<>(LeftUnder.class, "ORDERED DEADLINE NONE");
 
     private StoredCodes() {}
 }

@@ -3,6 +3,7 @@ package io.crossvenue.core.gateway;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.order.Child;
+import io.crossvenue.core.order.LeftUnder;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.venue.VenueConnection;
 import io.crossvenue.core.venue.VenueOrder;
@@ -32,7 +33,8 @@ abstract class Inquiry extends WatchList.Link {
 
     Inquiry(Terms terms, Child child) {
         venueOrder = VenueOrder.of(terms, child);
-        leftUnder = child.intent().finality();
+        LeftUnder stored = child.intent().finality();
+        leftUnder = stored == null ? null : Finality.of(stored);
     }
 
     /** This is the only place where a query about one child is written. */

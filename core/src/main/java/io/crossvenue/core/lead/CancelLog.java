@@ -7,6 +7,12 @@ import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Stop;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 
 /** Commits each cancel and reduction before it leaves, and so can tell when a venue has carried out one that the log has forgotten. */
@@ -17,6 +23,9 @@ final class CancelLog {
     private final Proposals proposals;
     private final Time time;
     private final Consumer<Runnable> whenCommitted;
+
+    /** By venue and order, the cancels that wait for that venue's list. There may be a whole book of them, for hours. */
+    private final Map<String, Map<Long, List<Runnable>>> waiting = new LinkedHashMap<>();
 
     CancelLog(Ledger committed, Proposals proposals, Time time, Consumer<Runnable> whenCommitted) {
         this.committed = committed;
@@ -36,11 +45,41 @@ final class CancelLog {
         Order order = proposals.ledger().orders().byNumber(number);
         if (order != null && !history.cancelLogged(order, childId) && history.awaits(order, venue)) {
             // An entry made now would also explain a cancel that was forgotten.
-            time.after(AWAIT_LIST_NS, () -> log(number, venue, childId, send));
+            if (!waiting.containsKey(venue)) {
+                time.after(AWAIT_LIST_NS, () -> releaseOnceListed(venue));
+            }
+            waiting.computeIfAbsent(venue, first -> new LinkedHashMap<>())
+                    .computeIfAbsent(number, first -> new ArrayList<>(1))
+                    .add(() -> log(number, venue, childId, send));
             return;
         }
         proposals.propose(new Command.CancelChild(number, childId));
         whenCommitted.accept(send);
+    }
+
+    /** The change may explain the order's cancels, as a stop does. They are tried once the command at hand has been applied. */
+    void changed(long order) {
+        for (Map<Long, List<Runnable>> atVenue : waiting.values()) {
+            List<Runnable> cancels = atVenue.remove(order);
+            if (cancels != null) {
+                time.after(0, () -> cancels.forEach(Runnable::run));
+            }
+        }
+    }
+
+    private void releaseOnceListed(String venue) {
+        if (proposals.ledger().history().restart().unchecked().contains(venue)) {
+            time.after(AWAIT_LIST_NS, () -> releaseOnceListed(venue));
+            return;
+        }
+        Iterator<List<Runnable>> orders =
+                Objects.requireNonNull(waiting.remove(venue)).values().iterator();
+        time.inSlices(() -> {
+            if (orders.hasNext()) {
+                orders.next().forEach(Runnable::run);
+            }
+            return orders.hasNext();
+        });
     }
 
     void logReduction(long number, String childId, long size, Runnable send) {

@@ -399,6 +399,7 @@ public final class Leader {
             pressing |= order.isFinal();
             restingOrders.follow(order);
             killSwitches.changed(order.number());
+            cancels.changed(order.number());
             decisions.attend(order.number());
         }
 

@@ -406,7 +406,7 @@ final class Routing {
                             end.expireMicros(),
                             false,
                             0,
-                            gateway.terms().finality())));
+                            gateway.terms().finality().stored())));
         } catch (Refusal bug) {
             events.accept(RoutingEvent.INTENT_REFUSED);
             scheduler.later(order, work, Gateway.STUCK_NS);

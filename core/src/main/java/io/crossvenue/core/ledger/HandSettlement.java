@@ -13,6 +13,7 @@ import io.crossvenue.core.order.TradeList;
 import java.util.HashSet;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /** An operator's word on a child. It must be possible, and by default nothing is routed on the strength of it. */
 public final class HandSettlement {
@@ -37,8 +38,10 @@ public final class HandSettlement {
         return done;
     }
 
-    /** Whether the same operator has already settled the child with these fills and this note. */
-    public static boolean isRepeat(Order order, Command.Settle settle) {
+    /** Whether the same operator has already settled the child with just these fills and this note, and to the same effect. */
+    public static boolean isRepeat(Order order, Command.SettleByHand command) {
+        Command.Settle settle = command.settle();
+        Set<String> ids = settle.executions().stream().map(Execution::execId).collect(Collectors.toSet());
         Child child = order.child(settle.childId());
         return child != null
                 && child.settledByHand()
@@ -47,10 +50,19 @@ public final class HandSettlement {
                                 child.endedAtMicros(),
                                 settle.by(),
                                 Interventions.settled(child.id(), child.filled(), settle.note())))
+                && (command.route() ? !stoppedByItsOnlySettlement(order) : order.stop() != null)
+                && order.fills().stream().allMatch(fill -> !child.gaveByHand(fill) || ids.contains(fill.execId()))
                 && settle.executions().stream().allMatch(given -> {
                     Fill fill = TradeList.find(order.fills(), child.id(), given.execId());
                     return fill != null && fill.equals(fill.with(given.price(), given.size(), given.feeMicros()));
                 });
+    }
+
+    /** Another child's settlement, or a late fill, can also stop an order that was to be routed. */
+    private static boolean stoppedByItsOnlySettlement(Order order) {
+        return order.stop() == Stop.SETTLED
+                && order.corrections().isEmpty()
+                && order.children().stream().filter(Child::settledByHand).count() == 1;
     }
 
     private static void requirePossible(

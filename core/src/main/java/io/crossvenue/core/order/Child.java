@@ -28,6 +28,14 @@ public record Child(
         return reason.equals(BY_HAND) && settled();
     }
 
+    /** Whether the fill is one that an operator gave this child. */
+    public boolean gaveByHand(Fill fill) {
+        return settledByHand()
+                && fill.childId().equals(id)
+                && fill.liquidity() == LiquidityFlag.UNKNOWN
+                && fill.atMicros() == endedAtMicros;
+    }
+
     public Child with(Intent other) {
         return new Child(
                 id,

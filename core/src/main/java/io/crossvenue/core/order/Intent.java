@@ -1,6 +1,5 @@
 package io.crossvenue.core.order;
 
-import io.crossvenue.core.desk.Finality;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +26,7 @@ public record Intent(
         long expireMicros,
         boolean expiresLate,
         long askedSize,
-        @Nullable Finality finality) {
+        @Nullable LeftUnder finality) {
     public Intent {
         fence = Objects.requireNonNullElse(fence, ""); // Format version 1 has none.
     }

@@ -222,6 +222,31 @@ class CancelLogTest {
         assertThat(shard.ledger.history().loss()).isNotEmpty();
     }
 
+    @Test
+    void cancelsThatWaitForAListCostNoTimerEach() {
+        shard.b.drop();
+        long last = 0;
+        for (int i = 0; i < 200; i++) {
+            last = shard.restOnA();
+        }
+        restart();
+        shard.change(new DeskChange.SetKill(new Kill(Kill.Scope.VENUE, "A"), true));
+        shard.waitMillis(1_000);
+
+        int before = shard.time.alarmsSet;
+        shard.waitMillis(1_000);
+        assertThat(shard.time.alarmsSet - before).isLessThan(400);
+        assertThat(shard.a.cancels).isEmpty();
+
+        shard.cancel(last);
+        shard.waitMillis(1);
+        assertThat(shard.a.cancels).containsExactly(shard.a.child());
+
+        listed("A");
+        shard.waitMillis(100);
+        assertThat(shard.a.cancels).hasSize(200);
+    }
+
     private void restart() {
         shard.leader.propose(new Command.Restarted(1, 0, List.of("A", "B"), false, false));
         shard.commit();

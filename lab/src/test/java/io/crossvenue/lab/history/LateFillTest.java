@@ -23,6 +23,8 @@ import io.crossvenue.venue.config.VenueSettings;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An operator settles a child on a venue that is cut off, and it fills long after its order has left memory. */
 class LateFillTest {
@@ -99,6 +101,25 @@ class LateFillTest {
 
         assertThat(routers.ask(LateFillTest::kills)).containsExactly(new Kill(Kill.Scope.VENUE, "alder"));
         assertThat(routers.order("o").netFilled()).isPositive().isEqualTo(100 * routers.childrenAtVenue());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void onlyTheVerySameSettlementPassesAsARepeat(boolean route) {
+        String child = rest();
+        routers.play(new VenueEvent.Cut(60.0));
+        List<Execution> fills = List.of(new Execution("one", 4_000, 10, 0), new Execution("two", 4_000, 10, 0));
+        routers.ask(front -> front.settleByHand("ops", child, fills, "by phone", route));
+        Routers.Node node = routers.leader();
+
+        assertThat(routers.refusal(node.send(front -> front.settleByHand("ops", child, fills, "by phone", !route))))
+                .isEqualTo(Refusal.Kind.CONFLICT);
+        assertThat(routers.refusal(
+                        node.send(front -> front.settleByHand("ops", child, fills.subList(0, 1), "by phone", route))))
+                .isEqualTo(Refusal.Kind.CONFLICT);
+        assertThat(routers.ask(front -> front.settleByHand("ops", child, fills, "by phone", route))
+                        .filled())
+                .isEqualTo(20);
     }
 
     private String rest() {

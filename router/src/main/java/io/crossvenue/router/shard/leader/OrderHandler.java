@@ -194,15 +194,16 @@ public final class OrderHandler {
     /** The call is made again after a change of leader, and must then get the same answer. */
     public void settleByHand(Caller caller, Call.SettleByHand call) {
         find(caller, "", new OrderRef.ById(OrderIds.parentOf(call.childId())), order -> {
-            Command.Settle settle =
-                    new Command.Settle(order.number(), call.childId(), call.fills(), caller.by(), call.note());
+            Command.SettleByHand settle = new Command.SettleByHand(
+                    new Command.Settle(order.number(), call.childId(), call.fills(), caller.by(), call.note()),
+                    call.route());
             if (HandSettlement.isRepeat(order, settle)) {
                 answer(caller, order, false);
                 return;
             }
             requireOpen(order);
             context.lastWord(caller).checkAge();
-            term.leader.settleByHand(new Command.SettleByHand(settle, call.route()), refusal -> {
+            term.leader.settleByHand(settle, refusal -> {
                 if (refusal == null) {
                     answer(caller, Objects.requireNonNull(ahead().orders().byNumber(order.number())), true);
                 } else {
