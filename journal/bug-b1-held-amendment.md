@@ -11,3 +11,6 @@
 **Cost.** An amendment over 3 s old, or one whose order cannot be told, gets 503.
 
 **Test.** `HeldUpRequestsTest`, on real processes, and `LastWordTest`. The simulator holds amendments up too, and checks `last-word-undone`.
+
+**In the console.** Every change carries `Crossvenue-Decided`, the same on each repeat. The page's reading of the cluster's clock moves only as far as a probe proves it wrong, since a slow probe could shift it by a second.
+A refusal after an unanswered attempt is shown as a doubt, and an order is repeated through refusals until it is accepted or never entered. `HeldChangeTest` shows these in a browser.

@@ -11,3 +11,6 @@
 **Cost.** A client that sends neither header is as before: its repeat is a new decision.
 
 **Test.** `LastWordTest.aRepeatedResumeIsSavedOnceAndLiftsNoLaterKill` and `aResumeLiftsOnlyTheKillThatItsOperatorSaw`, and `TimingHeadersTest`.
+
+**In the console.** It sends both headers, with the revision that was on show when the dialog opened, and stops repeating once some shards have the change.
+`ShardDownTest.aResumeIsSavedOnceAndOverridesNoLaterKill` and `HeldChangeTest.aResumeDialogThatWasLeftOpenLiftsNoNewerKill` show it in a browser.

@@ -31,8 +31,10 @@ function showPage() {
 
 /** At once, and not when the browser reports the new address, so that the next key finds the page. @param {string} page */
 function goTo(page) {
+  if (!byId(page).hidden) return false;
   location.hash = page;
   showPage();
+  return true;
 }
 
 say(byId("who"), me.name);

@@ -11,10 +11,11 @@ const REPEAT_EVERY_MS = 300;
 const NO_ANSWER = 0;
 
 export class ApiError extends Error {
-  /** @param {number} status @param {string} detail */
-  constructor(status, detail) {
+  /** @param {number} status @param {string} detail @param {boolean} partlySaved some shards have it, and the rest will get it */
+  constructor(status, detail, partlySaved = false) {
     super(detail);
     this.status = status;
+    this.partlySaved = partlySaved;
   }
 
   /** Whether the request may have been saved all the same. */
@@ -37,22 +38,27 @@ export class ApiError extends Error {
  * One attempt, at the chosen router. Fails only with an {@link ApiError}.
  * @param {string} method
  * @param {string} path
- * @param {{body?: unknown, key?: string, download?: boolean}} options a download is a Blob, and has no time limit
- * @returns {Promise<{status: number, body: any}>}
+ * @param {{body?: unknown, headers?: Record<string, string>, key?: string, download?: boolean}} options a download is a
+ *   Blob, and has no time limit
+ * @returns {Promise<{status: number, body: any, revision: string | null}>} operators are told the desk's revision
  */
-export async function attempt(method, path, { body, key = savedKey(), download = false } = {}) {
+export async function attempt(method, path, { body, headers, key = savedKey(), download = false } = {}) {
   const timeout = download ? [] : [AbortSignal.timeout(ANSWER_TIMEOUT_MS)];
   try {
     const response = await fetch(routers.url + path, {
       method,
-      headers: { Authorization: `Bearer ${key}`, ...(body ? { "Content-Type": "application/json" } : {}) },
+      headers: { Authorization: `Bearer ${key}`, ...(body ? { "Content-Type": "application/json" } : {}), ...headers },
       body: body ? JSON.stringify(body) : null,
       cache: "no-store",
       signal: AbortSignal.any([routers.untilMoved, ...timeout]),
     });
-    if (response.ok) return { status: response.status, body: await (download ? response.blob() : response.json()) };
+    if (response.ok) {
+      const revision = response.headers.get("Crossvenue-Revision");
+      return { status: response.status, body: await (download ? response.blob() : response.json()), revision };
+    }
     if (response.status === 401 && key === savedKey()) signOut(true);
-    throw new ApiError(response.status, (await response.json()).detail);
+    const { detail, shardsWithIt } = await response.json();
+    throw new ApiError(response.status, detail, shardsWithIt?.length > 0);
   } catch (error) {
     if (error instanceof ApiError) throw error;
     routers.suspect();
@@ -67,28 +73,42 @@ export async function get(path, query = {}) {
 }
 
 /**
- * Sends a request that is safe to repeat, and repeats it, on whichever router is chosen, while its outcome is unknown.
- * Once one attempt may have been saved, "too busy" from a later one settles nothing.
+ * The headers of a change that the user has just decided on. With them, no router applies it over a later change.
+ * @param {string | null} [seen] the desk's revision that the user was looking at
+ * @returns {Record<string, string>}
+ */
+export function decidedNow(seen) {
+  return { "Crossvenue-Decided": new Date(routers.now()).toISOString(), ...(seen && { "Crossvenue-Seen": seen }) };
+}
+
+/**
+ * Sends a change that is safe to repeat, and repeats it, on whichever router is chosen, while its outcome is unknown.
+ * An attempt that got no answer may yet be saved, so of later refusals only "never entered" ends the doubt.
  * @param {string} method
  * @param {string} path
- * @param {unknown} [body]
- * @param {{inDoubt?: boolean, onRepeat?: () => void}} options `inDoubt`: an earlier call may have been saved
+ * @param {{enterBy?: string} | Record<string, unknown> | null} [body]
+ * @param {{inDoubt?: boolean, seen?: string | null, onRepeat?: () => void}} options `inDoubt`: an earlier call may have been saved
  */
-export async function deliver(method, path, body, { inDoubt = false, onRepeat } = {}) {
+export async function deliver(method, path, body, { inDoubt = false, seen, onRepeat } = {}) {
+  const headers = decidedNow(seen);
   const giveUpAt = Date.now() + REPEAT_FOR_MS;
+  let refusal = "";
   // The wall clock, read just before each attempt, so that a laptop that wakes does not send an old order.
   while (Date.now() < giveUpAt) {
     try {
-      return await attempt(method, path, { body });
+      return await attempt(method, path, { body, headers });
     } catch (caught) {
       const error = /** @type {ApiError} */ (caught);
       inDoubt ||= error.unknown;
-      if (!inDoubt || error.judged) throw error;
+      if (!inDoubt || error.neverEntered || error.partlySaved) throw error;
+      if (error.judged) refusal = `. A repeat was refused: ${error.message}`;
+      // Only a submit gets a final answer by waiting.
+      if (error.judged && !body?.enterBy) break;
     }
     onRepeat?.();
     await new Promise((resolve) => setTimeout(resolve, REPEAT_EVERY_MS));
   }
-  throw new ApiError(NO_ANSWER, "no router confirmed this, so it may or may not have been saved");
+  throw new ApiError(NO_ANSWER, `no router confirmed this, so it may or may not have been saved${refusal}`);
 }
 
 /** Fills a path's gaps, escaped. @param {TemplateStringsArray} parts @param {string[]} values */

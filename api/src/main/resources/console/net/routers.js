@@ -4,7 +4,7 @@ const PROBE_EVERY_MS = 1000;
 const PROBE_TIMEOUT_MS = 2000;
 
 /** @typedef {import("./types.js").Status} Status */
-/** @typedef {{url: string, status: Status, originMs: number}} Probe `originMs`: the router's time when this page began */
+/** @typedef {{url: string, status: Status, originMs: [number, number]}} Probe `originMs`: bounds on the router's time when this page began */
 
 /** Sends `moved` when it has chosen another router, and `change` after every probe. */
 class Routers extends EventTarget {
@@ -66,7 +66,9 @@ class Routers extends EventTarget {
     this.reach = !chosen ? "unreachable" : chosen.status.serving ? "serving" : "leaderless";
     if (!chosen) return;
     this.status = chosen.status;
-    this.#originMs = chosen.originMs;
+    // A slow answer has wide bounds, so it leaves a good reading alone. Changes are put in order by this clock.
+    const [earliest, latest] = chosen.originMs;
+    this.#originMs = Math.min(latest, Math.max(earliest, this.#originMs));
     if (chosen.url !== this.url) this.#moveTo(chosen.url);
   }
 
@@ -93,7 +95,8 @@ async function probe(url) {
   if (!response.ok) throw new Error(`status ${response.status}`);
   /** @type {Status} */
   const status = await response.json();
-  return { url, status, originMs: Date.parse(status.time) - (askedAt + performance.now()) / 2 };
+  const time = Date.parse(status.time);
+  return { url, status, originMs: [time - performance.now(), time - askedAt] };
 }
 
 export const routers = new Routers();

@@ -20,6 +20,13 @@ const COLUMNS = [
 ];
 
 let onSwitched = () => {};
+/** @type {string | null} */
+let revisionOnShow = null;
+
+/** @param {string | null} revision the desk's, as the page is about to show it */
+export function noteRevision(revision) {
+  revisionOnShow = revision;
+}
 
 /** @param {() => void} onChange */
 export function startKillSwitch(onChange) {
@@ -40,6 +47,7 @@ export function showKills(kills) {
 
 /** The dialog opens with the focus on Back, so a stray Enter changes nothing. @param {Kill} kill @param {boolean} on */
 export function askToSwitch(kill, on) {
+  const seen = revisionOnShow;
   ask({
     title: `${on ? "Kill" : "Resume"} trading for ${describeKill(kill)}?`,
     content: [
@@ -49,10 +57,7 @@ export function askToSwitch(kill, on) {
     ],
     verb: on ? "Kill trading" : "Resume trading",
     dangerous: on,
-    action: async () => {
-      await deliver("PUT", "/v1/admin/kills", { ...kill, on });
-      onSwitched();
-    },
+    action: () => deliver("PUT", "/v1/admin/kills", { ...kill, on }, { seen }).finally(onSwitched),
   });
 }
 

@@ -1,10 +1,10 @@
-import { get } from "../net/api.js";
+import { attempt, get } from "../net/api.js";
 import { Poll } from "../net/poll.js";
 import { byId, tag } from "../ui/dom.js";
 import { time } from "../ui/format.js";
 import { redraw } from "../ui/redraw.js";
 import { table } from "../ui/table.js";
-import { showKills, startKillSwitch } from "./kill-switch.js";
+import { noteRevision, showKills, startKillSwitch } from "./kill-switch.js";
 import { startLatencyChart } from "./latency-chart.js";
 import { showLostHistory } from "./lost-history.js";
 import { startOrderLookup, withOrderLinks } from "./order-links.js";
@@ -19,8 +19,9 @@ export function startOperations(onKillChange) {
   const health = new Poll({
     panels: ["kills", "venue-health", "unknown", "alerts"].map(byId),
     everyMs: 1000,
-    load: () => get("/v1/admin/health"),
-    show: (/** @type {Health} */ health) => {
+    load: () => attempt("GET", "/v1/admin/health"),
+    show: (/** @type {{body: Health, revision: string | null}} */ { body: health, revision }) => {
+      noteRevision(revision);
       showReplicas(health);
       showLostHistory(health);
       showKills(health.kills);

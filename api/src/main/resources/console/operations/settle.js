@@ -1,4 +1,4 @@
-import { attempt, get, path } from "../net/api.js";
+import { attempt, decidedNow, get, path } from "../net/api.js";
 import { ask, field } from "../ui/dialog.js";
 import { button, element, fill, tag } from "../ui/dom.js";
 import { capitalised, count } from "../ui/format.js";
@@ -41,7 +41,7 @@ export function askToSettle({ childId, venue, trader }) {
       const [execIds, prices, sizes, fees] = ["execId", "price", "size", "fee"].map((name) => fields.getAll(name));
       const listed = execIds.map((execId, i) => ({ execId, price: prices[i], size: Number(sizes[i]), fee: fees[i] }));
       const body = { note: fields.get("note"), fills: listed, route: fields.has("route") };
-      await attempt("POST", path`/v1/admin/children/${childId}/settlement`, { body });
+      await attempt("POST", path`/v1/admin/children/${childId}/settlement`, { body, headers: decidedNow() });
     },
   });
 }

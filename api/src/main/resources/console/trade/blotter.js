@@ -1,6 +1,7 @@
 import { attempt } from "../net/api.js";
 import { byId, element, fill, formById, inputById, oncePerFrame, say } from "../ui/dom.js";
 import { count, counted, isToday, money, NONE, price, time } from "../ui/format.js";
+import { always, focusKeys } from "../ui/keyboard.js";
 import { LongList } from "../ui/long-list.js";
 import { splitBar } from "../ui/venues.js";
 import { isOpen, sideLabel, statusLabel } from "./words.js";
@@ -80,7 +81,7 @@ export function startBlotter(orders, onSelect) {
     if (selected) select(selected);
     draw();
   });
-  filter.addEventListener("submit", (event) => event.preventDefault());
+  for (const field of filter.querySelectorAll("input")) focusKeys(field, { Enter: always(() => viewport.focus()) });
   filter.addEventListener("input", () => {
     passes = filterOf(filter);
     select(selected);

@@ -5,6 +5,7 @@ import { get } from "../net/api.js";
 import { Poll } from "../net/poll.js";
 import { byId, element, inputById, say, tag } from "../ui/dom.js";
 import { count, counted } from "../ui/format.js";
+import { focusKeys } from "../ui/keyboard.js";
 import { LongList } from "../ui/long-list.js";
 
 const SHOWN_MAX = 200;
@@ -19,8 +20,8 @@ export function startContracts(ticket) {
   let found = [];
   /** @type {string | null} the search that the list on show answers */
   let foundFor = null;
-  /** @type {"named" | "entered" | "nothing"} what to open when the search is answered */
-  let awaited = "nothing";
+  /** Whether to open the contract that the search names, once it is answered. */
+  let awaited = false;
 
   /** @type {LongList<Contract>} */
   const list = new LongList({
@@ -28,22 +29,23 @@ export function startContracts(ticket) {
     key: ({ name }) => name,
     row: ({ name, title }) => element("div.row", { role: "option", title }, tag("b", name), tag("span.faint", title)),
     onSelect: (contract) => {
-      awaited = "nothing";
+      awaited = false;
       ticket.choose(contract);
     },
+    settled: () => foundFor === wanted(),
   });
 
   function close() {
-    awaited = "nothing";
+    awaited = false;
     ticket.close();
   }
 
   function openAwaited() {
-    if (awaited === "nothing" || foundFor !== wanted()) return;
-    const match = matchOf(found, foundFor, awaited === "entered");
+    if (!awaited || foundFor !== wanted()) return;
+    const match = named(found, foundFor);
     if (!match) return;
     ticket.choose(match, true);
-    awaited = "nothing";
+    awaited = false;
   }
 
   const poll = new Poll({
@@ -62,30 +64,20 @@ export function startContracts(ticket) {
   });
 
   search.addEventListener("input", () => {
-    awaited = wanted() ? "named" : "nothing";
+    awaited = wanted() !== "";
     ticket.close();
     list.toTop();
+    openAwaited();
     poll.restart();
   });
-  // The rows of an earlier search may be replaced at any moment, so nobody can tell which one a key would pick.
-  byId("contracts").addEventListener(
-    "keydown",
-    (event) => {
-      const picks = event.target === search ? /^Arrow(Up|Down)$/.test(event.key) : list.movesOn(event);
-      if (!picks) return;
-      event.stopPropagation();
-      if (foundFor === wanted()) return list.onKey(event);
-      close();
-    },
-    { capture: true },
-  );
-  search.addEventListener("keydown", ({ key }) => {
-    if (key !== "Enter") return;
-    // The focus moves now, whatever the answer will be, so the keys that follow mean the same on a slow link.
+  // The focus moves now, whatever the answer will be, so the keys that follow mean the same on a slow link.
+  const leaveSearch = () => {
     byId("contract-rows").focus();
-    if (awaited === "named") awaited = "entered";
-    openAwaited();
-  });
+    return awaited || ticket.contract.name !== "";
+  };
+  const move = (/** @type {KeyboardEvent} */ event) => list.move(event);
+  focusKeys(search, { ArrowUp: move, ArrowDown: move, Enter: leaveSearch });
+  focusKeys(byId("contract-rows"), { Enter: leaveSearch });
   ticket.addEventListener("market", () => list.mark(ticket.contract.name));
   close();
   poll.restart();
@@ -94,17 +86,11 @@ export function startContracts(ticket) {
 }
 
 /**
- * The contract that a search leaves no doubt about: the one of that name, or else, after Enter, the only one with those
- * words in its title. A part of a name opens nothing, because C12 is not C120.
+ * A part of a name opens nothing, because C12 is not C120. Nor does a title, which may mention a contract that is not listed.
  * @param {Contract[]} found
  * @param {string} text
- * @param {boolean} entered
  */
-function matchOf(found, text, entered) {
-  const lower = text.toLowerCase();
-  const alike = found.filter(({ name }) => name.toLowerCase() === lower);
-  if (alike.length > 0) return alike.length === 1 ? alike[0] : alike.find(({ name }) => name === text);
-  const [only] = found;
-  const byTitle = entered && found.length === 1 && !only.name.toLowerCase().includes(lower);
-  return byTitle && ` ${only.title} `.toLowerCase().includes(` ${lower} `) ? only : undefined;
+function named(found, text) {
+  const alike = found.filter(({ name }) => name.toLowerCase() === text.toLowerCase());
+  return alike.length === 1 ? alike[0] : alike.find(({ name }) => name === text);
 }

@@ -39,19 +39,29 @@ export function startOrderDetail(orders) {
 
   function amend() {
     const order = changeable();
-    if (order) askToAmend(order, orders);
+    if (!order) return false;
+    // The focus comes back here, where a second Enter presses no button.
+    byId("blotter-rows").focus();
+    askToAmend(order, orders);
+    return true;
   }
 
-  async function cancel() {
+  function cancel() {
     const order = changeable();
-    if (!order) return;
+    if (order) sendCancel(order);
+    return order !== null;
+  }
+
+  /** @param {import("./orders.js").Row} order */
+  async function sendCancel(order) {
     const problem = byId("detail-problem");
     const onRepeat = () => say(problem, `No answer yet to the cancel of ${order.orderId}. Repeating it.`);
     try {
       orders.merge((await deliver("DELETE", path`/v1/orders/${order.orderId}`, null, { onRepeat })).body);
       say(problem, "");
-    } catch (error) {
-      say(problem, `Cancel of ${order.orderId} failed: ${/** @type {Error} */ (error).message}.`);
+    } catch (caught) {
+      const { unknown, message } = /** @type {import("../net/api.js").ApiError} */ (caught);
+      say(problem, `Cancel of ${order.orderId} ${unknown ? "is in doubt" : "failed"}: ${message}.`);
     }
   }
 

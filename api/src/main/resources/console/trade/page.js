@@ -1,5 +1,5 @@
 import { byId, inputById } from "../ui/dom.js";
-import { keyboard, shortcuts } from "../ui/keyboard.js";
+import { always, keyboard, shortcuts } from "../ui/keyboard.js";
 import { startBlotter } from "./blotter.js";
 import { startBook } from "./book.js";
 import { startContracts } from "./contracts.js";
@@ -30,13 +30,13 @@ export function startTrade(me, orders) {
   keyboard.addEventListener("stop", () => blotter.select(""));
 
   shortcuts(byId("trade"), {
-    "/": contracts.search,
-    b: () => ticket.begin("buy"),
-    s: () => ticket.begin("sell"),
-    y: () => ticket.set({ outcome: "yes" }),
-    n: () => ticket.set({ outcome: "no" }),
-    o: () => byId("blotter-rows").focus(),
-    f: () => inputById("blotter-search").select(),
+    "/": always(contracts.search),
+    b: always(() => ticket.begin("buy")),
+    s: always(() => ticket.begin("sell")),
+    y: always(() => ticket.set({ outcome: "yes" })),
+    n: always(() => ticket.set({ outcome: "no" })),
+    o: always(() => byId("blotter-rows").focus()),
+    f: always(() => inputById("blotter-search").select()),
     a: detail.amend,
     Delete: detail.cancel,
   });

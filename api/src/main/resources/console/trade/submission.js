@@ -4,6 +4,8 @@
 import { deliver, ENTER_WITHIN_MS, newId } from "../net/api.js";
 import { routers } from "../net/routers.js";
 import { button, byId, fill, say, tag } from "../ui/dom.js";
+import { capitalised } from "../ui/format.js";
+import { focusKeys } from "../ui/keyboard.js";
 import { optionsText, termsText } from "./words.js";
 
 /** @typedef {import("../net/types.js").OrderRequest} OrderRequest */
@@ -30,11 +32,7 @@ export function startSubmission(trader, ticket, orders, listener) {
 
   /** @param {OrderRequest} request @param {boolean} inDoubt */
   async function send(request, inDoubt) {
-    let repeated = inDoubt;
-    const onRepeat = () => {
-      repeated = true;
-      report(request, "warn", "No answer yet. Repeating the same order, which cannot trade twice.");
-    };
+    const onRepeat = () => report(request, "warn", "No answer yet. Repeating the same order, which cannot trade twice.");
     setUnconfirmed(request);
     report(request, "good", "Sending…");
     listener.onSent();
@@ -46,38 +44,46 @@ export function startSubmission(trader, ticket, orders, listener) {
       listener.onAccepted(order.orderId);
     } catch (caught) {
       const error = /** @type {import("../net/api.js").ApiError} */ (caught);
-      if (error.unknown) return askWhatNext(request);
+      if (error.unknown) return askWhatNext(request, `${capitalised(error.message)}.`);
       setUnconfirmed(null);
       // The id comes back too: should an earlier attempt turn up after all, sending again cannot make a second order.
       if (ticket.edits === editsWhenSent)
         ticket.set({ size: String(request.size), clientOrderId: request.clientOrderId });
       if (error.neverEntered)
         return report(request, "bad", "Never entered: it reached no leader in time, and cannot trade.");
-      const doubt = repeated && " An earlier attempt got no answer: check the blotter.";
-      report(request, "bad", `Refused: ${error.message}.`, doubt);
+      report(request, "bad", `Refused: ${error.message}.`);
     }
   }
 
-  /** @param {OrderRequest} request */
-  function askWhatNext(request) {
+  /** @param {OrderRequest} request @param {string} doubt */
+  function askWhatNext(request, doubt) {
     const abandon = () => {
       setUnconfirmed(null);
       report(request, "warn", `Stopped asking. If ${request.clientOrderId} was saved, it will appear in the blotter.`);
     };
     const choices = [button("Stop asking", abandon), button("Repeat it", () => send(request, true))];
-    const doubt = "This order may or may not have been saved. Repeating it cannot trade twice.";
-    report(request, "warn", doubt, tag("div.actions", ...choices));
+    report(request, "warn", `${doubt} Repeating it cannot trade twice.`, tag("div.actions", ...choices));
   }
 
-  ticket.form.addEventListener("submit", (event) => {
-    event.preventDefault();
+  /** An order that cannot leave now must not leave later, so the person learns why. */
+  function onEnter() {
+    const unaimed = ticket.aimedAt ? "" : "Begin an order with B or S, or type its size.";
+    const why = unconfirmed ? "The order before it has no answer yet." : ticket.lack() || unaimed;
+    if (why) {
+      say(byId("ticket-problem"), ticket.value("size") && `Not sent. ${why}`);
+    } else if (document.activeElement?.matches("input:not(.figure)")) {
+      // These fields take any keys, so the ones before this Enter may have been meant for another order.
+      byId("send").focus();
+      say(byId("ticket-problem"), "Not sent yet. Read the button, and press Enter again.");
+    } else {
+      sendTicket();
+    }
+    return !why;
+  }
+
+  function sendTicket() {
     const terms = ticket.terms();
     if (!terms || unconfirmed) return;
-    // These fields take any keys, so the ones before this Enter may have been meant for another order.
-    if (document.activeElement?.matches("input:not(.figure), select")) {
-      byId("send").focus();
-      return say(byId("ticket-problem"), "Not sent yet. Read the button, and press Enter again.");
-    }
     const enterBy = new Date(routers.now() + ENTER_WITHIN_MS).toISOString();
     const request = { ...terms, enterBy, clientOrderId: ticket.value("clientOrderId") || newId() };
     // The size is cleared with the id, so that a second click has nothing to send.
@@ -87,19 +93,22 @@ export function startSubmission(trader, ticket, orders, listener) {
     editsWhenSent = ticket.edits;
     say(byId("ticket-problem"), "");
     send(request, false);
-  });
-  // A form whose button is disabled ignores Enter. The person must learn that, and the order must not leave later.
-  ticket.form.addEventListener("keydown", ({ key, target }) => {
-    if (key !== "Enter" || !(target instanceof HTMLInputElement) || !ticket.value("size")) return;
-    const why = unconfirmed ? "The order before it has no answer yet." : ticket.lack();
-    say(byId("ticket-problem"), why && `Not sent. ${why}`);
+  }
+
+  for (const control of ticket.form.querySelectorAll("input, #send")) {
+    focusKeys(/** @type {HTMLElement} */ (control), { Enter: ({ repeat }) => !repeat && onEnter() });
+  }
+  focusKeys(byId("send"), { " ": ({ repeat }) => !repeat && onEnter() });
+  ticket.form.addEventListener("submit", (event) => {
+    event.preventDefault();
+    sendTicket();
   });
   ticket.form.addEventListener("input", () => say(byId("ticket-problem"), ""));
 
   const saved = JSON.parse(sessionStorage.getItem(storageKey) ?? "null");
   if (saved) {
     setUnconfirmed(saved);
-    askWhatNext(saved);
+    askWhatNext(saved, "This order may or may not have been saved.");
   }
 }
 

@@ -18,6 +18,11 @@ export class Ticket extends EventTarget {
   form = formById("ticket-form");
   /** Counts changes, so that a late answer can tell whether the ticket is still as it was left. */
   edits = 0;
+  /**
+   * Whether the focus is in the ticket on purpose: by a shortcut, the pointer or a size being typed. If it came by Tab, or
+   * back from a dialog, then the keys were aimed at something else.
+   */
+  aimedAt = false;
   #waiting = false;
   #market = "";
   /** What the limit was typed for. */
@@ -30,6 +35,13 @@ export class Ticket extends EventTarget {
     );
     fill(byId("ticket-venues"), ...boxes);
     this.form.addEventListener("input", () => this.#changed());
+    // A press on a label first takes the focus out of the form, so the release counts too.
+    for (const use of ["pointerdown", "pointerup"]) this.form.addEventListener(use, () => (this.aimedAt = true));
+    this.#field("size").addEventListener("input", () => (this.aimedAt = true));
+    this.form.addEventListener("focusout", ({ target, relatedTarget }) => {
+      const windowLeft = document.activeElement === target;
+      if (!windowLeft && !this.form.contains(/** @type {Node | null} */ (relatedTarget))) this.aimedAt = false;
+    });
     this.#field("clientOrderId").value = newId();
   }
 
@@ -67,6 +79,7 @@ export class Ticket extends EventTarget {
     this.set({ side });
     if (limit) this.set({ limit });
     this.focusSize();
+    this.aimedAt = true;
   }
 
   focusSize() {

@@ -1,4 +1,7 @@
 import { button, element, say, tag } from "./dom.js";
+import { formFailed } from "./keyboard.js";
+
+const STILL_IN_DOUBT = "An earlier attempt got no answer, and may or may not have been saved.";
 
 /**
  * Asks before acting. The dialog stays open, with the reason, if the action fails.
@@ -24,6 +27,8 @@ export function ask({ title, content, verb, dangerous = false, action }) {
     dialog.setAttribute("closedby", busy ? "none" : "closerequest");
   }
 
+  let inDoubt = false;
+  form.addEventListener("invalid", formFailed, { capture: true });
   form.addEventListener("submit", async (event) => {
     event.preventDefault();
     if (confirm.ariaDisabled) return;
@@ -32,8 +37,11 @@ export function ask({ title, content, verb, dangerous = false, action }) {
     try {
       await action(new FormData(form));
       dialog.close();
-    } catch (error) {
-      say(problem, /** @type {Error} */ (error).message);
+    } catch (caught) {
+      const { message, unknown } = /** @type {import("../net/api.js").ApiError} */ (caught);
+      say(problem, inDoubt && !unknown ? `${message.replace(/\.$/, "")}. ${STILL_IN_DOUBT}` : message);
+      inDoubt ||= unknown;
+      formFailed();
     } finally {
       setBusy(false);
     }

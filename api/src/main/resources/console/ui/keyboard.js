@@ -2,40 +2,71 @@
 // something else. So a key either has its effect, or disarms the page and stops the keyboard until a fresh start.
 
 import { byId, say } from "./dom.js";
+import { browserActsOn, isTextField, TYPES } from "./native-keys.js";
 
-const TYPES = /^(\S|Dead|Process)$/u;
 const ACTS = /^( |Enter|Escape|Tab|Backspace|Delete|Arrow\w+|Page\w+|Home|End)$/;
-const TEXT_FIELD = "input:not([type=radio], [type=checkbox])";
-/** After this pause, a browser starts again on the name of an option. */
-const TYPE_AHEAD_MS = 1000;
-const STOPPED = "A key had no effect, so the contract is closed and keys are ignored. Press / or Esc, or click.";
+const LOST = "A key had no effect";
+
+/** @typedef {(event: KeyboardEvent) => boolean} Action says whether it took effect */
 
 /** Sends `disarm` when the open contract may not be the one that the typist has in mind, and `stop` at a lost key. */
 export const keyboard = new EventTarget();
 
-/** @type {{scope: HTMLElement, actions: Record<string, () => void>}[]} */
+/** @type {{scope: HTMLElement, actions: Record<string, Action>}[]} */
 const scopes = [];
+/** @type {WeakMap<EventTarget, Record<string, Action>>} */
+const owners = new WeakMap();
 let stopped = false;
-let typedAhead = { text: "", at: 0 };
+let typing = false;
 
 /**
  * Single keys, in either case, that work while no dialog is open and no field would take them. None sends an order.
  * @param {HTMLElement} scope they work only while it is on show
- * @param {Record<string, () => void>} actions by `KeyboardEvent.key`, with letters in lower case
+ * @param {Record<string, Action>} actions by `KeyboardEvent.key`, with letters in lower case
  */
 export function shortcuts(scope, actions) {
   scopes.push({ scope, actions });
 }
 
+/** Keys that work while this node has the focus. @param {HTMLElement} node @param {Record<string, Action>} actions */
+export function focusKeys(node, actions) {
+  owners.set(node, { ...owners.get(node), ...actions });
+}
+
+/** The action of something that cannot fail. @param {() => void} step @returns {Action} */
+export const always = (step) => () => {
+  step();
+  return true;
+};
+
+/** For a form, which hears of Enter and of a click alike: it has not done what was asked. */
+export function formFailed() {
+  if (typing) stopKeyboard(LOST);
+}
+
+/** @param {string} cause */
+export function stopKeyboard(cause) {
+  stopped = true;
+  say(byId("keys-banner"), `${cause}, so the contract is closed and keys are ignored. Press / or Esc, or click.`);
+  disarm();
+  keyboard.dispatchEvent(new Event("stop"));
+}
+
 export function startKeyboard() {
   addEventListener("keydown", onKey, { capture: true });
-  // Not on the press: the banner goes, which would move what is under the pointer before the release.
-  addEventListener("click", () => setStopped(false), { capture: true });
-  addEventListener("focusin", () => (typedAhead = { text: "", at: 0 }));
+  addEventListener(
+    "pointerdown",
+    () => {
+      typing = false;
+      goOn();
+    },
+    { capture: true },
+  );
 
   const showHelp = () => /** @type {HTMLDialogElement} */ (byId("help")).showModal();
+  const leaveField = () => /** @type {HTMLElement} */ (document.activeElement).blur();
   byId("show-help").addEventListener("click", showHelp);
-  shortcuts(byId("app"), { "?": showHelp, Escape: () => /** @type {HTMLElement} */ (document.activeElement).blur() });
+  shortcuts(byId("app"), { "?": always(showHelp), Escape: always(leaveField) });
 }
 
 /** @param {KeyboardEvent} event */
@@ -44,18 +75,14 @@ function onKey(event) {
   const target = /** @type {HTMLInputElement} */ (event.target);
   // Wherever it lands, it may be the start of another contract's name.
   if (key === "/") disarm();
-  if (event.ctrlKey || event.metaKey || event.altKey || !(TYPES.test(key) || ACTS.test(key))) return;
+  const chord = (event.ctrlKey || event.metaKey || event.altKey) && key !== "Enter";
+  if (chord || !(TYPES.test(key) || ACTS.test(key))) return;
+  typing = true;
 
-  const action = takes(target, key) ? undefined : shortcutFor(key);
-  if (key === "Escape" || (key === "/" && action)) setStopped(false);
-  else if (!stopped && !action && isLost(event, key)) {
-    setStopped(true);
-    disarm();
-    keyboard.dispatchEvent(new Event("stop"));
-  }
+  const action = owners.get(target)?.[key] ?? (takes(target, key) ? undefined : shortcutFor(key));
+  if (key === "Escape" || (key === "/" && action)) goOn();
+  if (!stopped && !(action ? action(event) : browserActsOn(event))) stopKeyboard(LOST);
   if (stopped || action) event.preventDefault();
-  if (stopped) event.stopImmediatePropagation();
-  else action?.();
 }
 
 /** @param {string} key */
@@ -75,36 +102,14 @@ function takes(field, key) {
   if (field.matches("#ticket .figure") && /^[bsyn]$/.test(key)) {
     return field.selectionStart !== 0 || field.selectionEnd !== field.value.length;
   }
-  return field.matches(TEXT_FIELD) || field.closest("select") !== null;
-}
-
-/** Whether a key that is no shortcut would do nothing. @param {KeyboardEvent} event @param {string} key */
-function isLost({ target, timeStamp }, key) {
-  const field = /** @type {HTMLElement} */ (target);
-  if (document.querySelector("dialog[aria-busy]")) return key !== "Enter";
-  const list = field.closest("select");
-  if (list && key.length === 1) return !namesAnOption(list, key, timeStamp);
-  return TYPES.test(key) && !field.matches(TEXT_FIELD);
-}
-
-/**
- * Whether the keys typed into a drop-down list so far begin one of its options. A repeated key steps through them.
- * @param {HTMLSelectElement} list
- * @param {string} key
- * @param {number} at
- */
-function namesAnOption(list, key, at) {
-  const before = at - typedAhead.at < TYPE_AHEAD_MS ? typedAhead.text : "";
-  typedAhead = { text: (before === key ? key : before + key).trimStart(), at };
-  return [...list.options].some(({ text }) => text.toLowerCase().startsWith(typedAhead.text));
+  return isTextField(field) || field.matches("select");
 }
 
 function disarm() {
   keyboard.dispatchEvent(new Event("disarm"));
 }
 
-/** @param {boolean} on */
-function setStopped(on) {
-  stopped = on;
-  say(byId("keys-banner"), on ? STOPPED : "");
+function goOn() {
+  stopped = false;
+  say(byId("keys-banner"), "");
 }

@@ -1,8 +1,10 @@
 import { oncePerFrame } from "./dom.js";
+import { focusKeys } from "./keyboard.js";
 
 /** Matches `--row` in the style sheet. */
 const ROW_HEIGHT = 24;
 const SPARE_ROWS = 6;
+const MOVES = ["ArrowDown", "ArrowUp", "PageDown", "PageUp", "End", "Home"];
 
 /**
  * A list of any length that keeps only the rows in view in the page. It has one selected row, which the arrow keys
@@ -28,13 +30,14 @@ export class LongList {
    * @param {(item: T) => string} options.key
    * @param {(item: T) => HTMLElement} options.row called again whenever a key has a new item
    * @param {(item: T) => void} options.onSelect
+   * @param {() => boolean} [options.settled] false while the rows are about to be replaced, so that no key picks one
    */
   constructor(options) {
     this.#options = options;
     this.#viewport = options.viewport;
     this.#body = /** @type {HTMLElement} */ (options.viewport.lastElementChild);
     this.#viewport.addEventListener("scroll", () => this.#draw());
-    this.#viewport.addEventListener("keydown", (event) => this.onKey(event));
+    focusKeys(this.#viewport, Object.fromEntries(MOVES.map((key) => [key, (event) => this.move(event)])));
     new ResizeObserver(this.#drawSoon).observe(this.#viewport);
   }
 
@@ -54,25 +57,21 @@ export class LongList {
     this.#viewport.scrollTop = 0;
   }
 
-  /** By how many rows a key moves the selection; 0 if it is no such key. @param {KeyboardEvent} event */
-  movesOn({ key }) {
+  /** Whether the key took the selection where it was aimed. One that is held down may run into the end. @param {KeyboardEvent} event */
+  move({ key, repeat }) {
+    if (this.#items.length === 0 || this.#options.settled?.() === false) return false;
     const page = Math.max(1, Math.floor(this.#roomForRows() / ROW_HEIGHT));
     const steps = { ArrowDown: 1, ArrowUp: -1, PageDown: page, PageUp: -page, End: Infinity, Home: -Infinity };
-    return steps[/** @type {keyof typeof steps} */ (key)] ?? 0;
-  }
-
-  /** @param {KeyboardEvent} event */
-  onKey(event) {
-    const step = this.movesOn(event);
-    if (!step || this.#items.length === 0) return;
-    event.preventDefault();
-    const index = Math.max(0, Math.min(this.#items.length - 1, this.#indexOf(this.#selected) + step));
+    const from = this.#indexOf(this.#selected);
+    const index = Math.max(0, Math.min(this.#items.length - 1, from + steps[/** @type {keyof typeof steps} */ (key)]));
+    if (index === from && key.startsWith("Arrow") && !repeat) return false;
     const top = index * ROW_HEIGHT;
     this.#viewport.scrollTop = Math.min(
       top,
       Math.max(this.#viewport.scrollTop, top + ROW_HEIGHT - this.#roomForRows()),
     );
     this.#select(this.#items[index]);
+    return true;
   }
 
   /** @param {T} item */

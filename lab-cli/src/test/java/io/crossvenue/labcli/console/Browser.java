@@ -100,6 +100,24 @@ final class Browser implements AutoCloseable {
                 """, requests);
     }
 
+    /** Keeps these requests from leaving, as a proxy might, until {@link #sendStalled}. The page gets no answer to them. */
+    void stall(String requests, int howMany) {
+        run("""
+                let [real, requests, left] = [fetch, new RegExp(arguments[0]), arguments[1]];
+                window.stalled = [];
+                window.fetch = async (url, options) => {
+                    if (!requests.test(`${options.method} ${new URL(url).pathname}`) || left-- <= 0) return real(url, options);
+                    stalled.push(() => real(url, {...options, signal: null}));
+                    throw new TypeError("no answer");
+                };
+                """, requests, howMany);
+    }
+
+    /** Returns the status that the first of the stalled requests gets. */
+    long sendStalled() {
+        return (Long) run("return stalled[0]().then(answer => answer.status)");
+    }
+
     /** From the next page on, each answer takes up to this much longer. */
     void delayAnswers(int seed, int millisMax) {
         driver.executeCdpCommand(
@@ -185,11 +203,6 @@ final class Browser implements AutoCloseable {
             driver.findElement(By.cssSelector(selector)).clear();
             driver.findElement(By.cssSelector(selector)).sendKeys(keys);
         });
-    }
-
-    /** Picks from a drop-down list by typing. The driver's click on an option sends no input event, as a person's does. */
-    void choose(String selector, String initial) {
-        eventually(() -> driver.findElement(By.cssSelector(selector)).sendKeys(initial));
     }
 
     /** Presses keys wherever the focus is. */

@@ -2,11 +2,13 @@ package io.crossvenue.labcli.console;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.openqa.selenium.Keys.ENTER;
+import static org.openqa.selenium.Keys.TAB;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.crossvenue.labcli.TestCluster;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
@@ -45,10 +47,32 @@ abstract class ConsoleFixture {
         browser.sees("#book-name", contract + " YES");
     }
 
+    void openOperations(int router, String key) {
+        browser.signIn(url(router) + "/#operations", key);
+        browser.sees("#replicas", "Leader");
+    }
+
+    /** Enters a buy of 100 at 0.45 through the API, and returns its id. */
+    String rest(String key, String contract) {
+        Map<String, Object> order = Map.of(
+                "clientOrderId",
+                "rest-" + contract,
+                "contract",
+                contract,
+                "side",
+                "buy",
+                "size",
+                100,
+                "limit",
+                "0.45",
+                "timeInForce",
+                "gtc");
+        return cluster.call(0, "POST", "/v1/orders", key, order).get("orderId").asText();
+    }
+
     void restBuy() {
-        browser.click("#ticket option[value=gtc]");
-        browser.type("#ticket [name=size]", "50");
-        browser.type("#ticket [name=limit]", "0.45", ENTER);
+        browser.click("#ticket [value=gtc]");
+        browser.type("#ticket [name=size]", "50", TAB, "0.45", ENTER);
     }
 
     /** Newest first. */

@@ -181,7 +181,7 @@ class ConsoleTest extends ConsoleFixture {
         browser.sees("#asks tr", "cedar");
         for (boolean route : List.of(false, true)) {
             CLUSTER.control("cedar", "PUT", "/faults", Map.of("lostOrder", 1));
-            browser.click("#ticket option[value=gtc]");
+            browser.click("#ticket [value=gtc]");
             browser.press(ESCAPE, route ? "b31" : "b30", TAB, "0.55", ENTER);
             browser.click("#to-operations");
             browser.click("#unknown [aria-label^=Settle]");

@@ -38,6 +38,9 @@ class LaptopTest extends ConsoleFixture {
             browser.type("#ticket-work input", wrong);
             browser.press(ESCAPE, "b5", TAB, "0.10", ENTER);
             browser.sees("#preview", "Work for is a time with its unit");
+            browser.sees("#ticket-problem", "Not sent. Work for");
+            browser.press("/C1", ENTER);
+            browser.sees("#book-name", "C1 YES");
         }
         assertThat(savedOrders(1)).isEmpty();
         browser.type("#ticket-work input", "1.25s");
@@ -45,7 +48,7 @@ class LaptopTest extends ConsoleFixture {
         browser.sees("#ticket-result", "works for 1,250 ms", "Accepted");
         assertThat(savedOrders(1).at("/0/workForMs").asInt()).isEqualTo(1250);
 
-        browser.choose("#ticket [name=timeInForce]", "T");
+        browser.click("#ticket [value=gtd]");
         browser.type("#ticket-life input", "2.5 h");
         browser.press(ESCAPE, "b6", TAB, "0.10", ENTER);
         browser.sees(ORDER, "GTD");

@@ -141,9 +141,4 @@ class OperationsPageTest extends ConsoleFixture {
                 .asString()
                 .contains(name);
     }
-
-    private void openOperations(int router, String key) {
-        browser.signIn(url(router) + "/#operations", key);
-        browser.sees("#replicas", "Leader");
-    }
 }

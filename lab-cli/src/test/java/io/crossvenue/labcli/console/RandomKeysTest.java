@@ -102,7 +102,7 @@ class RandomKeysTest extends ConsoleFixture {
             case 3 -> {
                 settle();
                 browser.click("#ticket [name=timeInForce]");
-                yield random.nextBoolean() ? "until" : "";
+                yield random.nextBoolean() ? ARROW_LEFT.toString() : "";
             }
             case 4 -> ESCAPE + "?";
             default ->

@@ -47,10 +47,14 @@ class WhatIsSeenIsSentTest extends ConsoleFixture {
         browser.press("/C12", ENTER, "b100", TAB, "0.55", ENTER);
         browser.sees("#ticket-problem", "Not sent", "No contract is open");
         browser.release();
-        browser.sees("#send", "Buy 100 YES of C12, limit 0.55");
+        browser.sees("#contract-count", "1 contract");
+        browser.press(ENTER);
+        browser.sees("#keys-banner", "keys are ignored");
         assertThat(saved()).isEmpty();
 
-        browser.press(ENTER);
+        browser.press("/C12", ENTER);
+        browser.sees("#ticket-contract", "C12");
+        browser.press("b100", TAB, "0.55", ENTER);
         browser.sees("#ticket-result", "Buy 100 YES of C12, limit 0.55", "Accepted");
         assertThat(saved()).containsExactly("buy 100 yes C12 0.55");
     }
@@ -72,7 +76,7 @@ class WhatIsSeenIsSentTest extends ConsoleFixture {
 
     @Test
     void keysLostInADialogThatIsSendingStopTheKeyboardUntilAFreshStart() {
-        rest("C2");
+        rest(key, "C2");
         openContract(0, key, "C2");
         browser.click(ORDER);
         browser.hold("PATCH");
@@ -82,7 +86,7 @@ class WhatIsSeenIsSentTest extends ConsoleFixture {
         browser.press("b5000", TAB, "0.99", ENTER, DELETE);
         browser.sees("#keys-banner", "keys are ignored");
 
-        browser.press(ESCAPE, DELETE, "b5000", TAB, "0.99", ENTER);
+        browser.press(ESCAPE, DELETE, ESCAPE, "b5000", TAB, "0.99", ENTER);
         browser.sees("#ticket-problem", "No contract is open");
         browser.press("/C12", ENTER);
         buyOnceOpen("C12", 1);
@@ -106,22 +110,23 @@ class WhatIsSeenIsSentTest extends ConsoleFixture {
         assertThat(saved("contract", "size", "clientOrderId")).containsExactly("C12 8 mine");
     }
 
+    /** A browser's own list of options takes keys without the page hearing of them. */
     @Test
-    void typingInADropDownListPicksAnOptionOrStopsTheKeyboard() {
+    void theTimeInForceKeepsNoKeysFromThePage() {
         openContract(0, key, "C4");
-        browser.press("b7", TAB, "0.15", TAB, "until");
-        browser.sees("#send", "Buy 7 YES of C4");
-        browser.press(ESCAPE, "b7", TAB, TAB, "t", TAB, TAB, "10 s");
+        browser.seesNo("#trade select");
+        browser.press("b7", TAB, "0.15", TAB, ARROW_DOWN, TAB, TAB, "10 s");
         assertThat(browser.run("return document.querySelector('[name=life]').value"))
                 .isEqualTo("10 s");
         browser.sees("#send", "Buy 7 YES of C4");
 
-        browser.click("#ticket [name=timeInForce]");
-        browser.press("s5000", TAB, "0.99", ENTER);
+        browser.click("#ticket [value=ioc]");
+        browser.press("5000", TAB, "0.99", ENTER);
         browser.sees("#keys-banner", "keys are ignored");
+        browser.click("#ticket [value=ioc]");
         browser.press("/C12", ENTER);
-        browser.sees("#ticket-contract", "C12");
-        assertThat(saved()).isEmpty();
+        buyOnceOpen("C12", 1);
+        assertThat(saved()).containsExactly("buy 1 yes C12 0.55");
     }
 
     @Test
@@ -137,7 +142,12 @@ class WhatIsSeenIsSentTest extends ConsoleFixture {
         browser.sees("#ticket-problem", "Not sent", "no answer yet");
         browser.release();
         browser.sees("#ticket-result", "Buy 10 YES of C11", "Accepted");
+        // Meant as the next order's size, this would have lengthened the limit of the one that was not sent.
         browser.press("5", ENTER);
+        browser.sees("#keys-banner", "keys are ignored");
+        browser.press("/C12", ENTER);
+        browser.sees("#ticket-contract", "C12");
+        browser.press("s", TAB, "0.65", ENTER);
 
         browser.sees("#ticket-result", "Sell 25 NO of C12, limit 0.65", "Accepted");
         assertThat(saved()).containsExactly("sell 25 no C12 0.65", "buy 10 yes C11 0.55");
@@ -160,10 +170,10 @@ class WhatIsSeenIsSentTest extends ConsoleFixture {
     }
 
     @Test
-    void aNameThatIsMissingOrOnlyPartOfAnotherOpensNothing() {
+    void aNameThatIsMissingOrOnlyPartOfAnotherOrOfATitleOpensNothing() {
         operate("PUT", "/v1/admin/contracts/RAIN120", Map.of("title", "Wet in Oslo", "listings", listedAs("RAIN120")));
         openContract(0, key, "C5");
-        for (String name : List.of("C99", "RAIN12")) {
+        for (String name : List.of("C99", "RAIN12", "oslo")) {
             browser.press("/", name, ENTER);
             browser.sees("#contract-count", name.equals("C99") ? "0 contracts" : "1 contract");
             browser.press("b100", TAB, "0.55", ENTER);
@@ -171,7 +181,7 @@ class WhatIsSeenIsSentTest extends ConsoleFixture {
         }
         assertThat(saved()).isEmpty();
 
-        browser.press("/oslo", ENTER);
+        browser.click("#contract-rows .row");
         browser.sees("#book-name", "RAIN120 YES");
     }
 
@@ -217,7 +227,7 @@ class WhatIsSeenIsSentTest extends ConsoleFixture {
 
     @Test
     void anAmendmentReplacesWhatIsTypedOverAndLeavesTheRestAsItNowIs() {
-        String id = rest("C8");
+        String id = rest(key, "C8");
         openContract(0, key, "C8");
         browser.click(ORDER);
         browser.press("a200", ENTER);
@@ -236,8 +246,8 @@ class WhatIsSeenIsSentTest extends ConsoleFixture {
 
     @Test
     void theFilterMatchesWholeWordsAndDeleteCancelsNothingThatItHides() {
-        String shown = rest("C1");
-        String hidden = rest("C14");
+        String shown = rest(key, "C1");
+        String hidden = rest(key, "C14");
         openContract(0, key, "C1");
         browser.sees("#blotter-count", "2 orders");
         browser.press("o", ARROW_DOWN);
@@ -246,7 +256,8 @@ class WhatIsSeenIsSentTest extends ConsoleFixture {
         browser.press("fC1", ESCAPE, DELETE);
         browser.sees("#blotter-count", "1 of 2 orders");
         browser.sees("#detail-body", "Select an order");
-        browser.press("o", ARROW_DOWN, DELETE);
+        browser.sees("#keys-banner", "keys are ignored");
+        browser.press(ESCAPE, "o", ARROW_DOWN, DELETE);
         browser.sees(ORDER, "C1 Buy", "Cancelled");
 
         assertThat(status(shown)).isEqualTo("cancelled");
@@ -259,7 +270,7 @@ class WhatIsSeenIsSentTest extends ConsoleFixture {
 
     @Test
     void aLateAnswerDoesNotTakeTheSelectionFromAnOrderThatWasPickedMeanwhile() {
-        String picked = rest("C9");
+        String picked = rest(key, "C9");
         openContract(0, key, "C9");
         browser.hold(SUBMITS);
         restBuy();
@@ -299,7 +310,7 @@ class WhatIsSeenIsSentTest extends ConsoleFixture {
         browser.press(ESCAPE, "b5", TAB, "1", ENTER);
         browser.sees("#ticket-result", "limit 1 (any price); one round; only alder", "Accepted");
 
-        browser.choose("#ticket [name=timeInForce]", "U");
+        browser.click("#ticket [value=gtc]");
         browser.click("#ticket-options summary");
         browser.click("#ticket-post input");
         browser.type("#ticket [name=account]", "fund-a");
@@ -336,7 +347,7 @@ class WhatIsSeenIsSentTest extends ConsoleFixture {
         browser.sees("#connection", "Live");
         browser.press("/C0", ENTER);
         browser.sees("#book-name", "C0 YES");
-        browser.click("#ticket option[value=gtd]");
+        browser.click("#ticket [value=gtd]");
         browser.press(ESCAPE, "b5", TAB, "0.10", ENTER);
 
         browser.sees(ORDER, "GTD Working");
@@ -385,23 +396,6 @@ class WhatIsSeenIsSentTest extends ConsoleFixture {
         browser.sees("#ticket-contract", contract);
         browser.press("b" + size, TAB, "0.55", ENTER);
         browser.sees("#ticket-result", "Buy " + size + " YES of " + contract, "Accepted");
-    }
-
-    private String rest(String contract) {
-        Map<String, Object> order = Map.of(
-                "clientOrderId",
-                "rest-" + contract,
-                "contract",
-                contract,
-                "side",
-                "buy",
-                "size",
-                100,
-                "limit",
-                "0.45",
-                "timeInForce",
-                "gtc");
-        return CLUSTER.call(0, "POST", "/v1/orders", key, order).get("orderId").asText();
     }
 
     private String status(String orderId) {

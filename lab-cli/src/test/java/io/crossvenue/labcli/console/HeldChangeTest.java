@@ -1,0 +1,123 @@
+package io.crossvenue.labcli.console;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.openqa.selenium.Keys.ENTER;
+import static org.openqa.selenium.Keys.ESCAPE;
+import static org.openqa.selenium.Keys.TAB;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.crossvenue.labcli.TestCluster;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** A change that is held up on its way undoes no later one, and is never called refused while it may yet be saved. */
+@InBrowser
+class HeldChangeTest extends ConsoleFixture {
+    private static final String CONFIRM = "dialog[open] [type=submit]";
+
+    @RegisterExtension
+    static final TestCluster CLUSTER = new TestCluster();
+
+    HeldChangeTest() {
+        super(CLUSTER);
+    }
+
+    @Test
+    void anAmendmentLeftInAPausedRouterStaysInDoubtAndUndoesNoLaterOne() {
+        String id = rest(CLUSTER.key(0), "C1");
+        int paused = CLUSTER.follower();
+        openContract(paused, CLUSTER.key(0), "C1");
+        // The page must not find out about the pause before its amendment has left.
+        browser.hold("undefined /v1/status");
+        browser.awaitHeld();
+        browser.click(ORDER);
+        browser.press("a900", TAB, "0.51");
+        operate("PATCH", "/v1/admin/traders/T0/limits", Map.of("orderSize", 500));
+
+        CLUSTER.pause(paused, true);
+        try {
+            browser.press(ENTER);
+            browser.release();
+            browser.sees("dialog", "may or may not have been saved", "A repeat was refused");
+            browser.click(CONFIRM);
+            browser.sees("dialog", "An earlier attempt got no answer");
+
+            browser.press(ESCAPE);
+            browser.click(ORDER);
+            browser.press("a200", TAB, "0.25", ENTER);
+            browser.sees(ORDER, "Buy YES 200 0.2500");
+            CLUSTER.call(
+                    (paused + 1) % 3,
+                    "PATCH",
+                    "/v1/admin/traders/T0/limits",
+                    CLUSTER.info().operatorKey(),
+                    Map.of("orderSize", 5000));
+        } finally {
+            CLUSTER.pause(paused, false);
+        }
+        CLUSTER.awaitReady();
+
+        JsonNode order = CLUSTER.call(paused, "GET", "/v1/orders/" + id, CLUSTER.key(0), null);
+        assertThat(order.get("size").asInt()).isEqualTo(200);
+        assertThat(order.has("amending")).isFalse();
+    }
+
+    /** The router cannot date this one, so the page must. */
+    @Test
+    void anAmendmentHeldInAProxyUndoesNoLaterOne() {
+        String id = rest(CLUSTER.key(1), "C2");
+        openContract(0, CLUSTER.key(1), "C2");
+        browser.click(ORDER);
+        browser.stall("PATCH", Integer.MAX_VALUE);
+        browser.press("a900", ENTER);
+        browser.sees("dialog", "may or may not have been saved");
+
+        CLUSTER.call(0, "PATCH", "/v1/orders/" + id, CLUSTER.key(1), Map.of("size", 200));
+
+        assertThat(browser.sendStalled()).isEqualTo(409);
+        browser.sees(ORDER, "Buy YES 200", "Working");
+    }
+
+    @Test
+    void anOrderIsNotCalledRefusedWhileAnEarlierAttemptMayArrive() {
+        operate("PATCH", "/v1/admin/traders/T2/limits", Map.of("orderSize", 10));
+        openContract(0, CLUSTER.key(2), "C3");
+        browser.stall("POST /v1/orders$", 1);
+
+        browser.press("b50", TAB, "0.45", ENTER);
+        Browser.eventually(() -> {
+            assertThat(browser.texts("#ticket-result"))
+                    .singleElement()
+                    .asString()
+                    .containsPattern("Never entered|Repeat it");
+        });
+        if (!browser.texts("#ticket-result button").isEmpty()) {
+            browser.click("#ticket-result button:last-child");
+        }
+
+        browser.sees("#ticket-result", "Never entered");
+        operate("PATCH", "/v1/admin/traders/T2/limits", Map.of("orderSize", 100));
+        assertThat(browser.sendStalled()).isEqualTo(410);
+    }
+
+    @Test
+    void aResumeDialogThatWasLeftOpenLiftsNoNewerKill() {
+        Map<String, Object> kill = Map.of("scope", "contract", "name", "C4", "on", true);
+        operate("PUT", "/v1/admin/kills", kill);
+        operate("PUT", "/v1/admin/traders/T5", Map.of("role", "operator"));
+        openOperations(0, CLUSTER.info().operatorKey());
+        browser.click("[aria-label='Resume contract C4']");
+
+        CLUSTER.call(1, "PUT", "/v1/admin/kills", CLUSTER.key(5), kill);
+        browser.sees("#history tr", "T5", "C4");
+        browser.click(CONFIRM);
+
+        browser.sees("dialog", "T5 changed this", "look again");
+        assertThat(operate("GET", "/v1/me", null).get("kills")).hasSize(1);
+        browser.press(ESCAPE);
+        browser.click("[aria-label='Resume contract C4']");
+        browser.click(CONFIRM);
+        browser.sees("#kills-body", "No switch is on");
+    }
+}

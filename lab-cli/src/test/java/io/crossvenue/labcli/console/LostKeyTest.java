@@ -1,0 +1,147 @@
+package io.crossvenue.labcli.console;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.openqa.selenium.Keys.ARROW_DOWN;
+import static org.openqa.selenium.Keys.ARROW_UP;
+import static org.openqa.selenium.Keys.BACK_SPACE;
+import static org.openqa.selenium.Keys.DELETE;
+import static org.openqa.selenium.Keys.ENTER;
+import static org.openqa.selenium.Keys.ESCAPE;
+import static org.openqa.selenium.Keys.PAGE_DOWN;
+import static org.openqa.selenium.Keys.TAB;
+
+import io.crossvenue.labcli.TestCluster;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** A key that does not do what it was aimed at stops the keyboard, so the keys after it send nothing. */
+@InBrowser
+class LostKeyTest extends ConsoleFixture {
+    private static final AtomicInteger TRADERS = new AtomicInteger();
+
+    @RegisterExtension
+    static final TestCluster CLUSTER = new TestCluster("traders=16");
+
+    private final int trader = TRADERS.getAndIncrement();
+    private final String key = CLUSTER.key(trader);
+
+    LostKeyTest() {
+        super(CLUSTER);
+    }
+
+    @Test
+    void amendingAnOrderThatHasJustFilledDoesNotSendTheTicket() {
+        openContract(0, key, "C1");
+        restBuy();
+        browser.sees("#detail-body", "resting");
+        browser.press("5000");
+        CLUSTER.setBook(browser.texts(".timeline .venue").get(0), "C1", "", "0.35 50");
+        browser.sees("#detail-body", "Filled");
+
+        browser.press(ESCAPE, "a", TAB, "0.55", ENTER);
+
+        assertStoppedWith(1);
+    }
+
+    @Test
+    void aNameThatIsCorrectedAfterEnterDoesNotTradeTheFirstOne() {
+        openContract(0, key, "C13");
+
+        browser.press(BACK_SPACE, "2", ENTER, "b100", TAB, "0.55", ENTER);
+
+        assertStoppedWith(0);
+    }
+
+    @Test
+    void aDoubledEnterInAnAmendmentDoesNotSendAReadyTicket() {
+        openContract(0, key, "C2");
+        restBuy();
+        browser.sees("#detail-body", "resting");
+        browser.press("5000", TAB, TAB, TAB, TAB, TAB);
+        browser.sees("#send:focus", "Buy 5,000");
+
+        browser.press("a60", ENTER);
+        browser.seesNo("dialog");
+        browser.press(ENTER);
+
+        assertStoppedWith(1);
+        browser.sees(ORDER, "Buy YES 60");
+    }
+
+    @Test
+    void aTicketThatTheFocusOnlyDriftedIntoIsNotSent() {
+        openContract(0, key, "C3");
+        for (String drift : List.of("" + ESCAPE + TAB + "0.55", "" + TAB + TAB + TAB + TAB + TAB + "?" + ENTER)) {
+            reopenWithAReadyTicket("C3");
+            browser.press(drift, ENTER);
+            assertStoppedWith(0);
+        }
+    }
+
+    @Test
+    void aRefusedAmendmentStopsTheKeysThatWereMeantForAfterIt() {
+        rest(key, "C4");
+        openContract(0, key, "C4");
+        browser.click(ORDER);
+
+        browser.press("a0", ENTER);
+        browser.sees("dialog", "Size is a whole number");
+        browser.press("500", ENTER);
+
+        assertStoppedWith(1);
+        assertThat(savedOrders(trader).at("/0/size").asInt()).isEqualTo(100);
+    }
+
+    @Test
+    void everyKindOfKeyThatHasNoEffectStopsTheKeyboard() {
+        openContract(0, key, "C5");
+        List<List<CharSequence>> lost = List.of(
+                List.of(ESCAPE, "a"),
+                List.of(ESCAPE, DELETE),
+                List.of(ESCAPE, "1"),
+                List.of(ESCAPE, "2"),
+                List.of(ESCAPE, ENTER),
+                List.of(ESCAPE, BACK_SPACE),
+                List.of(ESCAPE, " "),
+                List.of(ESCAPE, ARROW_DOWN),
+                List.of(ESCAPE, "o", ARROW_DOWN),
+                List.of(ESCAPE, "o", ENTER),
+                List.of(ESCAPE, "/C5", ENTER, ARROW_UP),
+                List.of(ARROW_DOWN),
+                List.of(PAGE_DOWN),
+                List.of(BACK_SPACE, BACK_SPACE),
+                List.of(BACK_SPACE, DELETE),
+                List.of(BACK_SPACE, ENTER),
+                List.of(TAB, "7", ENTER));
+        for (List<CharSequence> keys : lost) {
+            reopenWithAReadyTicket("C5");
+            browser.press(keys.toArray(CharSequence[]::new));
+            assertThat(browser.texts("#keys-banner"))
+                    .as("after %s", keys.stream().map(LostKeyTest::nameOf).toList())
+                    .hasSize(1);
+        }
+        assertStoppedWith(0);
+    }
+
+    /** Leaves the size selected. */
+    private void reopenWithAReadyTicket(String contract) {
+        browser.press(ESCAPE, "/", contract, ENTER);
+        browser.sees("#book-name", contract + " YES");
+        browser.press("b5000", TAB, "0.45", ESCAPE, "b");
+        browser.sees("#send:enabled", "Buy 5,000");
+    }
+
+    /** An order that had left would be on its way, or saved. */
+    private void assertStoppedWith(int orders) {
+        assertThat(browser.texts("#ticket-result")).noneMatch(text -> text.contains("Sending"));
+        assertThat(savedOrders(trader)).hasSize(orders);
+        browser.sees("#keys-banner", "keys are ignored");
+        browser.sees("#ticket-contract", "No contract is open");
+    }
+
+    private static String nameOf(CharSequence key) {
+        return key instanceof Enum<?> named ? named.name() : key.toString();
+    }
+}
