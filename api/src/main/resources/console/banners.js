@@ -10,7 +10,7 @@ import { markFresh, markStale } from "./ui/stale.js";
 
 const TROUBLE = {
   serving: ["Reconnecting", "The order stream is reconnecting."],
-  leaderless: ["No leader", "The routers have no leader, so they take no orders or cancels."],
+  leaderless: ["No leader", "A shard has no leader in reach, so its orders and cancels fail. Any other shards go on trading."],
   unreachable: ["Offline", "No router answers. Still trying all of them."],
 };
 
@@ -31,16 +31,37 @@ export function showConnection(streamLive) {
 
 /** @param {(me: import("./net/types.js").Me) => void} onMe hears who is signed in, whose role may have changed */
 export function watchKills(onMe) {
+  const banner = byId("kill-banner");
+  let [on, heardAt, current] = ["", 0, false];
+
+  /** Any one leader can confirm the switches, but they stop only the shards that have heard of them. */
+  function draw() {
+    const everywhere = routers.reach === "serving";
+    banner.className = `notice ${current && everywhere ? "bad" : "warn"}`;
+    if (current) {
+      const gap = everywhere ? "" : " That is not confirmed on every shard, so orders may still be filling.";
+      say(banner, on && `Kill switch on for ${on}.${gap}`);
+    } else {
+      const last = heardAt ? ` At ${time(heardAt)}, ${on ? `one was on for ${on}` : "none was on"}.` : "";
+      say(banner, document.hidden && !on ? "" : `The kill switches are not known.${last}`);
+    }
+  }
+
   const poll = new Poll({
     panels: [byId("banners")],
     everyMs: 1000,
     load: () => get("/v1/me"),
     show: (/** @type {import("./net/types.js").Me} */ me) => {
-      const { kills } = me;
-      say(byId("kill-banner"), kills.length ? `Kill switch on for ${kills.map(describeKill).join(", ")}.` : "");
+      [on, heardAt, current] = [me.kills.map(describeKill).join(", "), Date.now(), true];
+      draw();
       onMe(me);
     },
+    lapsed: () => {
+      current = false;
+      draw();
+    },
   });
+  routers.addEventListener("change", () => heardAt && draw());
   poll.restart();
   return poll;
 }

@@ -23,6 +23,7 @@ export class Poll {
    * @param {() => Promise<T> | null} options.load null when there is nothing to ask
    * @param {(answer: T) => void} options.show
    * @param {(detail: string) => void} [options.refused] shows why the question itself was refused
+   * @param {() => void} [options.lapsed] hears that what is on show may be out of date
    */
   constructor(options) {
     this.#options = options;
@@ -33,18 +34,24 @@ export class Poll {
 
   /** Asks now. The question has changed, so an answer that is on its way is dropped. */
   async restart() {
-    const { panels, everyMs, load, show, refused } = this.#options;
+    const { panels, everyMs, load, show, refused, lapsed } = this.#options;
+    const lapse = () => {
+      panels.forEach(markStale);
+      lapsed?.();
+    };
     const round = ++this.#round;
     const current = () => round === this.#round;
     clearTimeout(this.#timer);
     this.#again = false;
     const inSight = !document.hidden && panels[0].checkVisibility();
     const request = inSight ? load() : null;
-    if (inSight && !request) panels.forEach(markFresh);
+    // A panel that comes back into sight must not pass for current until it has its answer.
+    if (!inSight) lapse();
+    else if (!request) panels.forEach(markFresh);
     this.#waiting = request !== null;
     let pauseMs = everyMs;
     if (request) {
-      this.#timer = setTimeout(() => panels.forEach(markStale), SLOW_MS);
+      this.#timer = setTimeout(lapse, SLOW_MS);
       try {
         const answer = await request;
         if (!current()) return;
@@ -53,10 +60,13 @@ export class Poll {
       } catch (caught) {
         if (!current()) return;
         const error = /** @type {import("./api.js").ApiError} */ (caught);
-        const shown = error.judged && refused;
-        panels.forEach(shown ? markFresh : markStale);
-        if (shown) refused(error.message);
-        else pauseMs = Math.min(everyMs, RETRY_MS);
+        if (error.judged && refused) {
+          panels.forEach(markFresh);
+          refused(error.message);
+        } else {
+          lapse();
+          pauseMs = Math.min(everyMs, RETRY_MS);
+        }
         if (error.status === undefined) reportError(error);
       }
       clearTimeout(this.#timer);

@@ -48,7 +48,7 @@ class Routers extends EventTarget {
     }
   }
 
-  /** Prefers a router that is serving, then any that answers, and among equals the one in use. */
+  /** Prefers a router that is serving, then one that has some shard's leader, then any that answers, and among equals the one in use. */
   async #choose() {
     /** @type {Probe[]} */
     const heard = [];
@@ -61,7 +61,7 @@ class Routers extends EventTarget {
     };
     const chosen = await serving(this.url)
       .catch(() => Promise.any(this.#others(heard.at(0)?.status ?? this.status).map(serving)))
-      .catch(() => heard.at(0));
+      .catch(() => heard.find(({ status }) => status.shards.some(({ ready }) => ready)) ?? heard.at(0));
     this.answers = heard.map(({ status }) => status);
     this.reach = !chosen ? "unreachable" : chosen.status.serving ? "serving" : "leaderless";
     if (!chosen) return;

@@ -107,6 +107,7 @@
  * @property {number} pausedOrders
  * @property {number} unknownChildren
  * @property {string} [lostHistory]
+ * @property {Kill[]} kills in force on this shard
  * @property {string[]} uncheckedVenues
  * @property {VenueHealth[]} venues
  * @property {UnknownChild[]} oldestUnknown

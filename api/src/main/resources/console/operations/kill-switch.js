@@ -6,16 +6,21 @@ import { describeKill } from "../ui/kills.js";
 import { redraw } from "../ui/redraw.js";
 import { state, table } from "../ui/table.js";
 import { lostHistory } from "./lost-history.js";
+import { gapsOf, killsAnywhere, named } from "./shard-kills.js";
 
 /** @typedef {import("../net/types.js").Kill} Kill */
 
-/** @type {import("../ui/table.js").Column<Kill>[]} */
+/** @type {import("../ui/table.js").Column<{kill: Kill, gaps: string}>[]} */
 const COLUMNS = [
-  { title: "On for", style: "prose", cell: (kill) => state("bad", capitalised(describeKill(kill))) },
+  {
+    title: "On for",
+    style: "prose",
+    cell: ({ kill, gaps }) => tag("div", state(gaps ? "warn" : "bad", capitalised(describeKill(kill))), tag("div", gaps)),
+  },
   {
     title: "Switch",
     style: "number.tight",
-    cell: (kill) => button("Resume", () => askToSwitch(kill, false), `Resume ${describeKill(kill)}`),
+    cell: ({ kill }) => button("Resume", () => askToSwitch(kill, false), `Resume ${describeKill(kill)}`),
   },
 ];
 
@@ -38,11 +43,18 @@ export function startKillSwitch(onChange) {
   });
 }
 
-/** @param {Kill[] | undefined} kills */
-export function showKills(kills) {
-  say(byId("kills-count"), kills?.length ? `${kills.length} on` : "");
-  const none = kills ? "No switch is on." : "Not known: no shard's leader answers.";
-  redraw(byId("kills-body"), table(COLUMNS, kills ?? [], none, describeKill));
+/** @param {import("../net/types.js").Health} health */
+export function showKills(health) {
+  const { shards, unreachable } = health;
+  const lines = killsAnywhere(health).map((kill) => ({ kill, gaps: gapsOf(kill, health) }));
+  const partial = unreachable.length > 0;
+  const none = shards.length === 0 ? "" : partial ? `No switch is on for ${named(shards)}.` : "No switch is on.";
+  say(byId("kills-count"), lines.length ? `${lines.length} on` : "");
+  redraw(
+    byId("kills-body"),
+    table(COLUMNS, lines, none, ({ kill }) => describeKill(kill)),
+    tag("p.problem", partial && `Not known for ${named(unreachable)}, where no leader answers.`),
+  );
 }
 
 /** The dialog opens with the focus on Back, so a stray Enter changes nothing. @param {Kill} kill @param {boolean} on */

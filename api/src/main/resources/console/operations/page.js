@@ -24,7 +24,7 @@ export function startOperations(onKillChange) {
       noteRevision(revision);
       showReplicas(health);
       showLostHistory(health);
-      showKills(health.kills);
+      showKills(health);
       showVenues(health);
       showUnknownChildren(health);
       const alerts = health.shards.flatMap((shard) => shard.alerts).sort((a, b) => Date.parse(b.at) - Date.parse(a.at));

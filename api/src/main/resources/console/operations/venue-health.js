@@ -4,9 +4,10 @@ import { redraw } from "../ui/redraw.js";
 import { excerpt, state, table } from "../ui/table.js";
 import { venueLabel } from "../ui/venues.js";
 import { askToSwitch } from "./kill-switch.js";
+import { gapsOf, killsAnywhere, named } from "./shard-kills.js";
 
 /** @typedef {import("../net/types.js").VenueHealth} VenueHealth */
-/** @typedef {{name: string, views: VenueHealth[], whole: boolean, killed: boolean, deskKilled: boolean, halt: string}} Line */
+/** @typedef {{name: string, views: VenueHealth[], whole: boolean, killed: boolean, deskKilled: boolean, killedEverywhere: boolean, halt: string}} Line */
 
 /** What a shard gives as a venue's `halt` when only the switch, or the venue itself, stops it. */
 const OTHER_STOPS = ["the kill switch is on", "the venue has halted trading"];
@@ -23,7 +24,9 @@ const COLUMNS = [
 ];
 
 /** @param {import("../net/types.js").Health} health */
-export function showVenues({ shards, kills = [], unreachable }) {
+export function showVenues(health) {
+  const { shards, unreachable } = health;
+  const kills = killsAnywhere(health);
   const byName = Map.groupBy(
     shards.flatMap(({ venues }) => venues),
     ({ name }) => name,
@@ -35,10 +38,12 @@ export function showVenues({ shards, kills = [], unreachable }) {
     killed: kills.some((kill) => kill.scope === "venue" && kill.name === name),
     halt: views.find(({ halt }) => halt && !OTHER_STOPS.includes(halt))?.halt ?? "",
     deskKilled: kills.some(({ scope }) => scope === "desk"),
+    killedEverywhere: [{ scope: "desk" }, { scope: "venue", name }].some((kill) => !gapsOf(kill, health)),
   }));
   redraw(
     byId("venue-health-body"),
     table(COLUMNS, lines, "Not known: no shard's leader answers.", ({ name }) => name),
+    tag("p.problem", shards.length > 0 && unreachable.length > 0 && `Without ${named(unreachable)}.`),
   );
 }
 
@@ -61,13 +66,14 @@ function slowest(views) {
 }
 
 /** @param {Line} line */
-function routing({ views, killed, halt, deskKilled }) {
+function routing({ views, killed, halt, deskKilled, killedEverywhere }) {
   // A venue that contradicts itself is also switched off, so that every shard stops using it.
   if (halt) return tag("div", state("bad", "Halted"), " ", excerpt(halt));
+  const kill = killedEverywhere ? "Killed" : "Killed, but not confirmed on every shard";
   if (views.some((view) => view.selfHalted)) {
-    return state("bad", killed || deskKilled ? "Killed, and halted by the venue" : "Halted by the venue");
+    return state("bad", killed || deskKilled ? `${kill}, and halted by the venue` : "Halted by the venue");
   }
-  if (killed || deskKilled) return state("bad", "Killed");
+  if (killed || deskKilled) return state(killedEverywhere ? "bad" : "warn", kill);
   return views.some((view) => view.loggedOn && view.feedLive) ? state("good", "In use") : state("warn", "Left out");
 }
 

@@ -1,0 +1,128 @@
+package io.crossvenue.labcli.console;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.openqa.selenium.Keys.ESCAPE;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.crossvenue.labcli.TestCluster;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A kill switch is shown as on or off only where a leader has just said so. Shard N is on router N alone. */
+@InBrowser
+class ShardDownTest extends ConsoleFixture {
+    private static final String CONFIRM = "dialog[open] [type=submit]";
+    private static final int SPECTATOR = 2;
+
+    @RegisterExtension
+    static final TestCluster CLUSTER = new TestCluster("cluster.shards=2", "cluster.replicas=1");
+
+    private int[] killed = {};
+
+    ShardDownTest() {
+        super(CLUSTER);
+    }
+
+    @AfterEach
+    void restartAndResume() {
+        CLUSTER.restart(killed);
+        // A kill that a shard took alone reaches the others a moment later.
+        Browser.eventually(
+                () -> assertThat(operate("GET", "/v1/admin/health", null).findValues("kills"))
+                        .hasSize(3)
+                        .containsOnly(operate("GET", "/v1/me", null).get("kills")));
+        switchDesk(CLUSTER.info().operatorKey(), false);
+    }
+
+    @ParameterizedTest(name = "shard {0} is down")
+    @ValueSource(ints = {0, 1})
+    void aKillSaysWhichShardsHaveIt(int down) {
+        int up = 1 - down;
+        openOperations(up, CLUSTER.info().operatorKey());
+        browser.sees("#kills-body", "No switch is on.");
+        kill(down);
+        browser.sees("#kills-body", "No switch is on for shard " + up, "Not known for shard " + down);
+        browser.sees("#stale-banner", "other shards go on trading");
+
+        browser.click("#kill-desk");
+        browser.click(CONFIRM);
+
+        browser.sees("dialog", "in force on shard " + up, "not yet on shard " + down);
+        browser.press(ESCAPE);
+        browser.sees("#kills-body tr", "The whole desk", "Not confirmed on shard " + down);
+        browser.sees("#kill-banner", "the whole desk", "not confirmed on every shard");
+        browser.sees("#venue-health tr", "alder", "Killed, but not confirmed on every shard");
+
+        CLUSTER.restart(down);
+        killed = new int[0];
+        Browser.eventually(() -> assertThat(browser.texts("#kill-banner, #kills-body td.prose"))
+                .containsExactly("Kill switch on for the whole desk.", "The whole desk"));
+    }
+
+    @Test
+    void withNoLeaderOldSwitchesAreNotShownAsCurrent() {
+        switchDesk(CLUSTER.info().operatorKey(), true);
+        openOperations(SPECTATOR, CLUSTER.info().operatorKey());
+        browser.sees("#kill-banner", "Kill switch on for the whole desk.");
+
+        kill(0, 1);
+
+        browser.sees("#kill-banner", "are not known", "one was on for the whole desk");
+        browser.sees("#kills-body", "Not known for shards 0, 1");
+        browser.seesNo("#kills-body tr");
+    }
+
+    @Test
+    void aResumeIsSavedOnceAndOverridesNoLaterKill() {
+        operate("PUT", "/v1/admin/traders/T5", Map.of("role", "operator"));
+        switchDesk(CLUSTER.info().operatorKey(), true);
+        openOperations(0, CLUSTER.info().operatorKey());
+        kill(1);
+        browser.sees("#replicas", "Unreachable");
+        int before = history().size();
+        // The first answers are lost, so the page repeats its resume until the other operator's kill is saved.
+        browser.run("""
+                const real = fetch;
+                window.answersLost = true;
+                window.fetch = async (url, options) => {
+                    const lose = answersLost && options.method === "PUT";
+                    const answer = await real(url, options);
+                    return lose ? Response.json({detail: "unknown"}, {status: 504}) : answer;
+                };
+                """);
+
+        browser.click("[aria-label='Resume the whole desk']");
+        browser.click(CONFIRM);
+        Browser.eventually(() -> assertThat(history().size()).isGreaterThan(before));
+        assertThatThrownBy(() -> switchDesk(CLUSTER.key(5), true)).hasMessageContaining("504");
+        browser.run("answersLost = false");
+        browser.seesNo("dialog[aria-busy]");
+
+        assertThat(IntStream.range(0, history().size() - before)
+                        .mapToObj(at -> history().get(at).get("summary").asText()))
+                .hasSize(2)
+                .satisfiesExactly(
+                        last -> assertThat(last).contains("turned on"),
+                        first -> assertThat(first).contains("turned off"));
+        browser.sees("#kill-banner", "the whole desk");
+    }
+
+    private void kill(int... routers) {
+        killed = routers;
+        IntStream.of(routers).forEach(CLUSTER::kill);
+    }
+
+    private JsonNode history() {
+        return operate("GET", "/v1/admin/history", null).get("changes");
+    }
+
+    private static void switchDesk(String key, boolean on) {
+        CLUSTER.call(0, "PUT", "/v1/admin/kills", key, Map.of("scope", "desk", "on", on));
+    }
+}
