@@ -7,6 +7,7 @@ import { startOperations } from "./operations/page.js";
 import { signIn } from "./sign-in.js";
 import { Orders } from "./trade/orders.js";
 import { startTrade } from "./trade/page.js";
+import { startAim } from "./ui/aim.js";
 import { byId, say } from "./ui/dom.js";
 import { shortcuts, startKeyboard } from "./ui/keyboard.js";
 import { setVenues } from "./ui/venues.js";
@@ -43,6 +44,7 @@ byId("sign-out").addEventListener("click", () => signOut(false));
 addEventListener("hashchange", showPage);
 showPage();
 startKeyboard();
+startAim();
 shortcuts(byId("app"), { 1: () => goTo("trade"), 2: () => operator && goTo("operations") });
 
 const orders = new Orders();

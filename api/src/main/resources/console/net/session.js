@@ -4,6 +4,7 @@
 import { routers } from "./routers.js";
 
 const HANDOVER = "crossvenue.handover";
+const SIGNED_OUT = "signed-out";
 const CLOCK_ROUNDING_MS = 50;
 
 let key = takeHandover();
@@ -16,13 +17,20 @@ export function saveKey(accepted) {
 }
 
 /**
- * Forgets the key and loads a fresh page, from a router that is known to answer.
+ * Forgets the key and hides the page at once. A fresh page comes from whichever router next answers.
  * @param {boolean} revoked
  */
 export function signOut(revoked) {
+  if (document.body.className === SIGNED_OUT) return;
   key = "";
-  document.body.hidden = true;
-  location.replace(`${routers.url}/?${revoked ? "revoked" : "signed-out"}`);
+  document.body.className = SIGNED_OUT;
+  let asked = "";
+  routers.addEventListener("change", () => {
+    if (routers.reach === "unreachable" || asked === routers.url) return;
+    asked = routers.url;
+    location.replace(`${asked}/?${revoked ? "revoked" : "signed-out"}`);
+  });
+  routers.suspect();
 }
 
 /** The key of the page that this one replaced, which was still there when this one began to load. */
@@ -39,4 +47,8 @@ addEventListener(
   () => key && sessionStorage.setItem(HANDOVER, JSON.stringify({ key, leftAt: Date.now() })),
 );
 // Back and Forward can bring a whole page out of the browser's cache, key and all.
-addEventListener("pageshow", ({ persisted }) => persisted && signOut(false));
+addEventListener("pageshow", ({ persisted }) => {
+  if (!persisted) return;
+  document.body.className = "";
+  signOut(false);
+});

@@ -51,7 +51,8 @@
  * @typedef {{childId: string, execId: string, venue: string, price: string, size: number, at: string}} Fill
  * @typedef {Fill & {kind: "bust" | "late-fill" | "price", fee: string}} Correction
  * @typedef {{venue: string, price: string, netPrice: string, size: number, own?: number}} Level
- * @typedef {{bids: Level[], asks: Level[]}} Book
+ * @typedef {{venue: string, state: string, halted: boolean}} Listing
+ * @typedef {{bids: Level[], asks: Level[], listings?: Listing[]}} Book
  * @typedef {{name: string, title: string}} Contract
  * @typedef {{venue: string, price: string, size: number, why: string}} PassedOver
  * @typedef {{bestSingleVenue: {venue: string, size: number} | null, saving: string, passedOver: PassedOver[]}} Comparison

@@ -1,7 +1,14 @@
 import { attempt, decidedNow, get, path } from "../net/api.js";
+import { routers } from "../net/routers.js";
+import { hasStopped } from "../trade/words.js";
 import { ask, field } from "../ui/dialog.js";
-import { button, element, fill, tag } from "../ui/dom.js";
+import { button, element, fill, say, tag } from "../ui/dom.js";
 import { capitalised, count } from "../ui/format.js";
+
+/** How long an immediate order sends children, unless it says. */
+const WORK_FOR_MS = 5000;
+/** A settlement asks the venue afresh, and is answered within this. */
+const SETTLING_MS = 5000;
 
 /**
  * Asks for the venue's word on a stuck child, and ends the child with it.
@@ -10,11 +17,25 @@ import { capitalised, count } from "../ui/format.js";
 export function askToSettle({ childId, venue, trader }) {
   const about = tag("p", "Loading the child…");
   const fills = tag("div");
+  const route = /** @type {HTMLInputElement} */ (element("input", { type: "checkbox", name: "route" }));
+  const routeText = tag("span", "Route the rest of the order. A fill that you leave out then overfills it.");
+  const fetchOrder = () => get(path`/v1/orders/${childId.split("-")[0]}`);
   let shown = false;
+
+  /** @param {import("../net/types.js").Order} order */
+  function offerRouting(order) {
+    const why = whyNotRoutable(order);
+    if (!why) return true;
+    [route.checked, route.disabled] = [false, true];
+    say(routeText, `The rest of the order cannot be routed: ${why}.`);
+    return false;
+  }
+
   const load = () =>
-    describe(childId).then(
-      (content) => {
-        fill(about, `${trader}'s child: `, ...content);
+    fetchOrder().then(
+      (order) => {
+        fill(about, `${trader}'s child: `, ...describe(order, childId));
+        offerRouting(order);
         shown = true;
       },
       (error) => fill(about, `Could not load the child: ${error.message}. `, button("Try again", load)),
@@ -28,16 +49,15 @@ export function askToSettle({ childId, venue, trader }) {
       field("Who at the venue confirmed it, and how", { name: "note", required: true, maxlength: 500 }),
       fills,
       button("Add a fill", () => addFill(fills)),
-      tag(
-        "label.check",
-        element("input", { type: "checkbox", name: "route" }),
-        "Route the rest of the order. A fill that you leave out then overfills it.",
-      ),
+      tag("label.check", route, routeText),
     ],
     verb: "Settle child",
     dangerous: true,
     action: async (fields) => {
       if (!shown) throw new Error("Nothing was sent, because the child's price and fills are not on show yet.");
+      if (fields.has("route") && !offerRouting(await fetchOrder())) {
+        throw new Error("Nothing was sent, because the rest can no longer be routed. Confirm again to settle without that.");
+      }
       const [execIds, prices, sizes, fees] = ["execId", "price", "size", "fee"].map((name) => fields.getAll(name));
       const listed = execIds.map((execId, i) => ({ execId, price: prices[i], size: Number(sizes[i]), fee: fees[i] }));
       const body = { note: fields.get("note"), fills: listed, route: fields.has("route") };
@@ -46,10 +66,15 @@ export function askToSettle({ childId, venue, trader }) {
   });
 }
 
-/** @param {string} childId */
-async function describe(childId) {
-  /** @type {import("../net/types.js").Order} */
-  const order = await get(path`/v1/orders/${childId.split("-")[0]}`);
+/** "" if it can be. @param {import("../net/types.js").Order} order */
+function whyNotRoutable(order) {
+  if (hasStopped(order)) return "it has been stopped";
+  const stopsAt = Date.parse(order.createdAt) + (order.workForMs || WORK_FOR_MS);
+  return order.timeInForce === "ioc" && stopsAt < routers.now() + SETTLING_MS ? "its time for sending children is up" : "";
+}
+
+/** @param {import("../net/types.js").Order} order @param {string} childId */
+function describe(order, childId) {
   const [{ size, price, venue }] = order.children.filter(({ id }) => id === childId);
   const outcome = order.outcome.toUpperCase();
   const fills = order.fills.filter((fill) => fill.childId === childId);

@@ -2,6 +2,7 @@ import { get, path } from "../net/api.js";
 import { Poll } from "../net/poll.js";
 import { byId, element, fill, say, tag } from "../ui/dom.js";
 import { count, micros, price } from "../ui/format.js";
+import { state } from "../ui/table.js";
 import { venueClass, venueLabel, venueNames } from "../ui/venues.js";
 
 const LEVELS_SHOWN = 40;
@@ -76,10 +77,12 @@ function rows(levels, taker, largest, ticket) {
     ];
     const within = limit && sign * (micros(limit) - micros(level.netPrice)) >= 0;
     const row = tag(within ? "tr.within" : "tr", ...(taker === "buy" ? cells : cells.reverse()));
+    const reaching = limitReaching(level, sign);
+    row.dataset.aim = `${taker} at ${reaching}`;
     // On the press, because the row may have been redrawn by the time of the release.
     row.addEventListener("mousedown", (event) => {
       event.preventDefault();
-      ticket.begin(taker, limitReaching(level, sign));
+      ticket.begin(taker, reaching);
     });
     return row;
   });
@@ -96,11 +99,15 @@ function limitReaching(level, sign) {
   return (Math.max(0, Math.min(100, cents)) / 100).toFixed(2);
 }
 
+/** @param {Book} book @param {string} venue */
+const haltedIn = ({ listings = [] }, venue) => listings.some((listing) => listing.venue === venue && listing.halted);
+
 /** One venue's best net bid and ask. @param {string} venue @param {Book} book */
 function top(venue, book) {
   const [bid, ask] = [book.bids, book.asks].map((levels) => {
     const best = levels.find((level) => level.venue === venue);
     return tag(best && best === levels[0] ? "b" : "span.faint", price(best?.netPrice));
   });
-  return tag("li", venueLabel(venue), tag("div", bid, " ", ask));
+  const prices = haltedIn(book, venue) ? [state("bad", "Halted")] : [bid, " ", ask];
+  return tag("li", venueLabel(venue), tag("div", ...prices));
 }

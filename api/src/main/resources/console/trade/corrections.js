@@ -16,8 +16,14 @@ const KINDS = {
 /** By how much a correction changes the size traded. @param {Correction} correction */
 export const sizeChange = ({ kind, size }) => KINDS[kind].sign * size;
 
-/** @param {Correction} correction */
-export const correctionText = ({ kind, size, venue }) => `${KINDS[kind].label}: ${count(size)} on ${venue}`;
+/** Their total of each kind on each venue. @param {Correction[]} corrections */
+export function correctionsText(corrections) {
+  const totals = [...Map.groupBy(corrections, ({ kind, venue }) => `${kind} ${venue}`).values()].map((alike) => {
+    const [{ kind, venue }] = alike;
+    return `${KINDS[kind].label}: ${count(alike.reduce((sum, { size }) => sum + size, 0))} on ${venue}`;
+  });
+  return totals.join("; ");
+}
 
 /** @type {import("../ui/table.js").Column<Correction>[]} */
 const COLUMNS = [

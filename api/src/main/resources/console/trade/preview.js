@@ -1,6 +1,6 @@
 // The split that the ticket would get now, asked for again on each keystroke and as the market moves.
 
-import { attempt } from "../net/api.js";
+import { attempt, get, path } from "../net/api.js";
 import { Poll } from "../net/poll.js";
 import { byId, fill, tag } from "../ui/dom.js";
 import { count, exactDuration, money, price } from "../ui/format.js";
@@ -29,9 +29,9 @@ export function startPreview(ticket) {
     everyMs: 500,
     load: () => {
       const terms = ticket.terms();
-      return terms && attempt("POST", "/v1/quotes", { body: terms }).then(({ body: quote }) => ({ quote, terms }));
+      return terms && Promise.all([attempt("POST", "/v1/quotes", { body: terms }), terms, fateOfRest(terms)]);
     },
-    show: ({ quote, terms }) => redraw(body, ...describe(quote, terms)),
+    show: ([{ body: quote }, terms, fate]) => redraw(body, ...describe(quote, terms, fate)),
     refused: (detail) => redraw(body, tag("p.problem", detail)),
   });
 
@@ -44,11 +44,21 @@ export function startPreview(ticket) {
   });
 }
 
-/** @param {Quote} quote @param {Terms} terms */
-function describe(quote, terms) {
-  const unfilled = terms.workForMs ? `wait up to ${exactDuration(terms.workForMs)} for more size` : "be cancelled";
-  const fate = terms.timeInForce === "ioc" ? unfilled : "rest on a venue";
-  if (terms.postOnly) return [tag("p.empty", "A post-only order takes nothing. It would rest on a venue.")];
+/** What would become of the size that does not fill now. @param {Terms} terms */
+async function fateOfRest({ contract, timeInForce, workForMs, venues }) {
+  if (timeInForce === "ioc") return workForMs ? `wait up to ${exactDuration(workForMs)} for more size` : "be cancelled";
+  /** @type {[import("../net/types.js").Book, import("../net/types.js").Me]} */
+  const [{ listings = [] }, { kills }] = await Promise.all([get(path`/v1/books/${contract}`), get("/v1/me")]);
+  const rests = listings
+    .filter(({ venue }) => venues?.includes(venue) ?? true)
+    .filter(({ venue }) => !kills.some(({ scope, name }) => scope === "venue" && name === venue))
+    .some(({ state, halted }) => state === "open" && !halted);
+  return rests ? "rest on a venue" : "not rest now, because each of its venues is halted, closed or switched off";
+}
+
+/** @param {Quote} quote @param {Terms} terms @param {string} fate */
+function describe(quote, terms, fate) {
+  if (terms.postOnly) return [tag("p.empty", `A post-only order takes nothing. It would ${fate}.`)];
   const left = terms.size - quote.filled;
   const passedOver = tag("p.faint", passedOverSentence(quote));
   if (quote.filled === 0)

@@ -16,6 +16,9 @@ const TONES = /** @type {const} */ ({
   expired: "idle",
 });
 
+/** @type {Record<string, string>} by status */
+const AMENDING = { working: "Amending", paused: "Amending, paused" };
+
 /** Each is true as soon as the order stops routing, which may be long before it ends. @type {Record<string, string>} */
 const REASONS = {
   trader: "A cancel was asked for.",
@@ -69,15 +72,14 @@ const PASSED_OVER = {
 /** @param {Summary} order */
 export const isOpen = ({ status }) => status === "working" || status === "paused" || status === "cancelling";
 
-/** @param {Summary} order */
+/** @param {{status: string}} order */
 export const isChangeable = ({ status }) => status === "working" || status === "paused";
 
 /** @param {Summary} order */
 export function statusLabel({ status, amending, corrections }) {
-  const label = amending && status === "working" ? "Amending" : capitalised(status);
-  return corrections.length > 0
-    ? tag("span.corrected", state("warn", `${label}, corrected`))
-    : state(TONES[status], label);
+  const label = amending && isChangeable({ status }) ? AMENDING[status] : capitalised(status);
+  const [tone, text] = corrections.length > 0 ? ["warn", `${label}, corrected`] : [TONES[status], label];
+  return tag(text.includes(",") ? "span.long-status" : "span", state(tone, text));
 }
 
 /** @param {Summary} order */
@@ -115,18 +117,29 @@ export function optionsText({ workForMs, postOnly, venues, account }) {
 
 /** Why an order is not simply working or filled; else "". @param {Summary} order */
 export function standing(order) {
-  const { status, reason, amending, size, filled } = order;
-  if (reason && HOLDS[reason] && (status === "working" || status === "paused")) {
-    return `Held, because ${HOLDS[reason]}. It goes on by itself when that changes.`;
+  const { amending } = order;
+  const change = amending && `Changing to ${count(amending.size)} at ${amending.limit} once its open children allow.`;
+  return [cause(order), isChangeable(order) && change].filter(Boolean).join(" ");
+}
+
+/** Whether it sends no more children, for good. @param {Summary} order */
+export const hasStopped = (order) => !isChangeable(order) || Boolean(order.reason && !isHeld(order));
+
+/** @param {Summary} order */
+const isHeld = ({ status, reason = "" }) =>
+  (reason in HOLDS && isChangeable({ status })) || (reason === "child-cap" && status === "paused");
+
+/** @param {Summary} order */
+function cause(order) {
+  const { reason, size, filled } = order;
+  if (!reason) return "";
+  if (isHeld(order)) {
+    return reason in HOLDS
+      ? `Held, because ${HOLDS[reason]}. It goes on by itself when that changes.`
+      : "It is at its cap on children. Amend it, or ask an operator to resume it.";
   }
-  if (reason === "child-cap" && status === "paused") {
-    return "It is at its cap on children. Amend it, or ask an operator to resume it.";
-  }
-  if (reason) {
-    const pending = ` It has not ended: up to ${count(size - filled)} more may fill until its venues confirm.`;
-    return (REASONS[reason] ?? reason) + (isOpen(order) ? pending : "");
-  }
-  return amending ? `Changing to ${count(amending.size)} at ${amending.limit} once its open children allow.` : "";
+  const pending = ` It has not ended: up to ${count(size - filled)} more may fill until its venues confirm.`;
+  return (REASONS[reason] ?? reason) + (isOpen(order) ? pending : "");
 }
 
 /** Why a quote would fill nothing. @param {import("../net/types.js").Quote} quote */

@@ -47,7 +47,7 @@ export function formFailed() {
 /** @param {string} cause */
 export function stopKeyboard(cause) {
   stopped = true;
-  say(byId("keys-banner"), `${cause}, so the contract is closed and keys are ignored. Press / or Esc, or click.`);
+  say(byId("keys-banner"), `${cause}. The contract is closed, and keys are ignored. Press / or Esc, or click.`);
   disarm();
   keyboard.dispatchEvent(new Event("stop"));
 }

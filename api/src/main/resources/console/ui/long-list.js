@@ -127,6 +127,7 @@ export class LongList {
   /** @param {T} item */
   #newRow(item) {
     const row = this.#options.row(item);
+    row.dataset.aim = this.#options.key(item);
     // On the press, because the row may have been replaced by the time of the release.
     row.addEventListener("pointerdown", () => this.#select(item));
     return row;

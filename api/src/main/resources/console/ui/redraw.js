@@ -1,23 +1,12 @@
 import { tag } from "./dom.js";
 
-/** @type {WeakSet<Element>} */
-const pressed = new WeakSet();
-
 /**
  * Changes only the nodes that differ, so that selected text and the keyboard's focus stay. A button that looks the same
- * is kept, so its name must say what it acts on. The panel is left alone while the pointer is down in it, so that a click
- * cannot land on another row's button.
+ * is kept, so its name must say what it acts on.
  * @param {HTMLElement} panel
  * @param {import("./dom.js").Content[]} content
  */
 export function redraw(panel, ...content) {
-  if (pressed.has(panel)) return;
-  panel.onpointerdown ??= () => {
-    pressed.add(panel);
-    for (const end of ["pointerup", "pointercancel", "contextmenu"]) {
-      addEventListener(end, () => setTimeout(() => pressed.delete(panel)), { once: true });
-    }
-  };
   patch(panel, tag("div", ...content));
 }
 

@@ -21,6 +21,7 @@ import org.openqa.selenium.By;
 import org.openqa.selenium.Dimension;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.WebDriverException;
+import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
@@ -188,13 +189,32 @@ final class Browser implements AutoCloseable {
     }
 
     void click(String selector) {
-        eventually(() -> driver.findElement(By.cssSelector(selector)).click());
+        eventually(() -> onceStill(selector).click());
     }
 
     void doubleClick(String selector) {
-        new Actions(driver)
-                .doubleClick(driver.findElement(By.cssSelector(selector)))
-                .perform();
+        eventually(() -> new Actions(driver).doubleClick(onceStill(selector)).perform());
+    }
+
+    /** The page ignores a press on what has just taken another's place. */
+    private WebElement onceStill(String selector) {
+        WebElement node = driver.findElement(By.cssSelector(selector));
+        assertThat(run("""
+                const {x, y, width, height} = arguments[0].getBoundingClientRect();
+                return import("/ui/aim.js").then(
+                    aim => aim.replacedAnother(arguments[0], x + width / 2, y + height / 2), () => false);
+                """, node)).as(selector + " has just moved").isEqualTo(false);
+        return node;
+    }
+
+    /** Puts the pointer on it, and leaves it there. */
+    void pointAt(String selector) {
+        eventually(() -> new Actions(driver).moveToElement(onceStill(selector)).perform());
+    }
+
+    /** Presses or releases the button, wherever the pointer is. */
+    void mouse(boolean down) {
+        (down ? new Actions(driver).clickAndHold() : new Actions(driver).release()).perform();
     }
 
     /** Replaces what a field holds. */

@@ -198,6 +198,24 @@ class ConsoleTest extends ConsoleFixture {
     }
 
     @Test
+    void routingIsNotOfferedForAnImmediateOrderWhoseTimeIsUp() {
+        CLUSTER.setBook("cedar", "C8", "", "0.50 500");
+        openContract(0, CLUSTER.info().operatorKey(), "C8");
+        browser.sees("#asks tr", "cedar");
+        CLUSTER.control("cedar", "PUT", "/faults", Map.of("lostOrder", 1));
+        browser.press("b32", TAB, "0.55", ENTER);
+        browser.click("#to-operations");
+        browser.click("#unknown [aria-label^=Settle]");
+        CLUSTER.control("cedar", "PUT", "/faults", Map.of("lostOrder", 0));
+
+        browser.sees("dialog", "of C8 on cedar");
+        List<String> offer = browser.texts("dialog label:has([name=route]:disabled)");
+        browser.type("dialog [name=note]", "never arrived", ENTER);
+        browser.seesNo("dialog, #unknown button");
+        assertThat(offer).singleElement().asString().contains("cannot be routed", "time for sending children is up");
+    }
+
+    @Test
     void aBustShowsOnAnOrderThatHasAlreadyEnded() {
         CLUSTER.setBook("birch", "C9", "", "0.50 40");
         openContract(0, CLUSTER.key(5), "C9");
