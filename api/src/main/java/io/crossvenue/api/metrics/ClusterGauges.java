@@ -85,7 +85,7 @@ final class ClusterGauges {
         set("venue.self.halted", "1 if the venue itself has halted trading", venues, venue -> bit(venue.halted()));
         set(
                 "venue.round.trip.seconds",
-                "The median time to an answer, of late",
+                "The median time to an answer in the last 10 s, or 0",
                 venues,
                 venue -> venue.roundTripMicros() / 1e6);
         set("venue.children.open", "Children that have not ended", venues, ShardHealth.Venue::openChildren);

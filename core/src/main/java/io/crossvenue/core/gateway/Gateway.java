@@ -98,6 +98,11 @@ public final class Gateway {
         return venue;
     }
 
+    /** The median of the last few seconds; 0 if nothing was answered in them. */
+    public long recentRoundTripNs() {
+        return timing.recent.medianNs(time.nowNs());
+    }
+
     public VenueTiming timing() {
         return timing;
     }

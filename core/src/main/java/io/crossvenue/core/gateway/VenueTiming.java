@@ -15,6 +15,7 @@ public final class VenueTiming {
     private static final int SLOW_TRIPS = 3;
 
     private Quantiles roundTrips = new Quantiles(ROUND_TRIP_GUESS_NS);
+    final RecentTrips recent = new RecentTrips();
     private int slowTrips;
     private long leastSlowNs;
     private long slowTripEndedNs;
@@ -32,7 +33,7 @@ public final class VenueTiming {
         return Math.min(roundTrips.at(0.9), 3 * roundTrips.at(0.5) + JITTER_NS);
     }
 
-    /** The median, for people to read: 0 until there are enough samples, and never the guess. */
+    /** The median: 0 until there are enough samples, and never the guess. */
     public long measuredRoundTripNs() {
         return roundTrips.measured() ? roundTrips.at(0.5) : 0;
     }
@@ -61,6 +62,7 @@ public final class VenueTiming {
     }
 
     void roundTrip(long sentNs, long nowNs) {
+        recent.add(sentNs, nowNs);
         noticeSlowness(sentNs, nowNs);
         roundTrip(nowNs - sentNs);
     }

@@ -86,7 +86,7 @@ public final class HealthCheck {
                 market.feed(name).live(),
                 whyStopped(committed, name, halted),
                 halted,
-                gateway.timing().measuredRoundTripNs() / 1_000,
+                gateway.recentRoundTripNs() / 1_000,
                 gateway.watched());
     }
 

@@ -84,11 +84,11 @@ public record Order(
     }
 
     /**
-     * How much more the fills saved against the submitted limit than the best single venue would have on arrival. Size
+     * How much more the net fills saved against the submitted limit than the best single venue would have on arrival. Size
      * that either leaves unfilled counts at the limit.
      */
     public long savingMicros() {
-        return fills.stream()
+        return netFills().stream()
                         .mapToLong(fill -> submitted.surplusMicros(fill.price(), fill.size(), fill.feeMicros()))
                         .sum()
                 - arrival.bestSurplusMicros();
