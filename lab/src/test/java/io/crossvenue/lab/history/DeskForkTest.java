@@ -8,8 +8,10 @@ import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.DeskRepair;
+import io.crossvenue.core.desk.DeskVersion;
 import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.desk.Limits;
+import io.crossvenue.core.desk.Revision;
 import io.crossvenue.core.desk.Trader;
 import io.crossvenue.core.order.Note;
 import io.crossvenue.core.order.OrderKey;
@@ -80,11 +82,15 @@ class DeskForkTest {
         change(new DeskChange.AddKey(ANN.name(), "stolen"));
         backUp();
         change(new DeskChange.RevokeKey(ANN.name(), "stolen"));
-        List<Routers.Node> restored = routers.nodes.subList(0, 3);
+        // Shard 1 can elect no leader, and only its log has the revocation.
+        List<Routers.Node> others = routers.nodes.subList(3, 6);
+        others.forEach(other -> other.host.kill());
+        for (int i = 0; i < others.size(); i++) {
+            routers.world.partition(others.get(i).machine, others.get((i + 1) % others.size()).machine);
+        }
         restoreFiles();
-        restored.forEach(one ->
-                routers.nodes.subList(3, 6).forEach(other -> routers.world.partition(one.machine, other.machine)));
-        Routers.Node node = restored.get(0);
+        others.forEach(Routers.Node::start);
+        Routers.Node node = routers.nodes.get(0);
         routers.await(
                 () -> routers.result(node.send(front -> CompletableFuture.completedFuture(front.anyLeaderInReach()))));
 
@@ -96,8 +102,13 @@ class DeskForkTest {
         assertThat(routers.refusal(node.send(front -> front.confirmDesk()))).isEqualTo(Refusal.Kind.UNAVAILABLE);
 
         routers.world.healAll();
-        routers.awaitReady();
+        routers.await(() -> routers.result(
+                node.send(front -> CompletableFuture.completedFuture(front.ready() && !front.reopening()))));
+        DeskVersion onReopening =
+                routers.result(node.send(front -> front.health(0))).desk();
         assertThat(deskOf(node).revoked("stolen")).isTrue();
+        assertThat(deskOf(node).history()).last().extracting(Revision::by).isEqualTo(DeskRepair.AUTHOR);
+        assertThat(onReopening).isEqualTo(deskOf(node).version());
     }
 
     private void loseASwitchAndARevocation() {
