@@ -9,7 +9,6 @@ import io.crossvenue.core.order.OrderOptions;
 import io.crossvenue.core.order.Terms;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** What one leader remembers of one open order, beyond what the ledger holds. A successor starts without it. */
@@ -94,7 +93,7 @@ final class OrderWork {
         }
         long lifeNs = terms.expireAtMicros() == 0
                 ? Long.MAX_VALUE
-                : TimeUnit.MICROSECONDS.toNanos(terms.expireAtMicros() - createdAtMicros);
+                : Math.min(terms.expireAtMicros() - createdAtMicros, Long.MAX_VALUE / 1_000) * 1_000;
         return lifeNs - Math.min(lifeNs / 2, BEFORE_EXPIRY_NS);
     }
 
