@@ -11,8 +11,11 @@ import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.router.call.Timing;
 import io.crossvenue.router.front.Front;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A change gets its date at one router, and reaches the leader only after others. */
 class LastWordTest {
@@ -96,6 +99,52 @@ class LastWordTest {
             routers.result(amend(routers.nodes.get(turn % 3), "q-" + turn, 100 + turn, null));
         }
         assertThat(size()).isEqualTo(190);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void noLastWordIsRefusedForGoodThroughAFailoverWithClocksApart(int fastest) {
+        routers.nodes.forEach(node -> node.host.skewClock(50L * Math.floorMod(node.id - fastest, 3) - 50));
+        routers.runFor(2_000);
+        routers.rest("quote");
+        Routers.Node first = routers.leader();
+        List<Routers.Node> others = routers.others(first);
+
+        for (int turn = 1; turn <= 200; turn++) {
+            Throwable failure;
+            do {
+                CompletableFuture<?> answer = amend(others.get(turn % 2), "q-" + turn, 100 + turn, null);
+                if (turn == 50 && first.host.alive()) {
+                    first.host.kill();
+                }
+                failure = routers.result(answer.handle((saved, thrown) -> thrown));
+                if (failure != null) {
+                    assertThat(routers.refusal(answer)).isIn(Kind.UNAVAILABLE, Kind.OUTCOME_UNKNOWN);
+                    routers.runFor(10);
+                }
+            } while (failure != null);
+        }
+        assertThat(size()).isEqualTo(300);
+    }
+
+    @Test
+    void datesFromClocksThatHaveBeenSetBackRefuseNothing() {
+        routers.rest("quote");
+        routers.nodes.forEach(node -> node.host.skewClock(3_600_000));
+        routers.runFor(2_000);
+        routers.result(amend(slow, "early", 200, null));
+        routers.result(slow.send(front -> front.change("ops", RESUME)));
+        routers.nodes.forEach(node -> node.host.skewClock(0));
+        routers.runFor(3_000);
+
+        routers.result(amend(quick, "later", 300, null));
+        assertThat(size()).isEqualTo(300);
+        assertThat(routers.result(quick.send(front -> front.change("ops", KILL)))
+                        .kills())
+                .containsExactly(Kill.DESK);
+        assertThat(routers.result(quick.send(front -> front.change("ops", RESUME)))
+                        .kills())
+                .isEmpty();
     }
 
     @Test
