@@ -1,4 +1,4 @@
-# No operator could sign in while any shard was down
+# No operator could sign in while one of two shards was down
 
 **Found by** a model-run tester (the console).
 
@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `StopWithoutShard0Test.aRouterThatStartsWithAShardDownConfirmsKeys`.
+**Test.** `StaleDeskTest.theOnlyLeaderThatIsLeftConfirmsTheDesk` and `StopWithoutShard0Test.aRouterThatStartsWithAShardDownConfirmsKeys`.

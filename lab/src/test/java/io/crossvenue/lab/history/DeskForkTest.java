@@ -14,11 +14,11 @@ import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.desk.Revision;
 import io.crossvenue.core.desk.Trader;
 import io.crossvenue.core.order.Note;
+import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.core.order.Stop;
 import io.crossvenue.platform.Disk;
-import io.crossvenue.router.front.Cursor;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -94,11 +94,9 @@ class DeskForkTest {
         routers.await(
                 () -> routers.result(node.send(front -> CompletableFuture.completedFuture(front.anyLeaderInReach()))));
 
-        assertThat(routers.refusal(node.send(front -> front.orders(ANN.name(), true, Cursor.START, 1))))
-                .isEqualTo(Refusal.Kind.UNAVAILABLE);
-        assertThat(routers.refusal(node.send(front -> front.order(
-                        ANN, new OrderRef.ByKey(new OrderKey(ANN.name(), Routers.onAnotherShard(2), "any"))))))
-                .isEqualTo(Refusal.Kind.UNAVAILABLE);
+        String onShard0 = OrderIds.shardOfContract("C0", 2) == 0 ? "C0" : Routers.onAnotherShard(2);
+        OrderRef order = new OrderRef.ByKey(new OrderKey(ANN.name(), onShard0, "any"));
+        assertThat(routers.refusal(node.send(front -> front.order(ANN, order)))).isEqualTo(Refusal.Kind.UNAVAILABLE);
         assertThat(routers.refusal(node.send(front -> front.confirmDesk()))).isEqualTo(Refusal.Kind.UNAVAILABLE);
 
         routers.world.healAll();

@@ -12,9 +12,22 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** A router reaches the leader of C0's shard, but no replica of shard 0, while a key is revoked. */
+/** A router reaches the leaders of only some shards. */
 class StaleDeskTest {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void theOnlyLeaderThatIsLeftConfirmsTheDesk(int down) {
+        Routers routers = Routers.spread(1, 2, 6);
+        routers.nodes.subList(3 * down, 3 * down + 3).forEach(node -> node.host.kill());
+        routers.runFor(3_000);
+
+        assertThat(routers.ask(Front::confirmDesk).trader(ANN.name())).isNotNull();
+    }
+
+    /** It reaches the leader of C0's shard, but no replica of shard 0, while a key is revoked. */
     @Test
     void aRouterThatIsBehindConfirmsNoDeskAndPassesOnNoUpdateUntilThatLeaderHasBroughtItUpToDate() {
         Routers routers = Routers.spread(1, 4, 6);
