@@ -25,7 +25,7 @@ record ClusterFile(
         @Nullable Integer id,
         List<RouterEntry> routers,
         Integer shards,
-        Integer replicas,
+        @Nullable Integer replicas,
         Map<String, VenueEntry> venues,
         List<ContractEntry> contracts,
         @Nullable String contractsFile,
@@ -41,6 +41,7 @@ record ClusterFile(
         boolean faultHooks,
         boolean unsafeNoSync) {
     private static final int SHARDS_MAX = 256;
+    private static final int MOST_REPLICAS = 5;
 
     /** The entries since a snapshot stay in memory. */
     private static final int SNAPSHOT_ENTRIES_MAX = 1_000_000;
@@ -59,7 +60,6 @@ record ClusterFile(
         Refusal.require(
                 replicas != null || founders != 2,
                 "routers: two cannot outvote a failure; list three, or say 'replicas: 1'");
-        replicas = Objects.requireNonNullElse(replicas, Math.min(3, founders));
         membership(0, routers, shards, replicas);
         Refusal.require(id == null || (id >= 0 && id < routers.size()), "id must be from 0 to " + (routers.size() - 1));
 
@@ -88,8 +88,14 @@ record ClusterFile(
                 "snapshotEntries must be from 10 to " + SNAPSHOT_ENTRIES_MAX);
     }
 
-    Membership membership(int self) {
-        return membership(self, routers, shards, replicas);
+    /** @param made the replicas that the cluster was made with, if they are known */
+    Membership membership(int self, @Nullable Integer made) {
+        return membership(self, routers, shards, replicas == null ? made : replicas);
+    }
+
+    /** Earlier releases gave such a cluster three replicas, and this one gives it five. */
+    boolean leavesReplicasOpen() {
+        return replicas == null && founders(routers) >= MOST_REPLICAS;
     }
 
     Options replication() {
@@ -111,9 +117,15 @@ record ClusterFile(
         return limits == null ? Limits.DEFAULT : limits.over(Limits.DEFAULT);
     }
 
-    private static Membership membership(int self, List<RouterEntry> routers, int shards, int replicas) {
+    private static Membership membership(int self, List<RouterEntry> routers, int shards, @Nullable Integer replicas) {
+        int founders = founders(routers);
+        int byDefault = founders >= MOST_REPLICAS ? MOST_REPLICAS : Math.min(3, founders);
         return new Membership(
-                self, routers.stream().map(RouterEntry::peer).toList(), shards, replicas, founders(routers));
+                self,
+                routers.stream().map(RouterEntry::peer).toList(),
+                shards,
+                Objects.requireNonNullElse(replicas, byDefault),
+                founders);
     }
 
     private static int founders(List<RouterEntry> routers) {

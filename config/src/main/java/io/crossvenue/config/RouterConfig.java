@@ -2,8 +2,10 @@ package io.crossvenue.config;
 
 import io.crossvenue.core.Refusal;
 import io.crossvenue.platform.Address;
+import io.crossvenue.platform.Host;
 import io.crossvenue.platform.Tls;
 import io.crossvenue.replication.Membership;
+import io.crossvenue.replication.node.Replication;
 import io.crossvenue.router.AnswerOptions;
 import io.crossvenue.router.ArchiveOptions;
 import io.crossvenue.router.Batching;
@@ -29,6 +31,7 @@ public final class RouterConfig {
     private final Path path;
     private final ClusterFile file;
     private final Adapters adapters = new Adapters();
+    private @Nullable Integer madeReplicas;
 
     private RouterConfig(Path path) {
         this.file = YamlFile.read(path, ClusterFile.class);
@@ -66,7 +69,15 @@ public final class RouterConfig {
     }
 
     public Membership membership(int id) {
-        return file.membership(id);
+        return file.membership(id, madeReplicas);
+    }
+
+    /** Where the file does not say how many replicas a shard has, asks the cluster. That may wait for another router. */
+    public void adoptReplicas(int id, Host host) {
+        if (file.leavesReplicasOpen()) {
+            madeReplicas = Replication.firstReplicas(host, host.network(peerTls(id)), membership(id), dataDir(id))
+                    .join();
+        }
     }
 
     public Path dataDir(int id) {
@@ -161,7 +172,7 @@ public final class RouterConfig {
                 membership,
                 dataDir(id),
                 witnessDir(),
-                membership.routers().stream().anyMatch(this::secured) ? readable(own) : null,
+                peerTls(id),
                 file.replication(),
                 List.copyOf(venues),
                 () -> FirstDesk.read(dataDir(id)),
@@ -182,6 +193,12 @@ public final class RouterConfig {
 
     ClusterFile file() {
         return file;
+    }
+
+    private @Nullable Tls peerTls(int id) {
+        return routers().stream().map(RouterEntry::peer).anyMatch(this::secured)
+                ? readable(credentials().router(id, true))
+                : null;
     }
 
     private @Nullable Tls tradersTls(int id, Address address) {

@@ -12,6 +12,7 @@ import io.crossvenue.core.money.FeeRates;
 import io.crossvenue.core.money.FeeSchedule;
 import io.crossvenue.core.money.Rounding;
 import io.crossvenue.platform.Address;
+import io.crossvenue.platform.real.RealHost;
 import io.crossvenue.replication.Options;
 import io.crossvenue.router.RouterSettings;
 import java.io.IOException;
@@ -20,6 +21,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -49,6 +51,33 @@ class RouterConfigTest {
 
     @TempDir
     Path folder;
+
+    @Test
+    void fiveRoutersGetFiveReplicasUnlessTheirClusterWasMadeWithThree() {
+        List<Map<String, String>> routers = IntStream.range(0, 5)
+                .mapToObj(id -> Map.of(
+                        "peer",
+                        "127.0.0.1:1" + id,
+                        "http",
+                        "127.0.0.1:2" + id,
+                        "fix",
+                        "127.0.0.1:3" + id,
+                        "dataDir",
+                        "r" + id))
+                .toList();
+        Map<String, ?> venues = Map.of(
+                "v", Map.of("orders", "127.0.0.1:4", "feed", "127.0.0.1:5", "finality", "ordered", "fee", Map.of()));
+        Path file = folder.resolve("five.yaml");
+        ClusterInit.inPlace(RouterConfig.write(file, Map.of("routers", routers, "venues", venues, "replicas", 3)));
+
+        RouterConfig unsaid = RouterConfig.write(file, Map.of("routers", routers, "venues", venues));
+        assertThat(unsaid.membership(0).replicas()).isEqualTo(5);
+        try (RealHost host = new RealHost()) {
+            unsaid.adoptReplicas(0, host);
+        }
+
+        assertThat(unsaid.settings(0).membership().replicas()).isEqualTo(3);
+    }
 
     @Test
     void aVenueTakesALogonNameThatIsSafeInAFixField() throws IOException {

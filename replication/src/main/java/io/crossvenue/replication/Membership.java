@@ -3,6 +3,9 @@ package io.crossvenue.replication;
 import io.crossvenue.platform.Address;
 import java.util.HashSet;
 import java.util.List;
+import java.util.OptionalInt;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /**
@@ -69,6 +72,13 @@ public record Membership(int self, List<Address> routers, int shards, int replic
     /** What all routers of a cluster must agree on, in words. Stored and sent as it is, so the wording is fixed. */
     public String shape() {
         return "routers=" + founders + " shards=" + shards + " replicas=" + replicas;
+    }
+
+    /** The number of replicas in a text that quotes the {@link #shape} of a cluster with as many routers. */
+    public OptionalInt replicasIn(CharSequence text) {
+        Matcher shape = Pattern.compile("routers=" + founders + " shards=[0-9]+ replicas=([1-9][0-9]?)")
+                .matcher(text);
+        return shape.find() ? OptionalInt.of(Integer.parseInt(shape.group(1))) : OptionalInt.empty();
     }
 
     private static void require(boolean condition, String complaint) {

@@ -2,10 +2,13 @@ package io.crossvenue.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crossvenue.replication.node.Replication;
 import io.crossvenue.virtual.Machine;
 import io.crossvenue.virtual.Storage;
+import io.crossvenue.virtual.VirtualHost;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -14,6 +17,25 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A router number never has two votes, whatever becomes of the machine that it was on. */
 class ReplacementTest {
     private final Cluster cluster = Cluster.running(3);
+
+    @Test
+    void anEmptyFolderLearnsTheNumberOfReplicasOnceAPeerRuns() {
+        Cluster five = new Cluster(1, 5, 1, 3, Cluster.SMALL);
+        five.machine(0).disk().erase();
+        VirtualHost empty = five.machine(0).start();
+        Membership guessed =
+                new Membership(0, five.membership(0, five.machine(0)).routers(), 1, 5);
+
+        CompletableFuture<Integer> replicas =
+                Replication.firstReplicas(empty, empty.network(null), guessed, Cluster.DATA);
+        five.world.runFor(Duration.ofSeconds(5));
+        assertThat(replicas).isNotDone();
+        five.start(4);
+        five.await(replicas::isDone);
+
+        assertThat(replicas).isCompletedWithValue(3);
+        assertThat(five.machine(0).disk().files()).isEmpty();
+    }
 
     @Test
     void aDeadMachineIsReplacedAtANewAddressWithNoElection() {

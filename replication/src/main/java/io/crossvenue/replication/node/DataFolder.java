@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.regex.Matcher;
@@ -51,6 +52,15 @@ final class DataFolder implements AutoCloseable {
                 .orElseThrow(
                         () -> new IllegalStateException(path + " is in use by another router process. Stop that one,"
                                 + " or give this one its own dataDir."));
+    }
+
+    /** What the identity says, unless it is missing or damaged. It needs no lock. */
+    static OptionalInt replicasIn(Disk disk, Path path, Membership listed) {
+        Matcher contents =
+                CONTENTS.matcher(StandardCharsets.UTF_8.decode(WholeFiles.read(disk, path.resolve(IDENTITY))));
+        return contents.matches() && passesItsCheck(contents)
+                ? listed.replicasIn(contents.group("place"))
+                : OptionalInt.empty();
     }
 
     boolean holdsData() {

@@ -23,12 +23,15 @@ import io.crossvenue.replication.peer.Heartbeats;
 import io.crossvenue.replication.peer.Identity;
 import io.crossvenue.replication.peer.PeerPort;
 import io.crossvenue.replication.peer.Peers;
+import io.crossvenue.replication.peer.ShapeInquiry;
 import io.crossvenue.replication.placement.PlacementKeeper;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -130,6 +133,19 @@ public final class Replication implements AutoCloseable {
             });
             folder.write(first);
         }
+    }
+
+    /** How many replicas the cluster was made with, by this router's folder, or else by the first peer that answers. */
+    public static CompletableFuture<Integer> firstReplicas(
+            Host host, Network network, Membership listed, Path dataDir) {
+        OptionalInt stored = DataFolder.replicasIn(host.disk(), dataDir, listed);
+        if (stored.isPresent()) {
+            return CompletableFuture.completedFuture(stored.getAsInt());
+        }
+        LOG.warn(
+                "Neither {} nor the cluster's file says how many replicas a shard has. Waiting for another router to tell",
+                dataDir);
+        return ShapeInquiry.replicas(host, network, listed);
     }
 
     /** Deletes the witnesses of a cluster that will not run again. */

@@ -69,6 +69,7 @@ public final class RouterProcess implements AutoCloseable {
 
     private synchronized void open(RouterConfig config, int id) {
         config.requireWitnessInMemory();
+        config.adoptReplicas(id, host);
         RouterEntry entry = config.routers().get(id);
         Tls httpTls = config.httpTls(id);
         Tls fixTls = config.fixTls(id);
