@@ -58,7 +58,7 @@ import org.jspecify.annotations.Nullable;
  *       stopped for lost history although none was lost.
  *   <li>{@code restore-traded}: After the audit, up to a quarter of a campaign's seeds restore all disks from a copy
  *       made during their faults. A cluster that had forgotten an order did not stop, left a child live or, with one
- *       shard, sent a child.
+ *       shard, sent a child. Or a router that then got its earlier disk back showed that order again.
  * </ul>
  */
 final class InvariantChecker {
@@ -104,6 +104,11 @@ final class InvariantChecker {
     /** Call it once every archive has been inspected whole. From then on they may lack orders. */
     void retentionLowered() {
         ordersExpire = true;
+    }
+
+    /** Every router has been stopped for a restore. From then on the archives must agree only with each other. */
+    void historyGivenUp() {
+        histories.clear();
     }
 
     /** After such a halt a run is not worth going on with. */

@@ -32,7 +32,8 @@ final class RareFaults {
         CUT_FROM_EVERY_VENUE,
         STALL_IN_A_BURST,
         RETENTION_LOWERED,
-        CLUSTER_RESTORED
+        CLUSTER_RESTORED,
+        OLD_DISK_AFTER_A_RESTORE
     }
 
     /** When a seed's burst of orders for the first contract comes, if it has one. */

@@ -12,8 +12,10 @@ import io.crossvenue.virtual.Machine;
 import io.crossvenue.virtual.Storage;
 import io.crossvenue.virtual.World;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
@@ -34,9 +36,11 @@ final class Restore {
     private final World world;
     private final Loop desk;
     private final SimCluster cluster;
+    private final InvariantChecker checker;
     private final Map<Machine, Storage.Image> backups = new LinkedHashMap<>();
 
-    Restore(World world, Loop desk, SimCluster cluster) {
+    Restore(World world, Loop desk, SimCluster cluster, InvariantChecker checker) {
+        this.checker = checker;
         this.world = world;
         this.desk = desk;
         this.cluster = cluster;
@@ -67,31 +71,70 @@ final class Restore {
         long childrenBefore = cluster.venues.sum(VenueStats::orders);
         world.count(RareFaults.Upheaval.CLUSTER_RESTORED);
         cluster.growth.leave();
+        SimRouter returning = cluster.routers.get((int) (childrenBefore % cluster.routers.size()));
+        boolean mayReturn = isOutvotedEverywhere(returning);
         Runnable restart = SimCluster.each(cluster.routers, SimRouter::powerOff);
+        checker.historyGivenUp();
+        Storage.Image abandoned = returning.machine().disk().copy();
         backups.forEach((machine, image) -> machine.disk().restore(image));
         restart.run();
         world.runFor(WATCH);
 
-        Refusal[] denial = {null};
         Incarnation asked = cluster.routers.get(0).running();
-        new Channel(desk, cluster.routers.get(0), why -> violations.add("not-recovered", "after a restore: " + why))
-                .call(
-                        front -> front.order(SimCluster.trader(newest.key().trader()), new OrderRef.ById(newest.id())),
-                        kept -> {},
-                        refusal -> denial[0] = refusal);
-        world.runFor(CALLS);
-        if (asked == null || denial[0] == null) {
+        Refusal denial = denialOf(newest, cluster.routers.get(0), violations);
+        if (asked == null || denial == null) {
             return;
         }
-        if (denial[0].kind() != Refusal.Kind.NOT_FOUND) {
-            violations.add("not-recovered", "after a restore: " + denial[0].detail());
+        if (denial.kind() != Refusal.Kind.NOT_FOUND) {
+            violations.add("not-recovered", "after a restore: " + denial.detail());
         } else if (!asked.front.desk().kills().contains(Kill.DESK)) {
             violations.add("restore-traded", "the desk was not stopped, although it had forgotten " + newest.id());
         } else if (cluster.venues.sum(VenueStats::restingChildren) > 0) {
             violations.add("restore-traded", "a child still rests after the desk was stopped");
         } else if (cluster.venues.sum(VenueStats::orders) > childrenBefore) {
             violations.add("restore-traded", "a child was sent by a cluster that had forgotten " + newest.id());
+        } else if (mayReturn) {
+            putBack(returning, abandoned, newest, violations);
         }
+    }
+
+    /** A disk with a later placement than the backups' would rightly set the replicas moving. */
+    private static boolean isOutvotedEverywhere(SimRouter router) {
+        Incarnation now = router.running();
+        return now != null
+                && now.router.placement().version() == 0
+                && now.router.placement().replicasOf(0).size() > 1;
+    }
+
+    /** A router that gets back its disk from before the restore must rejoin, and know no more than the others. */
+    private void putBack(SimRouter router, Storage.Image abandoned, Order forgotten, Violations violations) {
+        world.count(RareFaults.Upheaval.OLD_DISK_AFTER_A_RESTORE);
+        Runnable restart = router.powerOff();
+        router.tamper(disk -> disk.restore(abandoned));
+        restart.run();
+        world.runFor(WATCH);
+        Refusal denial = denialOf(forgotten, router, violations);
+        cluster.routers.forEach(each -> each.stores()
+                .forEach((folder, store) -> checker.inspect(each.machine().name(), folder, store)));
+        if (router.forgetful()) {
+            violations.add("not-recovered", "a router with its disk from before a restore is not ready");
+        } else if (denial == null || denial.kind() != Refusal.Kind.NOT_FOUND) {
+            violations.add("restore-traded", "a disk from before the restore brought back " + forgotten.id());
+        }
+    }
+
+    /** Null unless the router refuses to show the order. */
+    private @Nullable Refusal denialOf(Order order, SimRouter router, Violations violations) {
+        Refusal[] denial = {null};
+        List<String> failures = new ArrayList<>();
+        new Channel(desk, router, failures::add)
+                .call(
+                        front -> front.order(SimCluster.trader(order.key().trader()), new OrderRef.ById(order.id())),
+                        kept -> {},
+                        refusal -> denial[0] = refusal);
+        world.runFor(CALLS);
+        failures.forEach(why -> violations.add("not-recovered", "after a restore: " + why));
+        return denial[0];
     }
 
     private @Nullable Order newestAtAVenue() {

@@ -63,7 +63,7 @@ public final class Simulation {
                 checker,
                 story::add);
         rareFaults = new RareFaults(world, cluster, setup, story::add);
-        restore = new Restore(world, desk, cluster);
+        restore = new Restore(world, desk, cluster, checker);
     }
 
     /** Leaves the records in the folder, in place of any earlier run's. {@code progress} hears each virtual second. */

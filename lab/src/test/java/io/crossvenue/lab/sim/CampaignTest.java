@@ -43,7 +43,6 @@ class CampaignTest {
     private static final List<String> RARER = List.of(
             "ArchiveEvent.COPY_INTERRUPTED",
             "ArchiveEvent.LOSS_ACCEPTED",
-            "ArchiveEvent.STORE_REWOUND",
             "ReplicationEvent.LOG_BACKED_UP",
             "ReplicationEvent.OLD_GENERATION_REFUSED",
             "ReplicationEvent.PLACEMENT_UNPROVEN",
