@@ -119,6 +119,13 @@ final class Checkpoints {
         saver.saveNow(this, saved -> refusingSaved |= saved && recoversItself);
     }
 
+    /** A new session needs a cursor at once: it can trade on one shard while another keeps its stream from going live. */
+    void opened(Cursor at) {
+        if (cursor.isEmpty() && from.positions().isEmpty()) {
+            reached(at);
+        }
+    }
+
     /** Every report through this cursor has been sent. */
     void reached(Cursor at) {
         boolean first = cursor.isEmpty();

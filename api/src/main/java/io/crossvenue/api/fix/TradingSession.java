@@ -77,6 +77,11 @@ final class TradingSession implements Front.StreamListener {
     }
 
     @Override
+    public void opened(Cursor at) {
+        sessionContext.checkpoints().opened(at);
+    }
+
+    @Override
     public void changed(Order order, Cursor after) {
         turns.take(() -> {
             if (!live

@@ -125,10 +125,8 @@ final class OrderWebSocket implements Front.StreamListener, StreamOutbox.Socket 
     @Override
     public void live(Cursor at) {
         if (wantsLive) {
-            outbox.add(
-                    "live",
-                    () -> JsonOut.render(
-                            at, (out, cursor) -> out.flag("live", true).text("cursor", cursor.text())));
+            outbox.addAfterAll(() ->
+                    JsonOut.render(at, (out, cursor) -> out.flag("live", true).text("cursor", cursor.text())));
         }
     }
 

@@ -7,6 +7,8 @@ import io.crossvenue.core.order.Order;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.router.front.Cursor;
 import io.vertx.core.buffer.Buffer;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -30,6 +32,9 @@ final class StreamOutbox {
     private final @Nullable SmallUpdates small;
     /** A message is made at its turn, since a small one depends on those that were written before it. */
     private final Map<String, Supplier<Message>> waiting = new LinkedHashMap<>();
+
+    /** These go first, and nothing replaces them. */
+    private final Deque<Supplier<Message>> settled = new ArrayDeque<>();
 
     /** The message that is being written, from {@link #written} on. Nothing else may come between its frames. */
     private @Nullable Buffer current;
@@ -58,12 +63,12 @@ final class StreamOutbox {
     }
 
     int size() {
-        return waiting.size();
+        return settled.size() + waiting.size();
     }
 
     void add(Order order, Cursor after) {
         put(order.id(), () -> messageOf(order, after));
-        if (waiting.size() >= BATCH_MAX) {
+        if (size() >= BATCH_MAX) {
             write();
         } else {
             writeSoon();
@@ -76,7 +81,16 @@ final class StreamOutbox {
         writeSoon();
     }
 
+    /** A message that follows every order that now waits, even one that changes again meanwhile. */
+    void addAfterAll(Supplier<Buffer> text) {
+        settled.addAll(waiting.values());
+        waiting.clear();
+        settled.add(() -> new Message(text, false));
+        writeSoon();
+    }
+
     void clear() {
+        settled.clear();
         waiting.clear();
         current = null;
     }
@@ -107,7 +121,7 @@ final class StreamOutbox {
     private void write() {
         due = false;
         int bytes = 0;
-        while (!rendering && (current != null || !waiting.isEmpty()) && socket.writable()) {
+        while (!rendering && (current != null || size() > 0) && socket.writable()) {
             if (bytes >= TURN_BYTES_MAX) {
                 due = true;
                 loop.schedule(0, this::write); // Unlike a queued task, a timer lets the loop read its sockets first.
@@ -122,7 +136,7 @@ final class StreamOutbox {
 
     @SuppressWarnings("FutureReturnValueIgnored")
     private void renderOldest() {
-        Iterator<Supplier<Message>> oldest = waiting.values().iterator();
+        Iterator<Supplier<Message>> oldest = (settled.isEmpty() ? waiting.values() : settled).iterator();
         Message message = oldest.next().get();
         oldest.remove();
         written = 0;

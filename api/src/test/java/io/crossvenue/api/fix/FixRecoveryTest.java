@@ -45,6 +45,19 @@ class FixRecoveryTest {
     }
 
     @Test
+    void aFirstSessionWhoseStreamNeverWentLiveStillHearsOfItsFills() {
+        cluster.stream.shut();
+        RawTrader bob = bench.logOn("bob");
+        bob.send("D", "11=first|" + BUY_100);
+        bench.pass(10);
+        bob.hangUp();
+        cluster.fill("first", "birch", 5_100, 100, 0);
+        cluster.stream.open();
+
+        assertThat(bench.logOn("bob").heard(11, 39)).contains("11=first 39=2");
+    }
+
+    @Test
     void afterAResetOpenOrdersAreToldAgainWithThoseThatEndedUnseen() {
         assertThat(bench.logOn("alice").heard(97, 17))
                 .containsExactly(

@@ -365,8 +365,9 @@ final class LedgerFront implements Front {
     public Subscription stream(String trader, Cursor from, StreamListener listener) {
         Refusal.require(from.positions().size() <= 1, "cursor is not from this cluster");
         long after = from.equals(Cursor.START)
-                ? StreamPosition.FROM_NOW
+                ? StreamPosition.openingSince(ledger.version())
                 : from.positions().get(0);
+        listener.opened(at(after));
         ledger.orders()
                 .of(trader)
                 .filter(order -> order.version() > (order.isFinal() ? StreamPosition.storedAfter(after) : after))

@@ -54,6 +54,19 @@ class StreamOutboxTest implements StreamOutbox.Socket {
         assertThat(cursors).containsExactly("K1@1", "K2@2");
     }
 
+    @Test
+    void liveFollowsEveryOpeningOrderThoughOneChangesWhileItWaits() {
+        add(ScriptedFront.order(1, "a", 0), 1);
+        add(ScriptedFront.order(2, "b", 0), 2);
+        outbox.addAfterAll(
+                () -> new JsonObject().put("orderId", "live").put("cursor", "2").toBuffer());
+        add(ScriptedFront.order(1, "a", 1), 3);
+
+        runAll(tasks);
+
+        assertThat(cursors).containsExactly("K1@1", "K2@2", "live@2", "K1@3");
+    }
+
     private void add(Order order, long position) {
         outbox.add(order, new Cursor(List.of(position)));
     }

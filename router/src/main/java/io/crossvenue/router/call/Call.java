@@ -78,8 +78,9 @@ public sealed interface Call {
      * Answered with {@link Notice.Changes}, again and again, until it is abandoned or refused.
      *
      * @param afterVersion a {@code StreamPosition}
+     * @param openedAt stored orders that had ended by this version are not wanted
      */
-    record Follow(String trader, long afterVersion) implements Call {}
+    record Follow(String trader, long afterVersion, long openedAt) implements Call {}
 
     /** Nobody awaits the call with the same id any more. Not answered. */
     record Abandon() implements Call {}

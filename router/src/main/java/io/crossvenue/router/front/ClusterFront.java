@@ -199,7 +199,11 @@ public final class ClusterFront implements Front {
     @Override
     public CompletableFuture<Page> orders(String trader, boolean openOnly, Cursor from, int limit) {
         return page(
-                from, Long.MAX_VALUE, limit, before -> new Call.Newest(trader, openOnly, before, limit), Pages::newest);
+                from,
+                Long.MAX_VALUE,
+                limit,
+                before -> new Call.Newest(trader, openOnly, before, limit),
+                (positions, parts, most) -> Pages.newest(parts, most));
     }
 
     @Override
@@ -216,9 +220,7 @@ public final class ClusterFront implements Front {
     public Subscription stream(String trader, Cursor from, StreamListener listener) {
         return new OrderStream(
                 trader,
-                shards.stream()
-                        .<OrderStream.Source>map(shard -> shard.reads::follow)
-                        .toList(),
+                shards.stream().<OrderStream.Source>map(shard -> shard.reads).toList(),
                 positions(from, StreamPosition.FROM_NOW),
                 hold,
                 listener);

@@ -201,6 +201,9 @@ public interface Front {
 
     /** Hears a stream. */
     interface StreamListener {
+        /** Called first, without waiting for any shard. A stream resumed from here gives all that this one owes. */
+        default void opened(Cursor at) {}
+
         /** An order's new state, and the cursor from which to resume after it. */
         void changed(Order order, Cursor after);
 

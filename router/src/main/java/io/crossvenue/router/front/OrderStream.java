@@ -19,9 +19,13 @@ final class OrderStream implements Front.Subscription {
     private boolean live;
     private boolean closed;
 
-    /** The way to one shard's changes. See {@link ShardReads#follow}. */
+    /** The way to one shard's changes. */
     interface Source {
+        /** See {@link ShardReads#follow}. */
         Runnable follow(Call.Follow follow, long version, ShardReads.Follower follower);
+
+        /** A version that the shard has reached, known without asking it. It may be old, or 0. */
+        long seenVersion();
     }
 
     OrderStream(String trader, List<Source> sources, List<Long> from, StreamHold hold, Front.StreamListener listener) {
@@ -31,6 +35,7 @@ final class OrderStream implements Front.Subscription {
         for (int shard = 0; shard < sources.size(); shard++) {
             shards.add(new OnShard(sources.get(shard), from.get(shard)));
         }
+        listener.opened(cursor());
         shards.forEach(OnShard::lost);
     }
 
@@ -49,6 +54,9 @@ final class OrderStream implements Front.Subscription {
     private final class OnShard implements ShardReads.Follower {
         final Source source;
         Runnable unfollow = () -> {};
+
+        /** Orders that had ended by this version are not owed, on any page of the opening. */
+        final long openedAt;
 
         /** Where to go on from. */
         long heard;
@@ -70,8 +78,10 @@ final class OrderStream implements Front.Subscription {
 
         OnShard(Source source, long from) {
             this.source = source;
-            heard = from;
-            told = from;
+            // "Now" would mean a later time to whoever resumed from it, and orders that ended between would be missed.
+            heard = from == StreamPosition.FROM_NOW ? StreamPosition.openingSince(source.seenVersion()) : from;
+            told = heard;
+            openedAt = heard < 0 ? StreamPosition.storedAfter(heard) : 0;
         }
 
         @Override
@@ -80,7 +90,9 @@ final class OrderStream implements Front.Subscription {
             if (!closed) {
                 // Once it has caught up it need only not go back, which takes no leader.
                 unfollow = source.follow(
-                        new Call.Follow(trader, heard), everCaughtUp ? heard : ShardReads.CONFIRMED, this);
+                        new Call.Follow(trader, heard, everCaughtUp ? 0 : openedAt),
+                        everCaughtUp ? heard : ShardReads.CONFIRMED,
+                        this);
             }
         }
 
@@ -88,15 +100,6 @@ final class OrderStream implements Front.Subscription {
         public void changes(Notice.Changes changes) {
             heard = changes.through();
             List<Order> orders = changes.orders();
-            if (told == StreamPosition.FROM_NOW) {
-                // "Now" would mean a later time to whoever resumed from it, and orders that ended between would be
-                // missed.
-                told = StreamPosition.openingSince(orders.stream()
-                        .filter(Order::isFinal)
-                        .mapToLong(order -> order.version() - 1)
-                        .findFirst()
-                        .orElse(heard));
-            }
             boolean holding = !untold.isEmpty();
             untold = holding ? replacing(untold, orders) : orders;
             if (changes.more()) {

@@ -34,8 +34,7 @@ final class Pages {
         return new Front.Page(page, more ? new Cursor(positions) : null);
     }
 
-    static Front.Page newest(List<Long> from, List<List<Order>> parts, int limit) {
-        List<Long> positions = new ArrayList<>(from);
+    static Front.Page newest(List<List<Order>> parts, int limit) {
         List<Order> page = new ArrayList<>();
         int[] taken = new int[parts.size()];
         while (page.size() < limit) {
@@ -48,12 +47,23 @@ final class Pages {
             }
             Order order = parts.get(next.get()).get(taken[next.get()]++);
             page.add(order);
-            positions.set(next.get(), order.number());
             List<Order> part = parts.get(next.get());
             if (taken[next.get()] == part.size() && OrderPage.of(part, limit).full()) {
                 break; // That shard may have more, which could come before the others' next.
             }
         }
-        return new Front.Page(page, new Cursor(positions));
+        return new Front.Page(
+                page,
+                new Cursor(IntStream.range(0, taken.length)
+                        .mapToObj(shard -> restBefore(parts.get(shard), taken[shard]))
+                        .toList()));
+    }
+
+    /** It is fixed even for a shard that gave the page nothing, whose newer orders would otherwise come on a later page. */
+    private static long restBefore(List<Order> part, int taken) {
+        if (taken > 0) {
+            return part.get(taken - 1).number();
+        }
+        return part.isEmpty() ? 0 : part.get(0).number() + 1;
     }
 }

@@ -35,6 +35,7 @@ final class ShardLinks {
     private long lastId;
     private long newestAtLastCheck;
     private long dueVersion;
+    private long seenVersion;
     private Consumer<List<DeskStop>> watcher = stops -> {};
 
     /** Hears the replicas. */
@@ -104,6 +105,11 @@ final class ShardLinks {
                                         .containsAll(leader.role().contact().venues()))
                 ? leader
                 : source;
+    }
+
+    /** The newest version that a sound replica had applied when one last spoke; 0 if none has. */
+    long seenVersion() {
+        return seenVersion;
     }
 
     List<LinkedReplica> replicas() {
@@ -237,6 +243,11 @@ final class ShardLinks {
             }
             LinkedReplica from = replica;
             from.announced(role);
+            seenVersion = replicas.stream()
+                    .filter(each -> !each.recovering())
+                    .mapToLong(each -> each.role().version())
+                    .max()
+                    .orElse(seenVersion);
             choose();
             watcher.accept(sameStops ? List.of() : role.stops());
             release(from);

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Only a few reads of each kind are with a replica at a time. The rest wait here, where dropping one costs nothing.
  */
-final class ShardReads {
+final class ShardReads implements OrderStream.Source {
     static final int WINDOW = 32;
 
     /** For a read that must see all that was committed before it began. */
@@ -161,10 +161,16 @@ final class ShardReads {
     }
 
     /** Returns what ends it. */
-    Runnable follow(Call.Follow follow, long version, Follower follower) {
+    @Override
+    public Runnable follow(Call.Follow follow, long version, Follower follower) {
         Following read = new Following(follow, version, follower);
         begin(read);
         return () -> withdraw(read);
+    }
+
+    @Override
+    public long seenVersion() {
+        return links.seenVersion();
     }
 
     boolean vouchedFor(long id) {

@@ -107,14 +107,14 @@ class ShardClientTest {
         run(700);
         assertThat(own.only().call()).isEqualTo(new Call.Abandon());
         CallEnvelope moved = third.only();
-        assertThat(moved.call()).isEqualTo(new Call.Read(7, DeskVersion.NONE, new Call.Follow("ann", 7)));
+        assertThat(moved.call()).isEqualTo(new Call.Read(7, DeskVersion.NONE, new Call.Follow("ann", 7, 0)));
         third.say(new Notice.Changes(moved.id(), List.of(), 20, false));
 
         own.version = 20;
         run(1_000);
         assertThat(own.taken()).isEmpty();
         run(1_500);
-        assertThat(own.only().call()).isEqualTo(new Call.Read(20, DeskVersion.NONE, new Call.Follow("ann", 20)));
+        assertThat(own.only().call()).isEqualTo(new Call.Read(20, DeskVersion.NONE, new Call.Follow("ann", 20, 0)));
         assertThat(leader.taken()).isEmpty();
     }
 
@@ -234,6 +234,13 @@ class ShardClientTest {
         client.reads.read("ann", GET, ShardReads.CONFIRMED, Function.identity());
     }
 
+    @Test
+    void theVersionLastSeenOutlastsTheShardsOutage() {
+        replicas.forEach(Scripted::close);
+
+        assertThat(client.reads.seenVersion()).isEqualTo(7);
+    }
+
     /** It is live, on the own replica, at version 7. */
     private List<String> stream() {
         List<String> heard = new ArrayList<>();
@@ -249,7 +256,7 @@ class ShardClientTest {
             }
         };
         StreamHold hold = new StreamHold(loop, AnswerOptions.DEFAULT);
-        new OrderStream("ann", List.of(client.reads::follow), List.of(StreamPosition.FROM_NOW), hold, listener);
+        new OrderStream("ann", List.of(client.reads), List.of(StreamPosition.FROM_NOW), hold, listener);
         leader.confirm(7);
         own.say(new Notice.Changes(own.only().id(), List.of(), 7, false));
         return heard;

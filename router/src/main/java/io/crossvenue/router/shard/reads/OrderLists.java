@@ -82,7 +82,7 @@ final class OrderLists {
     void follow(Caller caller, Call.Follow call) {
         // A version from the future is not this cluster's.
         long after = call.afterVersion() > committed.version() ? StreamPosition.FROM_NOW : call.afterVersion();
-        long storedAfter = StreamPosition.storedAfter(after);
+        long storedAfter = Math.max(call.openedAt(), StreamPosition.storedAfter(after));
         Consumer<List<Order>> catchUp = stored -> followers.caughtUp(
                 caller,
                 call.trader(),

@@ -65,12 +65,21 @@ class OrderListsTest implements OrderLists.Stored, MessageLink<Notice> {
 
     @Test
     void aStreamIsNotToldTheEndOfAnOrderWhoseEarlierStatesItHasYetToHear() {
-        Call.Follow call = new Call.Follow("T0", 0);
+        Call.Follow call = new Call.Follow("T0", 0, 0);
 
         lists.follow(caller(call), call);
 
         assertThat(told)
                 .containsExactly(new Notice.Changes(CALL, List.of(orders.get(2), orders.get(5)), version(6), false));
+    }
+
+    @Test
+    void aLaterPageOfAnOpeningHasNoStoredOrderThatEndedBeforeIt() {
+        Call.Follow call = new Call.Follow("T0", 0, version(3));
+
+        lists.follow(caller(call), call);
+
+        assertThat(told).containsExactly(new Notice.Changes(CALL, List.of(orders.get(5)), version(6), false));
     }
 
     @Test
