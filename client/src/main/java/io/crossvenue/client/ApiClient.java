@@ -3,15 +3,14 @@ package io.crossvenue.client;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.crossvenue.api.http.LocalRouter;
+import io.crossvenue.api.http.TimingHeaders;
 import io.crossvenue.core.Refusal;
 import java.io.IOException;
-import java.io.InputStream;
-import java.net.ConnectException;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.net.http.HttpClient;
-import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublisher;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
@@ -21,37 +20,34 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.security.GeneralSecurityException;
-import java.security.KeyStore;
-import java.security.cert.Certificate;
-import java.security.cert.CertificateFactory;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.LongSupplier;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLHandshakeException;
-import javax.net.ssl.TrustManagerFactory;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Calls the HTTP API, and moves on to the next router when one is down, has no leader, or leaves an outcome unknown. */
+/**
+ * Calls the HTTP API, and moves on to the next router when one is down, has no leader, or leaves an outcome unknown. Every
+ * attempt at a change says when it was decided, so that none can undo a later change.
+ */
 public final class ApiClient {
     public static final ObjectMapper JSON = new ObjectMapper();
 
-    private static final Duration CONNECT = Duration.ofSeconds(2);
     /** A router answers within five seconds, if only with a 504. */
     private static final Duration ANSWER = Duration.ofSeconds(8);
 
     private static final Duration UPLOAD = Duration.ofMinutes(1);
     private static final String CSV = "text/csv";
-    private static final Duration PATIENCE = Duration.ofSeconds(15);
+    private static final String JSON_TYPE = "application/json";
     private static final long DELAY_MILLIS = 200;
-    private static final String IN_DOUBT =
-            ". An attempt may have been saved: check before you do otherwise, or repeat it unchanged";
 
     private final List<String> routers;
     private final HttpClient http;
@@ -63,29 +59,35 @@ public final class ApiClient {
 
     private @Nullable Path rescueKey;
 
-    /** A change got no final answer, and one of its attempts may have been saved. */
-    public static final class OutcomeUnknown extends IOException {
-        private static final long serialVersionUID = 1;
+    /** The id of the only router that may act on this client's calls. */
+    private @Nullable Integer addressee;
 
-        private final String trouble;
+    private Survey.@Nullable Reading clock;
 
-        OutcomeUnknown(String trouble) {
-            super(trouble + IN_DOUBT);
-            this.trouble = trouble;
-        }
+    /** A command's first change was decided when the command began, however long it took to find a router. */
+    private final long beganNs;
 
-        public String trouble() {
-            return trouble;
-        }
-    }
+    /** When the latest change was decided, by the routers' clock. */
+    private @Nullable Instant decided;
+
+    private boolean inDoubt;
+
+    /** @param decided null for a call that changes nothing */
+    private record Request(
+            String method,
+            String path,
+            String type,
+            BodyPublisher body,
+            @Nullable Instant decided) {}
 
     public ApiClient(List<String> routers, String key, @Nullable Path authority) throws IOException {
-        this(checked(routers), "Bearer " + key, client(authority));
+        this(System.nanoTime(), checked(routers), "Bearer " + key, HttpClients.of(authority));
         // The JDK's own complaint would print the key.
         Refusal.require(key.matches("[!-~]+"), "the key must be one word of printable ASCII");
     }
 
-    private ApiClient(List<String> routers, String authorization, HttpClient http) {
+    private ApiClient(long beganNs, List<String> routers, String authorization, HttpClient http) {
+        this.beganNs = beganNs;
         this.routers = routers;
         this.authorization = authorization;
         this.http = http;
@@ -96,16 +98,28 @@ public final class ApiClient {
         dataDirs = folders;
     }
 
-    /** A client of one router only, for the calls that act on the router that gets them. */
+    /**
+     * A client of one router only, for the calls that act on the router that gets them. The given URLs are tried before the
+     * one that the cluster publishes, which may be a balancer's.
+     */
     public ApiClient only(int id) throws IOException, InterruptedException {
-        for (JsonNode router : get("/v1/status").path("routers")) {
-            if (router.path("id").asInt() == id) {
-                ApiClient one = new ApiClient(List.of(router.path("http").asText()), authorization, http);
-                one.rescueKey = dataDirs.containsKey(id) ? dataDirs.get(id).resolve(LocalRouter.RESCUE_KEY_FILE) : null;
-                return one;
-            }
-        }
-        throw new IllegalArgumentException("this cluster has no router " + id);
+        Survey.Reading any = survey(routers).any(current);
+        String published = any.status()
+                .path("routers")
+                .valueStream()
+                .filter(router -> router.path("id").asInt() == id)
+                .map(router -> router.path("http").asText())
+                .findFirst()
+                .orElseThrow(() -> new IllegalArgumentException("this cluster has no router " + id));
+        List<String> urls =
+                Stream.concat(routers.stream(), Stream.of(published)).distinct().toList();
+        Survey.Reading own =
+                any.status().path("id").asInt() == id ? any : survey(urls).of(id, any.router());
+        ApiClient one = new ApiClient(beganNs, List.of(urls.get(own.router())), authorization, http);
+        one.addressee = id;
+        one.clock = own;
+        one.rescueKey = dataDirs.containsKey(id) ? dataDirs.get(id).resolve(LocalRouter.RESCUE_KEY_FILE) : null;
+        return one;
     }
 
     /**
@@ -123,27 +137,46 @@ public final class ApiClient {
         return URLEncoder.encode(text, StandardCharsets.UTF_8).replace("+", "%20");
     }
 
-    public JsonNode get(String path) throws IOException, InterruptedException {
-        return call("GET", path, null);
+    /** By the routers' clock, since this machine's may be wrong. */
+    public Instant now() throws IOException, InterruptedException {
+        return clock().timeAt(System.nanoTime()).truncatedTo(ChronoUnit.MICROS);
     }
 
-    /** Fields whose value is null are sent so, and the API takes them as left out. */
+    public JsonNode get(String path) throws IOException, InterruptedException {
+        return json(new Request("GET", path, JSON_TYPE, BodyPublishers.noBody(), null), false);
+    }
+
+    /** A POST that changes nothing. */
+    public JsonNode ask(String path, JsonNode body) throws IOException, InterruptedException {
+        return json(new Request("POST", path, JSON_TYPE, bytes(body), null), false);
+    }
+
+    /** Makes a change. Fields whose value is null are sent so, and the API takes them as left out. */
     public JsonNode call(String method, String path, @Nullable JsonNode body) throws IOException, InterruptedException {
-        byte[] bytes = body == null ? new byte[0] : JSON.writeValueAsBytes(body);
-        return JSON.readTree(send(method, path, "application/json", bytes, BodyHandlers.ofString(), () -> 0));
+        return json(new Request(method, path, JSON_TYPE, bytes(body), decide()), false);
+    }
+
+    /** Sends the latest change, or a part of it, in another form. It keeps its date. */
+    public JsonNode repeat(String method, String path, JsonNode body, boolean mayBeSaved)
+            throws IOException, InterruptedException {
+        return json(new Request(method, path, JSON_TYPE, bytes(body), Objects.requireNonNull(decided)), mayBeSaved);
+    }
+
+    /** Whether the latest call had an attempt, before its last, that may have been saved. */
+    public boolean wasInDoubt() {
+        return inDoubt;
     }
 
     public JsonNode upload(String path, Path csv) throws IOException, InterruptedException {
-        return JSON.readTree(send("POST", path, CSV, Files.readAllBytes(csv), BodyHandlers.ofString(), () -> 0));
+        return json(
+                new Request("POST", path, CSV, BodyPublishers.ofByteArray(Files.readAllBytes(csv)), decide()), false);
     }
 
     /** Fills an existing file. A download that breaks off or stalls starts again on the next router. */
-    public void download(String path, Path file) throws IOException, InterruptedException {
+    void download(String path, Path file) throws IOException, InterruptedException {
         send(
-                "GET",
-                path,
-                "application/json",
-                new byte[0],
+                new Request("GET", path, JSON_TYPE, BodyPublishers.noBody(), null),
+                false,
                 answer -> HttpResponse.BodySubscribers.mapping(
                         HttpResponse.BodySubscribers.ofFile(
                                 file, StandardOpenOption.WRITE, StandardOpenOption.TRUNCATE_EXISTING),
@@ -156,83 +189,110 @@ public final class ApiClient {
         URI uri = URI.create(routers.get(current).replaceFirst("http", "ws") + path);
         current = (current + 1) % routers.size();
         return http.newWebSocketBuilder()
-                .connectTimeout(CONNECT)
+                .connectTimeout(HttpClients.CONNECT)
                 .header("Authorization", authorization)
                 .buildAsync(uri, listener);
     }
 
+    private Survey survey(List<String> urls) {
+        return new Survey(
+                urls,
+                url -> exchange(
+                        HttpRequest.newBuilder(URI.create(url + "/v1/status"))
+                                .timeout(ANSWER)
+                                .build(),
+                        () -> 0,
+                        BodyHandlers.ofString()));
+    }
+
+    private Survey.Reading clock() throws IOException, InterruptedException {
+        if (clock == null) {
+            clock = survey(routers).withLeader(current);
+            current = clock.router();
+        }
+        return clock;
+    }
+
+    private Instant decide() throws IOException, InterruptedException {
+        long decidedNs = decided == null ? beganNs : System.nanoTime();
+        decided = clock().timeAt(decidedNs).truncatedTo(ChronoUnit.MICROS);
+        return decided;
+    }
+
+    private JsonNode json(Request request, boolean mayBeSaved) throws IOException, InterruptedException {
+        return JSON.readTree(send(request, mayBeSaved, BodyHandlers.ofString(), () -> 0));
+    }
+
     private String send(
-            String method,
-            String path,
-            String type,
-            byte[] body,
-            HttpResponse.BodyHandler<String> success,
-            LongSupplier received)
+            Request request, boolean mayBeSaved, HttpResponse.BodyHandler<String> success, LongSupplier received)
             throws IOException, InterruptedException {
-        long deadlineNs = System.nanoTime() + PATIENCE.toNanos();
-        boolean inDoubt = false;
-        String reached = "";
-        int attempts = 0;
-        int lastTimedOut = -routers.size();
-        for (int unreached = 0; ; current = (current + 1) % routers.size()) {
-            String router = routers.get(current);
-            HttpRequest request = HttpRequest.newBuilder(URI.create(router + path))
-                    .timeout(type.equals(CSV) ? UPLOAD : ANSWER)
-                    .headers("Authorization", authorization, "Content-Type", type)
-                    .method(method, BodyPublishers.ofByteArray(body))
-                    .build();
-            String trouble;
-            boolean unknown = false;
+        Attempts attempts = new Attempts(routers);
+        boolean change = request.decided() != null;
+        String partly = null;
+        inDoubt = mayBeSaved;
+        for (; ; current = (current + 1) % routers.size()) {
+            HttpResponse<String> answer = null;
             try {
-                HttpResponse<String> answer = exchange(
-                        request,
+                answer = exchange(
+                        build(request),
                         received,
-                        head -> head.statusCode() < 300
-                                ? success.apply(head)
-                                : BodyHandlers.ofString().apply(head));
-                if (answer.statusCode() < 300) {
+                        head -> (head.statusCode() < 300 ? success : BodyHandlers.ofString()).apply(head));
+            } catch (IOException e) {
+                inDoubt |= attempts.failed(current, e) && change;
+            }
+            if (answer != null) {
+                int status = answer.statusCode();
+                if (status < 300) {
                     return answer.body();
                 }
-                trouble = detail(answer);
-                if (answer.statusCode() == 401 && trouble.contains(LocalRouter.RESCUE_KEY_FILE) && takeRescueKey()) {
+                String trouble = detail(answer);
+                if (status == 401 && trouble.contains(LocalRouter.RESCUE_KEY_FILE) && takeRescueKey()) {
                     continue;
-                } else if (answer.statusCode() < 500 && inDoubt) {
-                    throw new OutcomeUnknown(trouble);
-                } else if (answer.statusCode() == 400) {
-                    throw new IllegalArgumentException(trouble);
-                } else if (answer.statusCode() == 410) {
-                    throw new IllegalStateException(trouble); // It speaks for every earlier attempt too.
-                } else if (answer.statusCode() < 500) {
-                    throw new IllegalStateException(trouble);
+                } else if (status < 500 && status != LocalRouter.MISDIRECTED) {
+                    refuse(request, status, trouble, partly);
                 }
-                unknown = answer.statusCode() != 503;
-                unreached = 0;
-            } catch (OutcomeUnknown e) {
-                throw e;
-            } catch (SSLHandshakeException e) {
-                trouble = "TLS with " + router + " failed; is --ca the cluster's authority? " + e.getMessage();
-                unreached++;
-            } catch (ConnectException | HttpConnectTimeoutException e) {
-                trouble = "cannot connect to " + String.join(" or ", routers);
-                lastTimedOut = e instanceof HttpConnectTimeoutException ? attempts : lastTimedOut;
-                unreached++;
-            } catch (IOException e) {
-                trouble = router + " did not answer: " + e.getMessage();
-                unknown = true;
+                // An upload's later steps may still be missing, so it is repeated.
+                partly = problem(answer).has("shardsWithIt") && !request.type().equals(CSV) ? trouble : partly;
+                inDoubt |= change && status >= 500 && status != 503;
+                attempts.answered(current, trouble);
             }
-            inDoubt |= unknown && !method.equals("GET");
-            // What a live router said tells more than that another is down.
-            reached = unreached == 0 || unknown ? trouble : reached;
-            // A download that stalled has used up the patience, and each other router still gets its turn.
-            boolean mayGiveUp = ++attempts >= routers.size() || received.getAsLong() == 0;
-            // A router that is slow to connect may only be busy with a storm of traders, so it is tried again.
-            boolean allRefuse = unreached >= routers.size() && attempts - lastTimedOut > routers.size();
-            if (allRefuse || (mayGiveUp && System.nanoTime() - deadlineNs > 0)) {
-                String why = (unreached >= routers.size() || reached.isEmpty()) ? trouble : reached;
-                throw inDoubt ? new OutcomeUnknown(why) : new IOException(why);
+            if (partly != null && attempts.allTried()) {
+                throw new PartlyInForce(partly);
+            } else if (attempts.exhausted()) {
+                throw inDoubt ? new OutcomeUnknown(attempts.why(), false) : new IOException(attempts.why());
             }
-            Thread.sleep(unreached > 0 ? 0 : DELAY_MILLIS);
+            Thread.sleep(answer != null || attempts.allTried() ? DELAY_MILLIS : 0);
         }
+    }
+
+    /** Always throws. */
+    private void refuse(Request request, int status, String trouble, @Nullable String partly) throws IOException {
+        // An order's repeat is recognised first, so these speak for every earlier attempt too.
+        boolean forAll = status == 410 || (status == 409 && request.path().startsWith("/v1/orders"));
+        if (partly != null) {
+            throw new PartlyInForce(partly + "; a repeat was then refused: " + trouble);
+        } else if (inDoubt && !forAll) {
+            throw new OutcomeUnknown(trouble, true);
+        }
+        throw status == 400 ? new IllegalArgumentException(trouble) : new IllegalStateException(trouble);
+    }
+
+    private HttpRequest build(Request request) {
+        HttpRequest.Builder builder = HttpRequest.newBuilder(URI.create(routers.get(current) + request.path()))
+                .timeout(request.type().equals(CSV) ? UPLOAD : ANSWER)
+                .headers("Authorization", authorization, "Content-Type", request.type())
+                .method(request.method(), request.body());
+        if (request.decided() != null) {
+            builder.header(TimingHeaders.DECIDED, request.decided().toString());
+        }
+        if (addressee != null) {
+            builder.header(LocalRouter.ADDRESSEE_HEADER, addressee.toString());
+        }
+        return builder.build();
+    }
+
+    private static BodyPublisher bytes(@Nullable JsonNode body) throws IOException {
+        return BodyPublishers.ofByteArray(body == null ? new byte[0] : JSON.writeValueAsBytes(body));
     }
 
     private boolean takeRescueKey() throws IOException {
@@ -266,10 +326,16 @@ public final class ApiClient {
         }
     }
 
-    private static String detail(HttpResponse<String> answer) throws IOException {
+    static String detail(HttpResponse<String> answer) throws IOException {
+        return problem(answer)
+                .path("detail")
+                .asText(answer.uri() + " answered " + answer.statusCode() + ", and does not seem to be a router");
+    }
+
+    private static JsonNode problem(HttpResponse<String> answer) throws IOException {
         return answer.headers().firstValue("Content-Type").orElse("").startsWith("application/problem+json")
-                ? JSON.readTree(answer.body()).path("detail").asText()
-                : answer.uri() + " answered " + answer.statusCode() + ", and does not seem to be a router";
+                ? JSON.readTree(answer.body())
+                : JSON.missingNode();
     }
 
     private static List<String> checked(List<String> urls) {
@@ -278,31 +344,5 @@ public final class ApiClient {
                 "'" + url + "' is not a router's URL, such as https://host:8100"
                         + (url.contains("_") ? "; a host name cannot have '_'" : "")));
         return urls.stream().map(url -> url.replaceFirst("/$", "")).toList();
-    }
-
-    private static HttpClient client(@Nullable Path authority) throws IOException {
-        HttpClient.Builder builder =
-                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(CONNECT);
-        return authority == null
-                ? builder.build()
-                : builder.sslContext(trusting(authority)).build();
-    }
-
-    private static SSLContext trusting(Path authority) throws IOException {
-        try (InputStream pem = Files.newInputStream(authority)) {
-            KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
-            store.load(null, null);
-            for (Certificate certificate :
-                    CertificateFactory.getInstance("X.509").generateCertificates(pem)) {
-                store.setCertificateEntry("authority" + store.size(), certificate);
-            }
-            TrustManagerFactory trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-            trust.init(store);
-            SSLContext context = SSLContext.getInstance("TLS");
-            context.init(null, trust.getTrustManagers(), null);
-            return context;
-        } catch (GeneralSecurityException e) {
-            throw new IllegalArgumentException(authority + " is not a PEM certificate", e);
-        }
     }
 }

@@ -30,7 +30,9 @@ public abstract class ApiCommand implements Callable<Integer> {
     @Override
     public final Integer call() throws IOException, InterruptedException {
         run(target.connect(needsOperator()));
-        out().flush();
+        if (out().checkError()) {
+            throw new IOException("the command was carried out, but its output could not be written");
+        }
         return exitCode;
     }
 

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -18,12 +19,9 @@ import picocli.CommandLine.Option;
 final class ClusterOptions {
     @Option(
             names = "--url",
-            split = ",",
-            paramLabel = "URL",
-            defaultValue = "${env:CROSSVENUE_URL}",
-            description = "Routers to try in turn. Default: CROSSVENUE_URL.")
-    @Nullable
-    List<String> urls;
+            paramLabel = "URL[,URL...]",
+            description = "Routers to try in turn. Default: those of --cluster, or CROSSVENUE_URL.")
+    List<String> urls = List.of();
 
     @Option(
             names = "--key",
@@ -47,7 +45,6 @@ final class ClusterOptions {
     @Option(
             names = "--cluster",
             paramLabel = "FILE",
-            defaultValue = "${env:CROSSVENUE_CLUSTER}",
             description =
                     "The cluster.json that 'up' wrote, or its folder, for URLs and keys. Default: CROSSVENUE_CLUSTER.")
     @Nullable
@@ -61,9 +58,19 @@ final class ClusterOptions {
     @Nullable
     String trader;
 
+    private final Map<String, String> environment;
+
+    ClusterOptions() {
+        this(System.getenv());
+    }
+
+    ClusterOptions(Map<String, String> environment) {
+        this.environment = environment;
+    }
+
     ApiClient connect(boolean operator) throws IOException {
         JsonNode described = described();
-        List<String> routers = urls != null ? urls : described.path("routers").findValuesAsText("http");
+        List<String> routers = routers(described);
         if (routers.isEmpty()) {
             throw new IllegalArgumentException(
                     "name the routers with --url or CROSSVENUE_URL, or give --cluster cluster.json");
@@ -82,12 +89,26 @@ final class ClusterOptions {
         return client;
     }
 
+    /** An option beats the environment, which may name another cluster. */
+    List<String> routers(JsonNode described) {
+        String inherited = cluster == null ? environment.get("CROSSVENUE_URL") : null;
+        List<String> given = urls.isEmpty() && inherited != null ? List.of(inherited) : urls;
+        return given.isEmpty()
+                ? described.path("routers").findValuesAsText("http")
+                : given.stream()
+                        .flatMap(list ->
+                                Stream.of(list.replaceFirst("(?<=[^,]),+$", "").split(",", -1)))
+                        .toList();
+    }
+
     /** What cluster.json holds; nothing if there is none. */
     JsonNode described() throws IOException {
-        if (cluster == null) {
+        String inherited = environment.get("CROSSVENUE_CLUSTER");
+        Path named = cluster == null && inherited != null ? Path.of(inherited) : cluster;
+        if (named == null) {
             return ApiClient.JSON.createObjectNode();
         }
-        Path file = Files.isDirectory(cluster) ? cluster.resolve("cluster.json") : cluster;
+        Path file = Files.isDirectory(named) ? named.resolve("cluster.json") : named;
         try {
             return ApiClient.JSON.readTree(Files.readAllBytes(file));
         } catch (JsonProcessingException e) {
@@ -96,7 +117,7 @@ final class ClusterOptions {
     }
 
     private String key(JsonNode described, boolean operator) throws IOException {
-        String fromEnvironment = System.getenv("CROSSVENUE_KEY");
+        String fromEnvironment = environment.get("CROSSVENUE_KEY");
         Refusal.require(
                 Stream.of(key, keyFile, trader).filter(Objects::nonNull).count() <= 1,
                 "give only one of --key, --key-file and --as");

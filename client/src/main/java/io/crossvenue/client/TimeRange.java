@@ -23,10 +23,6 @@ public final class TimeRange {
             description = "The end, which is not included. Default: now.")
     public @Nullable Instant to;
 
-    public static String query(@Nullable Instant from, @Nullable Instant to) {
-        return "?from=" + (from == null ? "" : from) + "&to=" + (to == null ? "" : to);
-    }
-
     static final class Moment implements CommandLine.ITypeConverter<Instant> {
         @Override
         public Instant convert(String text) {

@@ -36,7 +36,7 @@ class EnterByCallsTest {
     }
 
     @Test
-    void theCommandLineSetsItUnlessAnIdIsGiven() throws Exception {
+    void theCommandLineAlwaysSetsItAndARunWithTheSameIdIsStillARepeat() throws Exception {
         JsonNode order = terminal.json("buy C0 1 0.10 --as T1");
         String enterBy = order.path("enterBy").asText();
 
@@ -45,8 +45,11 @@ class EnterByCallsTest {
         String repeat =
                 "buy C0 1 0.10 --as T1 --id " + order.path("clientOrderId").asText() + " --enter-by " + enterBy;
         assertThat(terminal.json(repeat).path("orderId")).isEqualTo(order.path("orderId"));
-        assertThat(terminal.json("buy C0 1 0.10 --as T1 --id own").has("enterBy"))
-                .isFalse();
+        JsonNode own = terminal.json("buy C0 1 0.10 --as T1 --id own");
+        assertThat(own.has("enterBy")).isTrue();
+        assertThat(terminal.json("buy C0 1 0.10 --as T1 --id own").path("orderId"))
+                .isEqualTo(own.path("orderId"));
+        assertThat(terminal.refused("buy C0 2 0.10 --as T1 --id own")).contains("with other terms");
         assertThat(terminal.refused("buy C0 1 0.10 --as T1 --enter-by 2020-01-01T00:00:00Z"))
                 .contains("never entered");
     }

@@ -1,24 +1,21 @@
 package io.crossvenue.server;
 
+import static io.crossvenue.server.StandInRouters.answer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
-import com.sun.net.httpserver.HttpServer;
 import io.crossvenue.client.ApiClient;
 import io.crossvenue.config.Keys;
 import java.io.IOException;
 import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
-import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
-import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,13 +23,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Commands against stand-ins for routers that lose an answer, or freeze in the middle of one. */
 class FlakyRouterTest {
-    private final List<HttpServer> routers = new ArrayList<>();
-    private final List<String> hashes = new CopyOnWriteArrayList<>();
+    @AutoClose
+    private final StandInRouters routers = new StandInRouters();
 
-    @AfterEach
-    void stopRouters() {
-        routers.forEach(router -> router.stop(0));
-    }
+    private final List<String> hashes = new CopyOnWriteArrayList<>();
 
     @Test
     void everyAttemptToIssueAKeyCarriesTheKeyThatIsPrinted() throws IOException {
@@ -142,21 +136,10 @@ class FlakyRouterTest {
         };
     }
 
-    private static void answer(HttpExchange exchange, int status, String body) throws IOException {
-        exchange.sendResponseHeaders(status, body.length());
-        exchange.getResponseBody().write(body.getBytes(UTF_8));
-        exchange.close();
-    }
-
     private CommandRun run(String command, HttpHandler... handlers) throws IOException {
-        List<String> urls = new ArrayList<>();
         for (HttpHandler handler : handlers) {
-            HttpServer router = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-            router.createContext("/", handler);
-            router.start();
-            routers.add(router);
-            urls.add("http://localhost:" + router.getAddress().getPort());
+            routers.add(handler);
         }
-        return CommandRun.of(command + " --key k --url " + String.join(",", urls));
+        return routers.run(command);
     }
 }

@@ -20,8 +20,8 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Fills as CSV, a page of orders at a time. The next page is asked for only when the last has left, so an export of any
- * length takes the same memory. One that fails part-way breaks its connection, and so cannot pass for a whole file.
+ * Fills as CSV, a page of orders at a time. The next page is asked for only when the last has left, so an export
+ * takes hardly more memory for being long. One that fails part-way breaks its connection, and so cannot pass for a whole file.
  */
 final class FillExport {
     private static final int PAGE = 250;
@@ -42,8 +42,13 @@ final class FillExport {
     private final CompletableFuture<HttpAnswer> done = new CompletableFuture<>();
     private boolean readerGone;
 
-    /** The desk's history has a final order again for each time that it was corrected. */
-    private boolean ofHistory;
+    /**
+     * The desk's history has a final order again for each time that it was corrected. Retention removes the earlier
+     * versions first, so only having met one shows that its rows are written.
+     */
+    private final OrdersMet metFinal = new OrdersMet();
+
+    private final boolean wantsHeartbeat;
 
     FillExport(ApiThread apiThread, HttpCall call) {
         this.apiThread = apiThread;
@@ -52,7 +57,8 @@ final class FillExport {
         Refusal.require(
                 call.request().version() != HttpVersion.HTTP_1_0,
                 "use HTTP/1.1: over HTTP/1.0 an export that was cut short would look whole");
-        Query query = call.query("from", "to");
+        Query query = call.query("from", "to", "heartbeat");
+        this.wantsHeartbeat = query.flag("heartbeat");
         this.fromMicros = query.time("from", 0);
         this.toMicros = query.time("to", Long.MAX_VALUE);
         Refusal.require(fromMicros < toMicros, "from must be before to");
@@ -66,7 +72,7 @@ final class FillExport {
 
     /** Open orders come first: one that finishes meanwhile is then still ahead of us, among the finished. */
     CompletableFuture<HttpAnswer> ofDesk() {
-        ofHistory = true;
+
         sources.add(cursor -> apiThread.front().allOpenOrders(cursor, PAGE));
         sources.add(cursor -> apiThread.front().allFinishedOrders(fromMicros, cursor, PAGE));
         fetch(Cursor.START, 1);
@@ -125,8 +131,7 @@ final class FillExport {
     private String rows(Front.Page page) throws IOException {
         StringBuilder rows = new StringBuilder();
         for (Order order : page.orders()) {
-            long exported = Math.max(
-                    metOpen.getOrDefault(order.id(), -1L), ofHistory && order.end() != null ? order.supersedes() : -1);
+            long exported = Math.max(metOpen.getOrDefault(order.id(), -1L), metBefore(order) ? order.supersedes() : -1);
             FillRows.append(
                     rows,
                     order,
@@ -137,6 +142,13 @@ final class FillExport {
                 metOpen.put(order.id(), order.version());
             }
         }
-        return rows.toString();
+        return rows.isEmpty() && wantsHeartbeat ? "\n" : rows.toString();
+    }
+
+    private boolean metBefore(Order order) {
+        return order.isFinal()
+                && !(order.fills().isEmpty() && order.corrections().isEmpty())
+                && !metFinal.add(apiThread.front().shardOf(order.key().contract()), order.number())
+                && order.end() != null;
     }
 }

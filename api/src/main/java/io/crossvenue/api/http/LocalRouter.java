@@ -16,6 +16,11 @@ import org.jspecify.annotations.Nullable;
 public interface LocalRouter {
     String RESCUE_KEY_FILE = "rescue.key";
 
+    /** Gives the id of the router that a call is for. Any other answers {@link #MISDIRECTED}. */
+    String ADDRESSEE_HEADER = "Crossvenue-Router";
+
+    int MISDIRECTED = 421;
+
     int id();
 
     int shards();

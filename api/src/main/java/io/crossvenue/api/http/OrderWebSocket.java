@@ -42,7 +42,7 @@ final class OrderWebSocket implements Front.StreamListener, StreamOutbox.Socket 
     private static final int WAITING_PONGS_MAX = 1_000;
     private static final int STALLED_SECONDS_MAX = 10;
     private static final int PING_SECONDS = 20;
-    private static final int UNANSWERED_PINGS_MAX = 3;
+
     private static final long PAGE_WAIT_NS = TimeUnit.MILLISECONDS.toNanos(10);
     private static final long CLOSING_NS = TimeUnit.SECONDS.toNanos(2);
 
@@ -51,6 +51,7 @@ final class OrderWebSocket implements Front.StreamListener, StreamOutbox.Socket 
     private final HttpCall call;
     private final boolean wantsLive;
     private final boolean wantsHeartbeat;
+    private final Pings pings;
     private final StreamOutbox outbox;
     private final CompletableFuture<HttpAnswer> ended = new CompletableFuture<>();
     private final Front.Subscription subscription;
@@ -58,7 +59,7 @@ final class OrderWebSocket implements Front.StreamListener, StreamOutbox.Socket 
     private boolean stopped;
     private int seconds;
     private int stalledSeconds;
-    private int unansweredPings;
+
     private int waitingPongs;
 
     OrderWebSocket(ApiThread apiThread, HttpCall call, Query query) {
@@ -67,6 +68,7 @@ final class OrderWebSocket implements Front.StreamListener, StreamOutbox.Socket 
         this.call = call;
         this.wantsLive = query.flag("live");
         this.wantsHeartbeat = query.flag("heartbeat");
+        this.pings = new Pings(wantsHeartbeat);
         this.outbox = new StreamOutbox(apiThread.loop(), this, text -> call.offLoop(text::get), query.flag("small"));
         this.subscription = apiThread.front().stream(call.trader().name(), query.cursor(), this);
     }
@@ -91,12 +93,12 @@ final class OrderWebSocket implements Front.StreamListener, StreamOutbox.Socket 
         opened.setWriteQueueMaxSize(SOCKET_BYTES_MAX)
                 .drainHandler(unused -> {
                     stalledSeconds = 0;
-                    unansweredPings = 0; // The client reads, and has yet to come to them.
+                    pings.stillQueued();
                     waitingPongs = 0;
                     outbox.writeSoon();
                 })
                 .frameHandler(this::received)
-                .pongHandler(pong -> unansweredPings = 0)
+                .pongHandler(pong -> pings.answered())
                 .exceptionHandler(failure -> close(BROKEN, "the connection failed"))
                 .closeHandler(unused -> closed());
         checkKey();
@@ -184,10 +186,10 @@ final class OrderWebSocket implements Front.StreamListener, StreamOutbox.Socket 
         if (++seconds % PING_SECONDS != 0) {
             return;
         }
-        if (unansweredPings++ < UNANSWERED_PINGS_MAX) {
+        if (pings.sendAnother()) {
             Objects.requireNonNull(socket).writePing(Buffer.buffer(0));
         } else {
-            close(SILENT, UNANSWERED_PINGS_MAX + " pings were not answered; resume from your last cursor");
+            close(SILENT, Pings.UNANSWERED_MAX + " pings were not answered; resume from your last cursor");
         }
     }
 

@@ -68,6 +68,13 @@ final class Routes {
             // Most requests are submits, and matching routes would cost more than reading one.
             if (request.method().equals(POST) && request.uri().equals(ORDERS) && request.authority() != null) {
                 submits.pass(request, null);
+            } else if (isForAnotherRouter(request)) {
+                new Problem(
+                                LocalRouter.MISDIRECTED,
+                                "the call is for another router, and reached router " + local.id()
+                                        + "; give that one's own address")
+                        .answer()
+                        .send(request.response());
             } else if (HOLLOW_PATH
                     .matcher(Objects.requireNonNullElse(request.path(), ""))
                     .matches()) {
@@ -78,6 +85,12 @@ final class Routes {
                 router.handle(request);
             }
         };
+    }
+
+    /** A balancer may pass each call to another router, and a vouch or a pull acts on the one that gets it. */
+    private boolean isForAnotherRouter(HttpServerRequest request) {
+        String addressee = request.getHeader(LocalRouter.ADDRESSEE_HEADER);
+        return addressee != null && !addressee.equals(Integer.toString(local.id()));
     }
 
     private void trading(OrderCalls orders) {

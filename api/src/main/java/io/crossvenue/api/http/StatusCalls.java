@@ -46,6 +46,7 @@ final class StatusCalls {
                                         .flag(
                                                 "serving",
                                                 allServe && apiThread.front().ready())
+                                        .flag("leaderInReach", apiThread.front().anyLeaderInReach())
                                         .time("time", apiThread.front().clockMicros())
                                         .text("tls", tls == null ? "off" : Words.of(tls))
                                         .list("shards", shards, HealthJson::replica)

@@ -89,6 +89,26 @@ class FillExportTest {
     }
 
     @Test
+    void aCorrectedOrderWhoseEarlierVersionIsNoLongerKeptGivesAllItsRows() throws IOException {
+        Order open = order(1, "a", 1);
+        Correction bust = correction(Correction.Kind.BUST, "c1", open.fills().get(0), 5_000, 11);
+        server.front.onOpenPage = from -> page(null);
+        server.front.onPage = from -> page(null, ended(order(2, "b", 1)), ended(open, bust));
+
+        assertThat(rows("/v1/admin/fills", OPERATOR))
+                .extracting(row -> row.get("orderId") + " " + row.get("size"))
+                .containsExactly("K2 1", "K1 1", "K1 -1");
+    }
+
+    @Test
+    void aPageWithNoRowIsAnEmptyLineOnlyForWhoeverAsks() {
+        server.front.onPage = from -> page(from.equals(Cursor.START) ? Long.valueOf(1) : null, order(1, "a", 0));
+
+        assertThat(server.get("/v1/fills?heartbeat=true", ALICE).body()).isEqualTo(FillRows.HEADER + "\n\n");
+        assertThat(server.get("/v1/fills", ALICE).body()).isEqualTo(FillRows.HEADER);
+    }
+
+    @Test
     void aSpanGoesByTheVenuesTime() throws IOException {
         Order open = order(1, "a", 1);
         Order busted =

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.DeskChange;
 import java.io.IOException;
+import java.net.Socket;
 import java.net.http.HttpResponse;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -51,6 +52,15 @@ class RevokedKeyTest {
             assertThat(server.call("POST", "/v1/admin/vouch", TestServer.RESCUE_KEY, "{\"router\":1}")
                             .statusCode())
                     .isEqualTo(202);
+        }
+    }
+
+    @Test
+    void aVouchForAnotherRouterIsNotTaken() throws IOException {
+        try (TestServer server = new TestServer();
+                Socket caller = server.raw("POST /v1/admin/vouch HTTP/1.1\r\nHost: a\r\nCrossvenue-Router: 7\r\n"
+                        + "Authorization: Bearer " + OPERATOR + "\r\nContent-Length: 12\r\n\r\n{\"router\":1}")) {
+            assertThat(caller.getInputStream().readNBytes(12)).asString().isEqualTo("HTTP/1.1 421");
         }
     }
 

@@ -3,6 +3,7 @@ package io.crossvenue.client.admin;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.crossvenue.api.json.Words;
 import io.crossvenue.client.ApiClient;
+import io.crossvenue.client.FillDownload;
 import io.crossvenue.client.TimeRange;
 import io.crossvenue.core.Refusal;
 import java.io.IOException;
@@ -52,12 +53,11 @@ final class ReconcileCommand extends OperatorCommand {
         Instant to = Objects.requireNonNullElse(range.to, Instant.now().minus(IN_FLIGHT));
         Instant from = range.from;
         Refusal.require(from == null || from.isBefore(to), "--from must be before --to");
-        Path export = Files.createTempFile("crossvenue-fills", ".csv");
-        export.toFile().deleteOnExit();
+
         // The desk goes first: a venue records a fill before it reports it, so the records then have all that the desk
         // had.
         Instant exportedFrom = from == null ? null : from.minus(SKEW);
-        api.download(admin("fills") + TimeRange.query(exportedFrom, null), export);
+        Path export = FillDownload.fetch(api, admin("fills"), exportedFrom, null);
         long exportedMicros = micros(exportedFrom);
         long fromMicros = micros(from);
         long toMicros = micros(to);

@@ -4,6 +4,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.crossvenue.api.json.DeskJson;
 import io.crossvenue.client.ApiClient;
+import io.crossvenue.client.OutcomeUnknown;
+import io.crossvenue.client.PartlyInForce;
 import io.crossvenue.client.Printer;
 import io.crossvenue.config.Keys;
 import java.io.IOException;
@@ -65,7 +67,10 @@ final class TraderCommands {
                     .put("key", made);
             try {
                 api.call("POST", admin("traders", trader, "keys"), body().put("keyHash", hash));
-            } catch (ApiClient.OutcomeUnknown e) {
+            } catch (PartlyInForce e) {
+                err().println("crossvenue: " + e.getMessage());
+                failAfterwards();
+            } catch (OutcomeUnknown e) {
                 err().println("crossvenue: " + e.trouble()
                         + ". This key may have been saved. It works if 'admin traders' lists " + DeskJson.keyId(hash)
                         + "; if not, issue another.");

@@ -2,6 +2,7 @@ package io.crossvenue.client.trade;
 
 import io.crossvenue.client.ApiClient;
 import io.crossvenue.client.ApiCommand;
+import io.crossvenue.client.FillDownload;
 import io.crossvenue.client.TimeRange;
 import io.crossvenue.core.Refusal;
 import java.io.IOException;
@@ -36,16 +37,14 @@ public final class ExportCommand extends ApiCommand {
     @Override
     protected void run(ApiClient api) throws IOException, InterruptedException {
         Refusal.require(!json, "export writes CSV; for JSON, use 'list --json'");
-        Path partial = Files.createTempFile("crossvenue-fills", ".csv");
-        partial.toFile().deleteOnExit();
-        api.download((desk ? "/v1/admin/fills" : "/v1/fills") + TimeRange.query(range.from, range.to), partial);
+        Path fetched = FillDownload.fetch(api, desk ? "/v1/admin/fills" : "/v1/fills", range.from, range.to);
         if (file == null) {
-            try (Reader rows = Files.newBufferedReader(partial)) {
+            try (Reader rows = Files.newBufferedReader(fetched)) {
                 rows.transferTo(out());
             }
         } else {
             try (OutputStream whole = Files.newOutputStream(file)) {
-                Files.copy(partial, whole);
+                Files.copy(fetched, whole);
             }
         }
     }

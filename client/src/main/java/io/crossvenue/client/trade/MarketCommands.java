@@ -25,7 +25,7 @@ public final class MarketCommands {
 
         @Override
         protected void run(ApiClient api) throws IOException, InterruptedException {
-            show(api.call("POST", "/v1/quotes", arguments.body(side)), (out, quote) -> {
+            show(api.ask("/v1/quotes", arguments.body(side)), (out, quote) -> {
                 String why = quote.has("reason") ? " ({reason})" : "";
                 if (quote.path("filled").asLong() == 0) {
                     out.line(

@@ -2,7 +2,9 @@ package io.crossvenue.client.trade;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.crossvenue.client.ApiClient;
+import io.crossvenue.core.Refusal;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -30,7 +32,8 @@ final class OrderArguments {
     @Nullable
     Long workForMillis;
 
-    @Option(names = "--venues", paramLabel = "NAME", split = ",", description = "Use only these venues.")
+    // picocli's own splitting drops empty names, and "," would then mean every venue.
+    @Option(names = "--venues", paramLabel = "NAME[,NAME...]", description = "Use only these venues.")
     List<String> venues = List.of();
 
     @Option(names = "--post-only", description = "For gtc and gtd: only rest, and never take.")
@@ -52,7 +55,11 @@ final class OrderArguments {
                 .put("postOnly", postOnly)
                 .put("account", account);
         if (!venues.isEmpty()) {
-            venues.forEach(body.putArray("venues")::add);
+            List<String> names = venues.stream()
+                    .flatMap(list -> Stream.of(list.split(",", -1)))
+                    .toList();
+            Refusal.require(names.stream().noneMatch(String::isBlank), "--venues has an empty name");
+            names.forEach(body.putArray("venues")::add);
         }
         return body;
     }

@@ -1,17 +1,20 @@
 package io.crossvenue.client.trade;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.crossvenue.api.json.Words;
 import io.crossvenue.client.ApiClient;
 import io.crossvenue.client.ApiCommand;
+import io.crossvenue.client.OutcomeUnknown;
 import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.core.order.Status;
 import java.io.IOException;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -27,6 +30,8 @@ public final class OrderCommands {
     private static final Duration ENTER_WITHIN = Duration.ofSeconds(10);
 
     private static final long POLL_MILLIS = 50;
+    private static final String ORDERS = "/v1/orders";
+    private static final Pattern ID_USED = Pattern.compile("already used by order (\\S+),");
 
     private OrderCommands() {}
 
@@ -66,11 +71,25 @@ public final class OrderCommands {
         @Nullable
         String limit;
 
+        @Option(
+                names = "--id",
+                description = "Your own id for this change, which is then never applied twice. Default: random.")
+        @Nullable
+        String givenId;
+
         @Override
         protected void run(ApiClient api) throws IOException, InterruptedException {
-            JsonNode amendment =
-                    body().put("amendId", freshId()).put("size", size).put("limit", limit);
-            follow(api, api.call("PATCH", path(orderId), amendment), order -> isFinal(order) || !order.has("amending"));
+            String id = Objects.requireNonNullElseGet(givenId, OrderCommands::freshId);
+            JsonNode saved;
+            try {
+                saved = api.call(
+                        "PATCH",
+                        path(orderId),
+                        body().put("amendId", id).put("size", size).put("limit", limit));
+            } catch (OutcomeUnknown e) {
+                throw new IOException(e.getMessage() + repeatWith(id), e);
+            }
+            follow(api, saved, order -> isFinal(order) || !order.has("amending"));
         }
     }
 
@@ -99,7 +118,7 @@ public final class OrderCommands {
         @Option(
                 names = "--enter-by",
                 paramLabel = "TIME",
-                description = "RFC 3339. After it the order is not entered. Default: in 10 s, or never with --id.")
+                description = "RFC 3339. After it the order is not entered. Default: in 10 s.")
         @Nullable
         String givenEnterBy;
 
@@ -107,33 +126,38 @@ public final class OrderCommands {
         protected void run(ApiClient api) throws IOException, InterruptedException {
             String lifetime = Objects.requireNonNullElse(timeInForce, expireAt == null ? "ioc" : "gtd");
             String id = Objects.requireNonNullElseGet(givenId, OrderCommands::freshId);
-            // A command that is run again with its --id must send the same terms, so it gets no deadline of its own.
-            String enterBy = givenEnterBy != null || givenId != null ? givenEnterBy : defaultEnterBy(api);
+            ObjectNode terms = arguments
+                    .body(name())
+                    .put("clientOrderId", id)
+                    .put("timeInForce", lifetime)
+                    .put("expireAt", expireAt);
+            String enterBy = givenEnterBy != null
+                    ? givenEnterBy
+                    : api.now().plus(ENTER_WITHIN).toString();
             JsonNode order;
             try {
-                order = api.call(
-                        "POST",
-                        "/v1/orders",
-                        arguments
-                                .body(name())
-                                .put("clientOrderId", id)
-                                .put("timeInForce", lifetime)
-                                .put("expireAt", expireAt)
-                                .put("enterBy", enterBy));
+                order = submit(api, terms.put("enterBy", enterBy));
             } catch (IOException e) {
-                throw new IOException(
-                        e.getMessage() + ". To repeat it safely, add --id " + id
-                                + (enterBy == null ? "" : " --enter-by " + enterBy),
-                        e);
+                throw new IOException(e.getMessage() + repeatWith(id) + " --enter-by " + enterBy, e);
             }
             follow(api, order, state -> isFinal(state) || !lifetime.equals("ioc"));
         }
 
-        /** By the routers' clock, since this machine's may be wrong. */
-        private static String defaultEnterBy(ApiClient api) throws IOException, InterruptedException {
-            return Instant.parse(api.get("/v1/status").path("time").asText())
-                    .plus(ENTER_WITHIN)
-                    .toString();
+        /**
+         * Each run has its own default deadline, which is one of the terms. So if an earlier run with this id made an order,
+         * the submit is repeated with that order's deadline, and the router compares the rest.
+         */
+        private JsonNode submit(ApiClient api, ObjectNode terms) throws IOException, InterruptedException {
+            try {
+                return api.call("POST", ORDERS, terms);
+            } catch (IllegalStateException refusal) {
+                Matcher used = ID_USED.matcher(String.valueOf(refusal.getMessage()));
+                if (givenEnterBy != null || !used.find()) {
+                    throw refusal;
+                }
+                String earlier = api.get(path(used.group(1))).path("enterBy").textValue();
+                return api.repeat("POST", ORDERS, terms.put("enterBy", earlier), false);
+            }
         }
     }
 
@@ -164,12 +188,16 @@ public final class OrderCommands {
     }
 
     static String path(String orderId) {
-        return "/v1/orders/" + ApiClient.escape(orderId);
+        return ORDERS + "/" + ApiClient.escape(orderId);
     }
 
     private static boolean isFinal(JsonNode order) {
         return Words.choice("status", order.path("status").asText(), Status.class)
                 .isFinal();
+    }
+
+    static String repeatWith(String id) {
+        return ". To repeat it safely, add --id " + id;
     }
 
     static String freshId() {

@@ -5,11 +5,13 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.crossvenue.client.ApiClient;
 import io.crossvenue.client.ApiCommand;
+import io.crossvenue.client.OutcomeUnknown;
 import java.io.IOException;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** Amends several orders in one request. */
@@ -22,6 +24,11 @@ public final class RequoteCommand extends ApiCommand {
             paramLabel = "ORDER=SIZE@LIMIT",
             description = "An orderId with its new total, its new limit or both.")
     List<String> changes = List.of();
+
+    @Option(
+            names = "--id",
+            description = "Your own id for these changes, which are then never applied twice. Default: random.")
+    String id = OrderCommands.freshId();
 
     @Override
     protected void run(ApiClient api) throws IOException, InterruptedException {
@@ -39,13 +46,18 @@ public final class RequoteCommand extends ApiCommand {
             amendments
                     .addObject()
                     .put("orderId", parts.group(1))
-                    .put("amendId", OrderCommands.freshId())
+                    .put("amendId", id + "-" + amendments.size())
                     .put("size", parts.group(2) == null ? null : Long.valueOf(parts.group(2)))
                     .put("limit", parts.group(3));
         }
-        JsonNode answer = api.call("POST", "/v1/batch", batch);
+        JsonNode answer;
+        try {
+            answer = api.call("POST", "/v1/batch", batch);
+        } catch (OutcomeUnknown e) {
+            throw new IOException(e.getMessage() + OrderCommands.repeatWith(id), e);
+        }
         JsonNode outcomes = answer.path("amend");
-        repeatUnserved(api, amendments, outcomes);
+        boolean inDoubt = settle(api, amendments, outcomes);
         show(answer, (out, all) -> {
             for (int i = 0; i < outcomes.size(); i++) {
                 ObjectNode row = outcomes.get(i).<ObjectNode>deepCopy().put("change", changes.get(i));
@@ -55,28 +67,48 @@ public final class RequoteCommand extends ApiCommand {
         long failed =
                 outcomes.valueStream().filter(outcome -> !outcome.has("order")).count();
         if (failed > 0) {
-            throw new IllegalStateException(failed + " of " + changes.size() + " changes were not confirmed");
+            throw new IllegalStateException(failed + " of " + changes.size() + " changes were not confirmed"
+                    + (inDoubt ? OrderCommands.repeatWith(id) : ""));
         }
     }
 
-    /** A batch succeeds even on a router that reaches no leader. Sent alone, a change is tried on every router. */
-    private static void repeatUnserved(ApiClient api, ArrayNode amendments, JsonNode outcomes)
-            throws InterruptedException {
+    /**
+     * A batch succeeds even on a router that reaches no leader. Sent alone, a change is tried on every router. Returns
+     * whether any change that is still not confirmed may have been saved.
+     */
+    private static boolean settle(ApiClient api, ArrayNode amendments, JsonNode outcomes) throws InterruptedException {
+        boolean batchInDoubt = api.wasInDoubt();
+        boolean anyInDoubt = false;
+        boolean served = true;
         for (int i = 0; i < outcomes.size(); i++) {
             ObjectNode outcome = (ObjectNode) outcomes.get(i);
-            if (outcome.path("status").asInt() >= 500) {
+            int status = outcome.path("status").asInt();
+            String detail = outcome.path("detail").asText();
+            boolean inDoubt = (batchInDoubt && status != 409) || (status >= 500 && status != 503);
+            if (status >= 500 && served) {
                 ObjectNode amendment = amendments.get(i).deepCopy();
                 String path = OrderCommands.path(amendment.remove("orderId").asText());
                 try {
-                    JsonNode order = api.call("PATCH", path, amendment);
+                    JsonNode order = api.repeat("PATCH", path, amendment, inDoubt);
                     outcome.removeAll().put("status", 202).set("order", order);
-                } catch (IllegalStateException | IllegalArgumentException refusal) {
-                    outcome.put("detail", outcome.path("detail").asText() + "; on a repeat: " + refusal.getMessage());
-                } catch (IOException noRouter) {
-                    outcome.put("detail", outcome.path("detail").asText() + "; on a repeat: " + noRouter.getMessage());
-                    return; // The others would each wait as long in vain.
+                } catch (OutcomeUnknown e) {
+                    detail += "; on a repeat: " + e.trouble();
+                    inDoubt = true;
+                    served = e.refused(); // If not, the others would each wait as long in vain.
+                } catch (IOException | IllegalStateException | IllegalArgumentException e) {
+                    detail += "; on a repeat: " + e.getMessage();
+                    inDoubt = false;
+                    served = !(e instanceof IOException);
+                }
+            }
+            if (!outcome.has("order")) {
+                outcome.put("detail", detail + (inDoubt ? OutcomeUnknown.ADVICE : ""));
+                if (inDoubt) {
+                    outcome.put("status", 504); // A script must not take it for a refusal either.
+                    anyInDoubt = true;
                 }
             }
         }
+        return anyInDoubt;
     }
 }

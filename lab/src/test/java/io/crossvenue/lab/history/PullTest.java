@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** With no majority, an operator can cancel the desk's children from one router. */
 class PullTest {
@@ -81,6 +82,29 @@ class PullTest {
                 .anyMatch(alert -> alert.text().contains("came from a pull by ops"));
         assertThat(kills()).containsExactly(Kill.DESK);
         assertThat(routers.childrenAtVenue()).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aVenueThatTheRoutersFileLacksIsReported(boolean startedWithNoMajority) {
+        routers = Routers.withBirch(1, 1);
+        Routers.Node survivor = routers.follower();
+        routers.dropBirchFrom(survivor);
+        survivor.host.kill();
+        survivor.start();
+        routers.awaitReady();
+        routers.runFor(1_000);
+        routers.others(survivor).forEach(node -> node.host.kill());
+        if (startedWithNoMajority) {
+            survivor.machine.powerOff();
+            survivor.start();
+        }
+        routers.runFor(1_000);
+
+        assertThat(pull(survivor))
+                .containsExactly(
+                        new PullReport.Session(0, "alder", true, 0, 0, ""),
+                        new PullReport.Session(0, "birch", true, 0, 0, "this router's configuration lacks it"));
     }
 
     @Test

@@ -188,6 +188,14 @@ final class Routers {
         return Delay.micros(1_000 * millis, 1_000 * millis);
     }
 
+    /** From its next start, this router's file has only alder. */
+    void dropBirchFrom(Node node) {
+        IntFunction<RouterSettings> before = settings;
+        settings = id -> nodes.get(id).equals(node)
+                ? forgetful(id, Finality.ORDERED, ArchiveOptions.DEFAULT, 1, nodes.size(), new FixAdapter(), "alder")
+                : before.apply(id);
+    }
+
     void restartKeepingOrdersFor(long retentionMillis) {
         ArchiveOptions archive = ArchiveOptions.DEFAULT.withRetentionMillis(retentionMillis);
         settings = id -> forgetful(id, Finality.ORDERED, archive, 1, nodes.size(), new FixAdapter(), "alder");

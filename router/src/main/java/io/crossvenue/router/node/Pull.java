@@ -1,5 +1,6 @@
 package io.crossvenue.router.node;
 
+import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.router.LoopTime;
@@ -14,6 +15,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** An operator's way to cancel all of the desk's children from this one router, when no leader can. */
 final class Pull {
@@ -21,7 +23,9 @@ final class Pull {
     private final Loop loop;
     private final Supplier<Front> front;
     private final KillRequest killRequest;
+    private final MissingVenues missing;
     private List<SessionPull> sessions = List.of();
+    private boolean begun;
     private String unsaved = "";
 
     /** Call it from outside any loop. Everything else is on the loop, to which the front belongs too. */
@@ -30,12 +34,23 @@ final class Pull {
         this.loop = loop;
         this.front = front;
         killRequest = new KillRequest(context.host(), loop, context.settings().dataDir(), front);
+        missing = new MissingVenues(
+                context.host(),
+                context.settings().dataDir(),
+                context.settings().venues().stream()
+                        .map(venue -> venue.terms().name())
+                        .toList());
+    }
+
+    void deskHeard(Desk desk) {
+        missing.heard(desk);
     }
 
     /** Saves the kill request, and then logs on to every shard's sessions, unless a pull is under way. */
     void start(String operator, String cluster, Consumer<PullReport> started) {
         killRequest.make(operator, failure -> {
             unsaved = failure;
+            begun = true;
             if (report().done()) {
                 sessions = IntStream.range(0, context.settings().membership().shards())
                         .boxed()
@@ -48,7 +63,18 @@ final class Pull {
     }
 
     PullReport report() {
-        return new PullReport(sessions.stream().map(SessionPull::report).toList(), unsaved);
+        return new PullReport(
+                Stream.concat(sessions.stream().map(SessionPull::report), begun ? unreachable() : Stream.empty())
+                        .toList(),
+                unsaved);
+    }
+
+    private Stream<PullReport.Session> unreachable() {
+        return IntStream.range(0, context.settings().membership().shards())
+                .boxed()
+                .flatMap(shard -> missing.names().stream()
+                        .map(venue -> new PullReport.Session(
+                                shard, venue, true, 0, 0, "this router's configuration lacks it")));
     }
 
     private SessionPull logOn(String cluster, int shard, RouterSettings.VenueEndpoint venue) {

@@ -89,6 +89,7 @@ public final class Router {
                 this::revise,
                 this::health);
         pull = new Pull(context, control, this::deskFront);
+        followDesk(control, pull::deskHeard);
         whenIdentified(control, cluster -> context.clock().link(replication.peers()));
         CurrentPlacement placement = replication.peers().placement();
         List<HeldShard> first = hold(placement.get());
