@@ -32,3 +32,8 @@ None of the losers was built. They fell to counter-examples.
 - An upload whose rows all match, or a placement that is already so, saves nothing, and so overtakes nothing. An earlier one can still land within its 3 s.
 - A placement has no stored date. Its version is its proposer's wall clock, which stands in for one once a command is 250 ms old.
 - A request that waits in a proxy, or a client's own repeat, is new unless it has `Crossvenue-Decided`.
+
+## What was seen
+
+On three real routers with TLS, 1,500 amendments sent back to back over all of them were all taken. An amendment in a paused router got 409 when the later one came 200 ms after it, and 503 at 0 and 30 ms.
+A last word that was sent to the paused router was taken. In one run of `failover.yaml` with everything on four crowded cores, every promise held, and 76 answers among 40,589 orders said "held up".
