@@ -4,6 +4,7 @@ import static io.crossvenue.lab.history.Routers.ANN;
 import static io.crossvenue.lab.history.Routers.key;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Outcome;
@@ -24,7 +25,8 @@ class LargeOrdersTest {
     private static final int ORDERS = 70;
     private static final int FILLS = 2_000;
 
-    private final Routers routers = Routers.trading(1);
+    /** Any other venue would prove that it never had the children, and the operator's fills would be taken back. */
+    private final Routers routers = Routers.trading(1, Finality.NONE);
 
     @Test
     void listsAndStreamsComeInPagesThatALinkCanCarry() {
