@@ -62,7 +62,8 @@ public final class ChangeSummary {
         }
         return ((DeskChange.Together) change)
                 .changes().stream()
-                        .filter(part -> !(part instanceof DeskChange.IfStillAt))
+                        .filter(part -> !(part instanceof DeskChange.IfStillAt
+                                || part instanceof DeskChange.IfNotSwitchedSince))
                         .map(ChangeSummary::of)
                         .filter(summary -> !summary.isEmpty())
                         .collect(Collectors.joining("; "));

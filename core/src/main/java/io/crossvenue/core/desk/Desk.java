@@ -152,6 +152,15 @@ public final class Desk {
     public void checkGuards(DeskChange change) {
         DeskChanges.each(change, DeskChange.IfStillAt.class)
                 .forEach(guard -> requireStillAt(guard.revision(), guard.hash()));
+        DeskChanges.each(change, DeskChange.IfNotSwitchedSince.class).forEach(guard -> {
+            List<Revision> since = history.since(guard.version());
+            if (since == null
+                    || since.stream()
+                            .flatMap(revision -> DeskChanges.each(revision.change(), DeskChange.SetKill.class))
+                            .anyMatch(set -> set.kill().equals(guard.kill()))) {
+                throw new Refusal(Refusal.Kind.CONFLICT, "another change to the switch came first");
+            }
+        });
     }
 
     /** Refuses a change that would bring a revoked key back. Older logs hold such changes, so only a leader asks. */

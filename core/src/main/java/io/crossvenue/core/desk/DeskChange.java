@@ -65,6 +65,14 @@ public sealed interface DeskChange {
         }
     }
 
+    /** Like {@link IfStillAt}, but only a change to this switch counts, so a busy desk cannot keep a shard's kill out. */
+    record IfNotSwitchedSince(DeskVersion version, Kill kill) implements DeskChange {
+        /** Turns the switch on, unless someone has set it since that version. */
+        public static DeskChange turnOn(DeskVersion version, Kill kill) {
+            return new Together(List.of(new IfNotSwitchedSince(version, kill), new SetKill(kill, true)));
+        }
+    }
+
     /** Several changes that take effect together. */
     record Together(List<DeskChange> changes) implements DeskChange {}
 

@@ -45,7 +45,9 @@ public final class DeskRows {
     }
 
     private static Stream<DeskChange> parts(DeskChange change) {
-        return DeskChanges.each(change, DeskChange.class).filter(part -> !(part instanceof DeskChange.IfStillAt));
+        return DeskChanges.each(change, DeskChange.class)
+                .filter(part ->
+                        !(part instanceof DeskChange.IfStillAt || part instanceof DeskChange.IfNotSwitchedSince));
     }
 
     private static boolean stops(DeskChange part) {

@@ -16,6 +16,16 @@ class DeskHistoryTest {
     private static final DeskChange OFF = new DeskChange.SetKill(Kill.DESK, false);
 
     @Test
+    void aShardsKillIsKeptOutOnlyByAChangeToItsOwnSwitch() {
+        DeskChange kill = DeskChange.IfNotSwitchedSince.turnOn(Desks.FIRST.version(), Kill.DESK);
+        Desk busy = Desks.after(Desks.FIRST, new DeskChange.SetKill(new Kill(Kill.Scope.TRADER, "ann"), false));
+        Desk lifted = Desks.after(busy, new DeskChange.SetKill(Kill.DESK, false));
+
+        assertThat(Desks.after(busy, kill).kills()).containsExactly(Kill.DESK);
+        assertThatThrownBy(() -> Desks.after(lifted, kill)).hasMessageContaining("came first");
+    }
+
+    @Test
     void aRevokedKeyIsRememberedByACopyOfTheDeskAndByOneThatAnEarlierReleaseStored() {
         Desk desk = Desks.after(Desks.FIRST, new DeskChange.RevokeKey("ann", ""));
         DeskChange earlier = new DeskChange.Together(DeskChanges.each(desk.whole(), DeskChange.class)

@@ -111,9 +111,7 @@ public final class HistoryCheck {
             context.reviser()
                     .accept(
                             "shard " + committed.ids().shard(),
-                            new DeskChange.Together(List.of(
-                                    new DeskChange.IfStillAt(desk.version()),
-                                    new DeskChange.SetKill(Kill.DESK, true))));
+                            DeskChange.IfNotSwitchedSince.turnOn(desk.version(), Kill.DESK));
         }
         term.after(SPREAD_EVERY_NS, this::spread);
     }

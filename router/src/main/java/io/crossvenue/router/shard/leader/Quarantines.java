@@ -10,7 +10,6 @@ import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.venue.VenueReport;
-import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -101,9 +100,8 @@ public final class Quarantines {
                 .ifPresent(venue -> context.reviser()
                         .accept(
                                 "shard " + committed.ids().shard(),
-                                new DeskChange.Together(List.of(
-                                        new DeskChange.IfStillAt(desk.version()),
-                                        new DeskChange.SetKill(new Kill(Kill.Scope.VENUE, venue), true)))));
+                                DeskChange.IfNotSwitchedSince.turnOn(
+                                        desk.version(), new Kill(Kill.Scope.VENUE, venue))));
         term.after(SPREAD_EVERY_NS, this::spread);
     }
 }
