@@ -10,7 +10,7 @@ import { markFresh, markStale } from "./ui/stale.js";
 
 const TROUBLE = {
   serving: ["Reconnecting", "The order stream is reconnecting."],
-  leaderless: ["No leader", "A shard has no leader in reach, so its orders and cancels fail. Any other shards go on trading."],
+  leaderless: ["No leader", "A shard has no leader in reach, so its orders and cancels fail. That stops no other shard."],
   unreachable: ["Offline", "No router answers. Still trying all of them."],
 };
 

@@ -188,8 +188,26 @@ final class Browser implements AutoCloseable {
         return driver.getCurrentUrl();
     }
 
+    /** Clicks again if the page moved at that moment, so that the click missed or was refused. */
     void click(String selector) {
-        eventually(() -> onceStill(selector).click());
+        eventually(() -> {
+            WebElement node = onceStill(selector);
+            run("""
+                    window.missed = true;
+                    const acts = arguments[0].matches("[data-aim]") ? "pointerdown" : "click";
+                    arguments[0].addEventListener(acts, () => missed = false, {once: true});
+                    """, node);
+            node.click();
+            assertThat(missed()).as("the click on " + selector + " missed").isFalse();
+        });
+    }
+
+    private boolean missed() {
+        try {
+            return (Boolean) run("return window.missed === true");
+        } catch (WebDriverException pageIsBeingReplaced) {
+            return false;
+        }
     }
 
     void doubleClick(String selector) {

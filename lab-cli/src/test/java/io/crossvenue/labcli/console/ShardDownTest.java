@@ -48,7 +48,7 @@ class ShardDownTest extends ConsoleFixture {
         browser.sees("#kills-body", "No switch is on.");
         kill(down);
         browser.sees("#kills-body", "No switch is on for shard " + up, "Not known for shard " + down);
-        browser.sees("#stale-banner", "other shards go on trading");
+        browser.sees("#stale-banner", "stops no other shard");
 
         browser.click("#kill-desk");
         browser.click(CONFIRM);
@@ -84,7 +84,7 @@ class ShardDownTest extends ConsoleFixture {
         switchDesk(CLUSTER.info().operatorKey(), true);
         openOperations(0, CLUSTER.info().operatorKey());
         kill(1);
-        browser.sees("#replicas", "Unreachable");
+        browser.sees("#stale-banner", "no leader");
         int before = history().size();
         // The first answers are lost, so the page repeats its resume until the other operator's kill is saved.
         browser.run("""

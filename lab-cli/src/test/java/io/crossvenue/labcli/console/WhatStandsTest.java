@@ -68,6 +68,8 @@ class WhatStandsTest extends ConsoleFixture {
         browser.sees("#detail-body", "paused", "has halted", "Changing to 100 at 0.20");
         browser.sees(ORDER, "Amending");
         browser.sees(ORDER, "0.2000 GTC Working");
+        // Queries about a resting child would keep its venue's round trip fresh for another test.
+        CLUSTER.call(0, "DELETE", "/v1/orders/" + id, CLUSTER.key(2), null);
     }
 
     @Test
