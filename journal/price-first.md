@@ -1,0 +1,51 @@
+# Price before time
+
+## The problem
+The tactics of [routing-tactics.md](routing-tactics.md), [horizon.md](horizon.md) and [sick-venues.md](sick-venues.md) bought milliseconds with traders' money, and testers showed orders paying up to 37% more than they needed to.
+Those tactics are deleted. What is left to decide is what an order does when cheaper size may or may not be there.
+
+## The design
+Each decision makes two splits: of the size that is certain, and of all that there could be. What they share goes now. If the second is better, the rest waits and is planned again every few milliseconds.
+
+| Considered | Why not |
+|---|---|
+| Wait for any claim until the feed shows its trade | A confirmed fill is no doubt. The wait would be the feed's lag instead of a round trip, for nothing. |
+| Wait, and hold only the doubtful size | Later orders take the next level meanwhile, so the order that waited pays most. It claims its fallback instead. |
+| Doubt later orders' claims too | A stream of orders would keep one waiting. Each order has a turn, and doubts only earlier ones. |
+| A new turn after colleagues have stepped aside | Built first. The order began to wait anew, the colleagues rested again, and they had to be asked twice. |
+
+`BestSplitTest` compares up to eight takers with a search of every split, on two venues with colleagues, late reports, overtaking, lagging feeds and slow or busy venues. The market is still, so the cost must be equal.
+0.3.0 missed on 25 of its 220 seeds. The first new version missed on 3 of 300 ([why](bug-e6-size-subtracted-twice.md)), and the next on none of 2,000.
+
+## What it costs and gains
+Simulated, on seeds 9101 to 9106 (9101 to 9103 for `sick-venue`), with `--set cluster.routers=1 --set market.updatesPerSec=20000 --set warmupSec=5`, and 35 timed seconds of `desk-peak`.
+The figures are means, for 0.3.0 and then for `9ed9505e`. Every audit was clean, as were those of `late-acks`, `reroute-storm` and `real-limits` on seed 9101. Nothing was timed on real processes.
+
+| | `desk-peak` | `hot-contract` | `sick-venue` |
+|---|--:|--:|--:|
+| `fillShare` | 0.886 → 0.918 | 0.846 → 0.880 | 0.882 → 0.931 |
+| `surplusCents` | 2.360 → 2.422 | 2.249 → 2.327 | 2.332 → 2.510 |
+| `restingFillShare` | 0.835 → 0.835 | 0.833 → 0.839 | 0.833 → 0.822 |
+| p50 to done, ms | 13.4 → 14.7 | 13.3 → 15.8 | 12.9 → 17.3 |
+| p99 to done, ms | 48 → 119 | 49 → 239 | 54 → 3,707 |
+| Its range over the seeds, now | 99 to 160 | 201 to 289 | 3,401 to 4,144 |
+| `missShare` | 0.047 → 0.074 | 0.051 → 0.082 | 0.057 → 0.092 |
+| Children for each parent | 1.88 → 2.18 | 1.84 → 2.26 | 1.86 → 2.36 |
+
+The misses of `hot-contract`'s bursts rose from 0.152 to 0.170.
+
+We had expected a p99 of 60 to 100 ms at the peak. Two waits explain the rest, on seed 9101 alone. Two runs of nearly the same code differ by 1.5% in surplus.
+
+| | p99, ms | `fillShare` | `surplusCents` |
+|---|--:|--:|--:|
+| As built | 119 | 0.904 | 2.383 |
+| A large remainder does not look again once the feeds have caught up | 99 | 0.863 | 2.319 |
+| Nor does an order wait for an earlier order's unanswered child | 76 | 0.864 | 2.334 |
+
+The second look costs no price and gains four points of fills, so it stays, for orders of every size. It is also where the gain at the peak comes from.
+**The wait for an earlier child gains nothing that this market shows,** since a claimant that is rejected tries again at once. It gains when that order is cancelled, has one round, or loses its child.
+We kept it, because an order must not pay more while cheaper size is in doubt. It is the first thing to question if time matters again.
+
+## A lead that was not reproduced
+Once, on a crowded machine, 200 orders sent 1,150 at 1,000 displayed. 0.3.0 did that on purpose after a run of misses: a child asked for up to double its level. That is deleted, but we have not shown that it was the cause.
+Children can still exceed the displayed size if one takes over two usual round trips to arrive while its venue's feed runs on ([why](bug-e8-lost-child-hides-size.md)). The later ones miss, and no order overfills.
