@@ -16,6 +16,7 @@ The time is fixed, since a standby keeps the timetable and knows no venue's roun
 **Cost.** On a venue with no expiries, an order does not rest in its last 100 ms. A venue that really allows less than its configured limit gets its cancels late. Orders return all together or not at all.
 
 **Left open.** A cancel that needs over 100 ms is still late: on a slow venue, or from a leader slower than planned.
-`mass-expiry` was not run again, since it needs eight quiet cores.
+The scenario `mass-expiry` was not run again on eight quiet cores. One run of an independent check's mass expiry, with 39,027 orders on three crowded cores, had no child trade after its order's expiry.
+That check still fails "works until its expiry" for each order that it sees as `expiring`. The hold must stay: a venue's message limit cannot pass that many cancels at once.
 
 **Tests.** `EarlyWithdrawalsTest`, and `VenueExpiryTest.whereNoExpiryIsKeptTheCancelLeavesInTimeAndTheOrderGoesOnTaking`.
