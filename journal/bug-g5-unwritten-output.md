@@ -6,7 +6,7 @@
 
 **Cause.** `PrintWriter` swallows errors.
 
-**Fix.** Every command that calls a cluster checks its output at the end.
+**Fix.** The output is checked at the end of every command, including `init`, which shows the first key only once.
 
 **Cost.** `watch | head` now exits 1 when its reader goes.
 

@@ -30,9 +30,7 @@ public abstract class ApiCommand implements Callable<Integer> {
     @Override
     public final Integer call() throws IOException, InterruptedException {
         run(target.connect(needsOperator()));
-        if (out().checkError()) {
-            throw new IOException("the command was carried out, but its output could not be written");
-        }
+        out().flush();
         return exitCode;
     }
 

@@ -90,12 +90,20 @@ public final class Crossvenue implements Supplier<CommandLine> {
                 .setExpandAtFiles(false)
                 .setOut(new PrintWriter(System.out, true, StandardCharsets.UTF_8))
                 .setUsageHelpWidth(100)
-                .setExecutionStrategy(parsed -> {
-                    Arguments.check(parsed);
-                    return new CommandLine.RunLast().execute(parsed);
-                })
+                .setExecutionStrategy(Crossvenue::run)
                 .setParameterExceptionHandler(Crossvenue::misused)
                 .setExecutionExceptionHandler(Crossvenue::failed);
+    }
+
+    private static int run(ParseResult parsed) {
+        Arguments.check(parsed);
+        int status = new CommandLine.RunLast().execute(parsed);
+        CommandLine all = parsed.commandSpec().commandLine();
+        if (status == 0 && all.getOut().checkError()) {
+            all.getErr().println("crossvenue: the command was carried out, but its output could not be written");
+            return FAILED;
+        }
+        return status;
     }
 
     /** For a subcommand that runs other commands. */

@@ -170,7 +170,7 @@ class CommandOutcomeTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"export", "list --json", "list", "cancel A"})
+    @ValueSource(strings = {"export", "list --json", "list", "cancel A", "list --version"})
     void outputThatCannotBeWrittenIsAFailure(String command) throws IOException {
         Writer closed = Writer.nullWriter();
         closed.close();
