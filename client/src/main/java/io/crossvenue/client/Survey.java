@@ -5,9 +5,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.time.Instant;
-import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletionService;
 import java.util.concurrent.ExecutionException;
@@ -89,7 +88,7 @@ final class Survey {
         Attempts attempts = new Attempts(routers);
         ExecutorService threads = Executors.newCachedThreadPool();
         CompletionService<Reading> answers = new ExecutorCompletionService<>(threads);
-        Map<Future<Reading>, Integer> asked = new HashMap<>();
+        IdentityHashMap<Future<Reading>, Integer> asked = new IdentityHashMap<>();
         try {
             for (int turn = 0; !attempts.exhausted(); turn++) {
                 int next = (first + turn) % routers.size();
