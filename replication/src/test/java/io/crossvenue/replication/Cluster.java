@@ -43,6 +43,7 @@ public final class Cluster {
 
     private final List<Machine> machines = new ArrayList<>();
     private final Map<Integer, Run> current = new TreeMap<>();
+    private final int founders;
     private final int replicas;
     private final Options options;
 
@@ -55,6 +56,7 @@ public final class Cluster {
 
     Cluster(long seed, int routers, int shards, int replicas, Options options) {
         this.world = new World(seed);
+        this.founders = routers;
         this.replicas = replicas;
         this.options = options;
         IntStream.range(0, shards).forEach(shard -> referees.add(new Referee()));
@@ -127,6 +129,11 @@ public final class Cluster {
         return world.counts().getOrDefault(Host.nameOf(event), 0L);
     }
 
+    /** It has an empty disk. The others keep their configuration, which lacks it. */
+    void addMachine() {
+        machines.add(world.machine("n" + size()));
+    }
+
     /** The others keep their configuration, with the old address. */
     void replaceMachine(int router) {
         machines.set(router, world.machine("n" + router + "-" + runs.size()));
@@ -138,7 +145,7 @@ public final class Cluster {
                 unused -> machines.stream()
                         .map(machine -> new Address(machine.name(), 7000))
                         .toList());
-        return new Membership(router, known, referees.size(), replicas);
+        return new Membership(router, known, referees.size(), replicas, founders);
     }
 
     Cluster startAll() {

@@ -1,18 +1,26 @@
 package io.crossvenue.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
+import io.crossvenue.platform.Address;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.replication.peer.Link;
+import io.crossvenue.replication.placement.PlacementPlanner;
 import io.crossvenue.virtual.Storage;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** One shard begins on routers 0, 1 and 2 of five. Each test takes a step by hand. */
 class MoveTest {
@@ -151,11 +159,52 @@ class MoveTest {
         six.commit(10).awaitReady();
     }
 
-    private void place(long epoch, Integer... routers) {
-        ShardPlacement step = new ShardPlacement(epoch, List.of(routers), List.of(), List.of(routers), routers[0]);
-        CompletableFuture<?> done = cluster.run(4).replication.placementKeeper().change(now -> now.with(0, step));
+    @Test
+    @ExpectedToFail(
+            value = "Nothing on their disks names the routers that were added",
+            withExceptions = MultipleFailuresError.class)
+    void retiredRoutersRestoredWithAFileFromBeforeTheGrowthStartNoSecondCluster() {
+        Cluster grown = Cluster.running(3).warm();
+        List<Integer> first = List.of(0, 1, 2);
+        List<Storage.Image> backups = first.stream()
+                .map(router -> grown.machine(router).disk().copy())
+                .toList();
+        first.forEach(router -> grown.addMachine());
+        SortedMap<Integer, Placement.Member> added = new TreeMap<>();
+        List<Address> addresses = grown.membership(3, grown.machine(3)).routers();
+        IntStream.range(3, 6)
+                .forEach(router -> added.put(router, new Placement.Member(addresses.get(router), "", false)));
+        change(grown, 0, now -> PlacementPlanner.add(now, added));
+        added.keySet().forEach(grown::start);
+        for (int leaver : first) {
+            List<Integer> next =
+                    first.stream().map(rank -> rank <= leaver ? rank + 3 : rank).toList();
+            change(grown, leaver, now -> now.with(0, new ShardPlacement(leaver + 1, next, List.of(), next, 3)));
+            grown.await(() ->
+                    grown.ledger(leaver + 3) != null && grown.status(leaver + 3).ready());
+        }
+        first.forEach(router -> change(grown, 3, now -> PlacementPlanner.retire(now, router)));
+        first.forEach(router -> grown.machine(router).powerOff());
+        grown.commit(20).warm();
+        first.forEach(router -> grown.machine(router).disk().restore(backups.get(router)));
+
+        first.forEach(grown::startOnItsOwnHistory);
+        grown.warm();
+
+        assertSoftly(
+                promise -> promise.assertThat(grown.leaders(0)).as("leaders").hasSize(1));
+    }
+
+    private static void change(Cluster cluster, int at, UnaryOperator<Placement> command) {
+        CompletableFuture<?> done =
+                cluster.run(at).replication.placementKeeper().change(command);
         cluster.await(done::isDone);
         assertThat(done).isCompleted();
+    }
+
+    private void place(long epoch, Integer... routers) {
+        ShardPlacement step = new ShardPlacement(epoch, List.of(routers), List.of(), List.of(routers), routers[0]);
+        change(cluster, 4, now -> now.with(0, step));
     }
 
     private Placement placementAt(int router) {

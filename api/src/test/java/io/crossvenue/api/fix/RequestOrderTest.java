@@ -5,6 +5,7 @@ import static io.crossvenue.core.Refusal.Kind.OUTCOME_UNKNOWN;
 import static io.crossvenue.core.Refusal.Kind.TOO_FAST;
 import static io.crossvenue.core.Refusal.Kind.UNAVAILABLE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Outcome;
@@ -22,6 +23,8 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** One order's requests take effect in the order sent, a "no" is final, and a cancel needs no connection. */
 class RequestOrderTest {
@@ -349,6 +352,39 @@ class RequestOrderTest {
         boolean untouched = !cluster.named("a").isFinal() && size() == 100;
         assertThat(untouched).isEqualTo(orderLaterMillis > 0);
         assertThat(alice.heard(35, 11)).endsWith(untouched ? "35=9 11=x" : "35=8 11=x");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Only its own session remembers the ClOrdID of a refused request",
+            withExceptions = MultipleFailuresError.class)
+    void aCancelInALaterSessionMayNameItsOrderByARefusedReplacement() {
+        enterAndReplace();
+        bench.failNext(1, TOO_FAST, false);
+        alice.send("G", replace("g1", "41=g0", 500));
+        assertThat(alice.heard(35, 11)).containsExactly("35=9 11=g1");
+        alice = bench.logOn("alice", alice.cursor);
+        alice.take();
+
+        alice.send("F", "11=x|41=g1|55=RAIN|54=1");
+
+        List<String> heard = alice.heard(35, 11, 39);
+        assertSoftly(promise -> promise.assertThat(heard).containsExactly("35=8 11=x 39=4"));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Every refusal about a known order is an OrderCancelReject",
+            withExceptions = MultipleFailuresError.class)
+    void aCancelThatFindsNoLeaderGetsTheReasonThatTellsAnEngineToMove() {
+        enterAndReplace();
+        cluster.down = true;
+
+        alice.send("F", "11=x|41=a|55=RAIN|54=1");
+        bench.pass(5);
+
+        List<String> heard = alice.heard(35, 380);
+        assertSoftly(promise -> promise.assertThat(heard).containsExactly("35=j 380=4"));
     }
 
     private void enterAndReplace() {

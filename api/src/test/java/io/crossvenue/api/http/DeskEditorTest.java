@@ -3,6 +3,7 @@ package io.crossvenue.api.http;
 import static io.crossvenue.api.http.ScriptedFront.OPERATOR;
 import static io.crossvenue.api.http.TestServer.json;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.crossvenue.config.Keys;
@@ -19,6 +20,8 @@ import io.crossvenue.core.money.FeeSchedule;
 import io.crossvenue.core.money.Rounding;
 import io.crossvenue.core.order.Listing;
 import io.crossvenue.core.order.Outcome;
+import io.crossvenue.router.call.LastWord;
+import io.crossvenue.router.call.Timing;
 import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.util.List;
@@ -30,6 +33,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 class DeskEditorTest {
     @AutoClose
@@ -284,5 +289,23 @@ class DeskEditorTest {
         assertThat(server.call("PUT", "/v1/admin/contracts/C1", OPERATOR, "{}").statusCode())
                 .isEqualTo(409);
         assertThat(server.front.desk.revision()).isEqualTo(1);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A row that matches the desk saves nothing, so it leaves no date",
+            withExceptions = MultipleFailuresError.class)
+    void anUploadThatChangesNothingOvertakesAnOlderOne() {
+        long arrivedMicros = server.front.clockMicros() - 1_000_000;
+        Timing held = Timing.arrived(arrivedMicros, arrivedMicros, 1, 1);
+        DeskChange older = new DeskChange.PutContracts(List.of(new Contract("C0", "Held up", List.of())));
+
+        assertThat(server.call("POST", "/v1/admin/contracts", OPERATOR, "name,title\nC0,Rain tomorrow\n")
+                        .statusCode())
+                .isEqualTo(200);
+
+        LastWord leadersCheck = new LastWord(held.ageless(), server.front.clockMicros());
+        assertSoftly(promise -> promise.assertThatThrownBy(() -> leadersCheck.checkDeskChange(server.front.desk, older))
+                .hasMessageContaining("overtaken"));
     }
 }

@@ -3,12 +3,15 @@ package io.crossvenue.api.http;
 import static io.crossvenue.api.http.ScriptedFront.ALICE;
 import static io.crossvenue.api.http.ScriptedFront.OPERATOR;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.time.Instant;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 class PlacementCallsTest {
     private static final String PATH = "/v1/admin/placement";
@@ -57,6 +60,26 @@ class PlacementCallsTest {
         HttpResponse<String> tooFew = change("{'retire':1}");
         assertThat(tooFew.statusCode()).isEqualTo(409);
         assertThat(tooFew.body()).contains("add a router first");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A placement that is already so saves nothing, so it leaves no date",
+            withExceptions = MultipleFailuresError.class)
+    void aCommandThatChangesNothingOvertakesAnOlderOne() throws InterruptedException {
+        assertThat(change(
+                                "{'add':[{'id':3,'peer':'d:1','http':'https://d:2'},{'id':4,'peer':'e:1','http':'https://e:2'}]}")
+                        .statusCode())
+                .isEqualTo(202);
+        String decided = Instant.now().toString();
+        Thread.sleep(300); // Less would not count as held up.
+        assertThat(change("{'replicas':3}").statusCode()).isEqualTo(202);
+
+        HttpResponse<String> held = server.send(server.request("POST", PATH, OPERATOR, "{\"replicas\":5}")
+                        .header(TimingHeaders.DECIDED, decided))
+                .join();
+
+        assertSoftly(promise -> promise.assertThat(held.body()).contains("overtaken"));
     }
 
     private HttpResponse<String> change(String body) {

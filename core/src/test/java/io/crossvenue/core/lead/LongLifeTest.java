@@ -11,6 +11,7 @@ import static io.crossvenue.core.order.Side.SELL;
 import static io.crossvenue.core.order.TimeInForce.GTC;
 import static io.crossvenue.core.order.TimeInForce.IOC;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Finality;
@@ -20,8 +21,11 @@ import io.crossvenue.core.order.Hold;
 import io.crossvenue.core.order.Status;
 import io.crossvenue.core.venue.VenueOrder;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** No order wears out, or needs an operator, because the market was unkind. */
 class LongLifeTest {
@@ -114,6 +118,41 @@ class LongLifeTest {
         }
 
         assertThat(shard.b.orders).extracting(VenueOrder::size).containsExactly(100L);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "An order holds all its fills, so their number has a cap",
+            withExceptions = MultipleFailuresError.class)
+    void anOrderRestsOnHoweverManyFillsItHas() {
+        long bid = shard.submit(on("A", terms(BUY, 20_000, 5_200, GTC)));
+
+        for (int filled = 0; filled < 11_000; filled += 1_000) {
+            Execution[] fills = IntStream.range(filled, filled + 1_000)
+                    .mapToObj(n -> ScriptedVenue.fill("x" + n, 1))
+                    .toArray(Execution[]::new);
+            shard.a.reports(WORKING, filled + 1_000, fills);
+        }
+
+        assertThat(shard.order(bid).filled()).isEqualTo(11_000);
+        assertSoftly(promise -> promise.assertThat(shard.order(bid).stop()).isNull());
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A child that has filled something is never trimmed",
+            withExceptions = MultipleFailuresError.class)
+    void anOrderGoesOnHoweverManyOfItsChildrenHaveFilledSomething() {
+        long bid = shard.submit(on("A", terms(BUY, 20_000, 5_200, GTC)));
+
+        for (int child = 1; child <= Limits.CHILDREN_MAX; child++) {
+            assertThat(shard.a.orders).hasSize(child);
+            shard.a.reports(CANCELLED, 1, ScriptedVenue.fill("x" + child, 1));
+            shard.waitMillis(1_000);
+            shard.a.feedCatchesUp();
+        }
+
+        assertSoftly(promise -> promise.assertThat(shard.order(bid).hold()).isNull());
     }
 
     /** A bid rests on A, and B shows an offer that no child finds. */

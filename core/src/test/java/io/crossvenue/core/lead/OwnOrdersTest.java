@@ -13,6 +13,7 @@ import static io.crossvenue.core.order.TimeInForce.IOC;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.core.Fees;
 import io.crossvenue.core.desk.DeskChange;
@@ -28,6 +29,8 @@ import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.PassedOver;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Stop;
+import io.crossvenue.core.plan.BookCopy;
+import io.crossvenue.core.plan.MergedBook;
 import io.crossvenue.core.plan.Quote;
 import io.crossvenue.core.venue.VenueOrder;
 import java.util.List;
@@ -35,6 +38,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** The desk's own orders neither hide a venue nor cross each other. */
 class OwnOrdersTest {
@@ -293,6 +298,30 @@ class OwnOrdersTest {
         shard.submit(on("B", terms(SELL, 100, 4_000, GTC)));
 
         assertThat(shard.b.child().price()).isEqualTo(6_100);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A child counts from its acknowledgement, which can come before the feed shows it",
+            withExceptions = MultipleFailuresError.class)
+    void theMergedBookCallsNoOtherFirmsSizeTheDesksOwn() {
+        shard.a.asks(5_400, 40);
+        shard.a.feedCatchesUp();
+        shard.waitMillis(10);
+        shard.submit(on("A", terms(SELL, 100, 5_400, GTC)));
+        shard.a.reports(WORKING, 0);
+        assertThat(shard.a.child().price()).isEqualTo(5_400);
+
+        long now = shard.time.wallMicros();
+        MergedBook.Row row = new BookCopy(
+                        shard.market.books("C"), shard.leader.ownSizes("C", now), shard.ledger.desk(), now)
+                .merged(Outcome.YES)
+                .asks()
+                .get(0);
+
+        assertSoftly(promise -> promise.assertThat(row.level().size() - row.own())
+                .as("other firms' size")
+                .isEqualTo(40));
     }
 
     /** Returns the bid, which rests at 0.60 on A. The offer's limit is 0.40, and it rests on B. */

@@ -2,6 +2,7 @@ package io.crossvenue.core.lead;
 
 import static io.crossvenue.core.lead.ScriptedVenue.fill;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.order.Amendment;
@@ -13,12 +14,15 @@ import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Restatement;
 import io.crossvenue.core.order.Status;
 import io.crossvenue.core.order.TimeInForce;
+import io.crossvenue.core.venue.Guarantees;
 import io.crossvenue.core.venue.VenueReport;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Fills end as their venue has them, however the news came. */
 class ReportOrderTest {
@@ -153,6 +157,24 @@ class ReportOrderTest {
 
         assertThat(shard.order(number).filled()).isEqualTo(40);
         assertThat(shard.order(number).corrections()).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A new price is held back only if a successor could read it again",
+            withExceptions = MultipleFailuresError.class)
+    void aFillKeepsItsOwnPriceOnAVenueWithNoListOfCorrections() {
+        shard.a.guarantees = Guarantees.ALL.withoutLists();
+        shard.newLeader();
+        long number = shard.restOnA();
+
+        shard.a.reports(ChildState.PENDING, 100, CHEAPER);
+        shard.a.reports(ChildState.FILLED, 100, FILL);
+
+        Order order = shard.order(number);
+        assertThat(order.status()).isEqualTo(Status.FILLED);
+        assertSoftly(promise ->
+                promise.assertThat(order.fills()).extracting(Fill::price).containsExactly(5_000));
     }
 
     private void settleWhileAwayAndHearNotFound(long number) {

@@ -5,6 +5,7 @@ import static io.crossvenue.lab.history.Routers.buy;
 import static io.crossvenue.lab.history.Routers.key;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Kill;
@@ -12,6 +13,7 @@ import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.core.order.Status;
+import io.crossvenue.replication.ReplicaStatus;
 import io.crossvenue.router.RouterEvent;
 import io.crossvenue.router.archive.ArchiveEvent;
 import io.crossvenue.router.front.Cursor;
@@ -27,6 +29,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** An order that has left memory is still the same order, whoever is asked and whatever happened to the disks. */
 class FinishedOrdersTest {
@@ -286,6 +290,20 @@ class FinishedOrdersTest {
 
         replaced.releaseArchive();
         routers.awaitReady();
+    }
+
+    @Test
+    @ExpectedToFail(value = "Only the log's writes are timed", withExceptions = MultipleFailuresError.class)
+    void aLeaderWhoseArchiveHangsWhileItsLogWorksIsNotReady() {
+        routers = Routers.trading(1);
+        Routers.Node leader = routers.leader();
+        leader.archiveStalled = true;
+        trade(5);
+
+        routers.runFor(60_000);
+
+        ReplicaStatus status = leader.status();
+        assertSoftly(promise -> promise.assertThat(status.ready()).isFalse());
     }
 
     /** Trades, and waits until the orders have left memory. */

@@ -77,7 +77,7 @@ final class Routers {
     static final Trader ANN = new Trader("ann", false, List.of(), Limits.UNSET);
 
     static final Terms RESTING = new Terms(Side.BUY, Outcome.YES, 100, 4_000, TimeInForce.GTC, 0);
-    private static final Duration PATIENCE = Duration.ofSeconds(30);
+    static final Duration PATIENCE = Duration.ofSeconds(30);
 
     final World world;
     final List<Node> nodes = new ArrayList<>();

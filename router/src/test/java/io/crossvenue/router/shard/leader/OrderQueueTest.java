@@ -1,13 +1,17 @@
 package io.crossvenue.router.shard.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.core.Time;
 import io.crossvenue.router.QueueLimits;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 class OrderQueueTest implements Time, OrderQueue.Outcomes<Integer> {
     private static final QueueLimits LIMITS = QueueLimits.DEFAULT;
@@ -239,6 +243,32 @@ class OrderQueueTest implements Time, OrderQueue.Outcomes<Integer> {
         reportsBehindNs = OrderQueue.BEHIND_NS;
         turn(1);
         assertThat(admitted).hasSize(2 * OrderQueue.SLICE + OrderQueue.SLICE_BEHIND);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Flooders who have nothing waiting fill the half of the room that is kept for such traders",
+            withExceptions = MultipleFailuresError.class)
+    void aQuietTraderIsNotShedBesideHundredsOfFlooders() {
+        settleIn();
+        Random random = new Random(1);
+        List<Integer> quiet = new ArrayList<>();
+
+        for (int turn = 1; turn <= 500; turn++) {
+            int quietAt = turn % 20 == 0 ? random.nextInt(200) : -1;
+            for (int order = 0; order < 200; order++) {
+                if (order == quietAt) {
+                    quiet.add(offeredAtNs.size());
+                    offerFrom("quiet");
+                }
+                offerFrom("flooder" + random.nextInt(600));
+            }
+            turn(10);
+        }
+
+        assertThat(shed).isNotEmpty();
+        assertSoftly(
+                promise -> promise.assertThat(quiet).filteredOn(shed::contains).hasSizeLessThan(quiet.size() / 10));
     }
 
     private void settleIn() {

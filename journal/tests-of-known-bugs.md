@@ -1,0 +1,15 @@
+# Tests of known bugs
+
+**The need.** CI must pass while a known bug is there, and fail once it is gone. A test that breaks in its set-up must not pass for one that shows its bug.
+
+**How.** Each has JUnit Pioneer's `@ExpectedToFail(value = "the cause", withExceptions = MultipleFailuresError.class)`, and states its promise last, inside AssertJ's `assertSoftly`.
+That throws the one error that is expected. A plain assertion or an exception in the set-up fails the build. So does a kept promise. Maven counts these tests as skipped.
+A set-up must not use `satisfies` or `assertAll`, which can throw the same error.
+
+An annotation of our own would have been shorter, but the modules share no test code.
+
+**Checked.** Each test was seen to fail at its promise, and to pass with its trigger left out. With the mark on, those passes failed the build, and so did a broken set-up.
+
+**What they taught.** Retired routers that are restored with a file from before the growth elect a leader even while the new routers run. Those know the old addresses, so that case has a fix to try.
+
+**With no test.** A flood whose clients queue and repeat can [fail the audit](floods.md) on real processes. The simulator charges nothing for work: in `flood.yaml` with `orders.dropAfterMs=null`, it turned down none of 311,869 orders.

@@ -1,0 +1,70 @@
+package io.crossvenue.lab.history;
+
+import static io.crossvenue.lab.history.Routers.ANN;
+import static io.crossvenue.lab.history.Routers.PATIENCE;
+import static io.crossvenue.lab.history.Routers.key;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
+
+import io.crossvenue.core.order.OrderRef;
+import io.crossvenue.replication.Placement;
+import io.crossvenue.replication.placement.PlacementPlanner;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
+
+/** A minority of the routers is down while replicas move. */
+class CrashInAMoveTest {
+    private Routers routers;
+
+    @Test
+    @ExpectedToFail(
+            value = "The newcomer gets its vote only from all the replicas that stay",
+            withExceptions = MultipleFailuresError.class)
+    void oneCrashOfFourRoutersDuringAMoveStopsNoCancel() {
+        routers = Routers.spread(1, 1, 4);
+        routers.rest("resting");
+        Routers.Node leader = routers.leader();
+        List<Routers.Node> followers = routers.others(leader);
+        change(now -> PlacementPlanner.move(now, 0, followers.get(0).id, 3));
+        assertThat(routers.world.runUntil(
+                        () -> leader.router.placement().replicasOf(0).contains(3), PATIENCE))
+                .isTrue();
+
+        followers.get(1).host.kill();
+        routers.runFor(PATIENCE.toMillis());
+        CompletableFuture<?> cancel = leader.send(front -> front.cancel(ANN, new OrderRef.ByKey(key("resting"))));
+        routers.await(cancel::isDone);
+
+        assertSoftly(promise -> promise.assertThat(cancel).isCompleted());
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A step waits for every replica that stays, and the second dead one is among them",
+            withExceptions = MultipleFailuresError.class)
+    void twoDeadRoutersOfFiveCanBeRetired() {
+        routers = Routers.spread(1, 1, 7);
+        change(now -> PlacementPlanner.setReplicas(now, 5));
+        routers.await(() -> !placement().isMoving());
+        List<Integer> dead = placement().replicasOf(0).subList(3, 5);
+        dead.forEach(router -> routers.nodes.get(router).machine.powerOff());
+        assertThat(routers.trade("with three", 1).filled()).isOne();
+
+        dead.forEach(router -> change(now -> PlacementPlanner.retire(now, router)));
+        routers.runFor(PATIENCE.toMillis());
+
+        assertSoftly(promise -> promise.assertThat(placement().replicasOf(0)).doesNotContainAnyElementsOf(dead));
+    }
+
+    private void change(UnaryOperator<Placement> command) {
+        routers.result(routers.nodes.get(0).router.placementKeeper().change(command));
+    }
+
+    private Placement placement() {
+        return routers.nodes.get(0).router.placement();
+    }
+}

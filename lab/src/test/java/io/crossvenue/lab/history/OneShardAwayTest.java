@@ -1,0 +1,101 @@
+package io.crossvenue.lab.history;
+
+import static io.crossvenue.lab.history.Routers.ANN;
+import static io.crossvenue.lab.history.Routers.PATIENCE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
+
+import io.crossvenue.api.ApiThread;
+import io.crossvenue.api.CutOff;
+import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.Kill;
+import io.crossvenue.core.order.OrderIds;
+import io.crossvenue.core.order.OrderKey;
+import io.crossvenue.core.order.OrderRef;
+import io.crossvenue.platform.Loop;
+import io.crossvenue.router.front.Front;
+import io.crossvenue.venue.config.VenueSettings;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
+
+/** Two shards, of which a router has only one in reach. */
+class OneShardAwayTest {
+    private Routers routers;
+
+    @Test
+    @ExpectedToFail(
+            value = "Any one shard's leader keeps a router from counting as cut off",
+            withExceptions = MultipleFailuresError.class)
+    void sessionsThatCanHearNoFillsOfAShardAreEnded() {
+        routers = Routers.spread(1, 2, 5);
+        Routers.Node node = routers.nodes.get(0);
+        assertThat(node.router.placement().replicasOf(1)).containsExactly(2, 3, 4);
+        AtomicBoolean ended = new AtomicBoolean();
+        Loop loop = node.host.newLoop("sessions");
+        ApiThread sessions = new ApiThread(loop, node.router.front(loop));
+        loop.execute(() -> CutOff.watch(sessions, () -> ended.set(true)));
+        routers.runFor(1_000);
+
+        for (Routers.Node near : routers.nodes.subList(0, 2)) {
+            routers.nodes.subList(2, 5).forEach(far -> routers.world.partition(near.machine, far.machine));
+        }
+        routers.runFor(PATIENCE.toMillis());
+
+        assertSoftly(promise -> promise.assertThat(ended).isTrue());
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "After a power cut no key is served until every shard has had a leader",
+            withExceptions = MultipleFailuresError.class)
+    void afterAPowerCutAShardThatHasALeaderTakesACancel() {
+        OrderRef order = restOnShard0AndCutThePower();
+
+        assertStoppedBy(front -> front.cancel(ANN, order));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "After a power cut no key is served until every shard has had a leader",
+            withExceptions = MultipleFailuresError.class)
+    void afterAPowerCutAShardThatHasALeaderTakesAKill() {
+        restOnShard0AndCutThePower();
+
+        assertStoppedBy(front ->
+                front.confirmDesk().thenCompose(desk -> front.change("ops", new DeskChange.SetKill(Kill.DESK, true))));
+    }
+
+    /** All routers come back but one of shard 1's, without which that shard elects no leader. */
+    private OrderRef restOnShard0AndCutThePower() {
+        routers = Routers.spread(1, 2, 6);
+        routers.venueContracts = 100;
+        routers.restartVenueAs(VenueSettings.Finality.ORDERED);
+        String contract = OrderIds.shardOfContract("C0", 2) == 0 ? "C0" : Routers.onAnotherShard(2);
+        OrderKey key = new OrderKey(ANN.name(), contract, "resting");
+        routers.ask(front -> front.submit(key, Routers.RESTING));
+        routers.await(() -> routers.liveAtVenue() == 1);
+
+        routers.nodes.forEach(node -> node.machine.powerOff());
+        routers.nodes.subList(0, 5).forEach(Routers.Node::start);
+        routers.runFor(PATIENCE.toMillis());
+
+        assertThat(routers.nodes.subList(0, 3)).anyMatch(Routers.Node::leads);
+        assertThat(routers.nodes.subList(3, 5)).noneMatch(Routers.Node::leads);
+        assertThat(routers.liveAtVenue()).isOne();
+        return new OrderRef.ByKey(key);
+    }
+
+    private <T> void assertStoppedBy(Function<Front, CompletableFuture<T>> call) {
+        CompletableFuture<T> answer = routers.nodes.get(0).send(call);
+        routers.await(answer::isDone);
+        routers.runFor(5_000);
+
+        assertSoftly(promise -> promise.assertThat(routers.liveAtVenue())
+                .as("children left after %s", answer)
+                .isZero());
+    }
+}
